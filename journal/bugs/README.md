@@ -283,6 +283,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B761](b761-a-long-list-could-not-be-looked-up-on-a-slow-link.md) | on a slow link, `verify` of a long list said that no keeper could answer | fixed |
 | [B762](b762-a-slow-link-had-duplicates-stored-again.md) | on a slow link, files that the swarm had were stored again | fixed |
 | [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | **open** |
+| [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md) | a restore crowded a slow link whose router has a short queue | fixed |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
@@ -293,7 +294,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | **open** |
 | [B783](b783-an-unreadable-list-is-brought-back-for-ever.md) | trash with an unreadable packing list is brought back and dropped for ever | **open** |
 | [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | **open** |
-| [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | **open** |
-| [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | **open** |
+| [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | fixed |
+| [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | fixed |
 | [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | **open** |
 | [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | **open** |
