@@ -1,6 +1,6 @@
 # B780: a passing read error in `purge` or `untrash` destroys a sound slot
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found on real processes by a tester of the fix to [B712](b712-untrash-deleted-a-damaged-copy.md). A host kept a whole unlisted slot, of 1.5 or 15 MiB. One sector gave `EIO` during `untrash`, or during the `purge` before it, and read well afterwards.
@@ -12,19 +12,15 @@ After `EIO` from a write, the host did not try again and logged nothing. The slo
 `unpurge` takes any such error, even of a write, for a damaged file, so the host counts the order as obeyed.
 
 ## Fix
-None was written, for lack of time to test one.
-
-*Left to try:* fail the copy at an error of the disk. `untrash` would then keep the file. A purge could no longer free a slot with lasting bad sectors, so it needs some other way to do that.
+A copy fails at an error of the disk, so its source stays. `untrash` keeps the file, and a second one brings the slot back.
+A purge keeps the slot and tells the admin why. It reads a large slot through before it moves any of it, so that a bad sector leaves none half moved.
 
 ## Cost
-None.
+A slot with lasting bad sectors cannot be purged, nor can the shelf's slots after it in that order. One whose copy has them stays in the trash for its week. A purge reads a large slot twice.
+A host still logs nothing when an error of the disk stops `untrash`, and counts the order as obeyed: to retry it would bring back all later trash for as long as the error lasts. Run `untrash` again once the disk is mended.
 
 ## Tests
-Expected failure: `TestAPassingReadErrorDestroysNoPurgedSlot` in `host/shelf`.
+`TestAPassingReadErrorDestroysNoPurgedSlot` in `host/shelf`, which failed without the fix. On real processes the slot was whole after an error in `untrash` (15 MiB) and in `purge` (1.5 MiB), in one run of each.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-If a host's disk fails a read during `purge` or `untrash`, the purged slot comes back damaged, even if the error passes. If it fails a write, `untrash` stops on that host without a warning.
-Only slots that the admin has purged are affected. Have failing disks mended before either command, and run `untrash` again afterwards.
+Not yet.

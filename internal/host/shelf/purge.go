@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 var errOldPurge = fmt.Errorf("%w: a slot has been proved, rebuilt or purged since the purge was shown, or the host has restarted", ErrStale)
@@ -46,7 +47,11 @@ func (s *Shelf) Purge(places group.List, nonce uint64) error {
 	}
 	s.order.Lock()
 	defer s.order.Unlock()
-	return explain(s.ID, s.purge(places, nonce))
+	err := s.purge(places, nonce)
+	if disk.IsBroken(err) {
+		err = fmt.Errorf("cannot move the slots to the trash: %v", err) // Not wrapped, or it might count as a loss.
+	}
+	return explain(s.ID, err)
 }
 
 func (s *Shelf) purge(places group.List, nonce uint64) error {
@@ -88,7 +93,7 @@ func (s *Shelf) purge(places group.List, nonce uint64) error {
 }
 
 func (s *Shelf) purgeAtOnce(l *placeLog, nonce uint64, places group.List) error {
-	copied, err := s.trashSlots(places)
+	copied, err := s.trashSlots(s.file, places)
 	if err != nil {
 		return err
 	}

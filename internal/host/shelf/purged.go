@@ -21,8 +21,8 @@ func purgedHead(places group.List) []byte {
 }
 
 // trashSlots copies some slots to the trash, and returns once the copy is durable. It reserves no room.
-func (s *Shelf) trashSlots(places group.List) (*trashed, error) {
-	return s.trashFile(purgedSuffix, func(f disk.File) error { return s.writePurged(f, places) })
+func (s *Shelf) trashSlots(from io.ReaderAt, places group.List) (*trashed, error) {
+	return s.trashFile(purgedSuffix, func(f disk.File) error { return writePurged(f, from, places) })
 }
 
 func (s *Shelf) trashFile(suffix string, write func(disk.File) error) (*trashed, error) {
@@ -57,14 +57,14 @@ func purgedSize(places group.List) int64 {
 	return size
 }
 
-func (s *Shelf) writePurged(f disk.File, places group.List) error {
+func writePurged(f disk.File, from io.ReaderAt, places group.List) error {
 	head := purgedHead(places)
 	if _, err := f.WriteAt(head, 0); err != nil {
 		return err
 	}
 	at := int64(len(head))
 	for _, p := range places {
-		if err := copyReadable(f, at, s.file, SlotsAt+p.Offset, spanOf(p)); err != nil {
+		if err := copyReadable(f, at, from, SlotsAt+p.Offset, spanOf(p)); err != nil {
 			return err
 		}
 		at += spanOf(p)
@@ -72,13 +72,13 @@ func (s *Shelf) writePurged(f disk.File, places group.List) error {
 	return nil
 }
 
-// copyReadable copies n bytes, with zeros for those that are lost.
+// copyReadable copies n bytes, with zeros for those beyond the end of the file. It fails at an error of the disk, which may pass.
 func copyReadable(to io.WriterAt, toAt int64, from io.ReaderAt, fromAt, n int64) error {
 	buf := make([]byte, min(n, 16*page))
 	for done := int64(0); done < n; done += int64(len(buf)) {
 		buf = buf[:min(n-done, int64(len(buf)))]
 		clear(buf)
-		if _, err := from.ReadAt(buf, fromAt+done); err != nil && !IsLoss(err) {
+		if _, err := from.ReadAt(buf, fromAt+done); disk.IsBroken(err) || err != nil && !IsLoss(err) {
 			return err
 		} else if _, err := to.WriteAt(buf, toAt+done); err != nil {
 			return err

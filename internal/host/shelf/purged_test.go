@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -142,6 +142,18 @@ func TestSlotsThatMoveInPiecesComeBackWhereverTheMoveIsCutShort(t *testing.T) {
 	}
 }
 
+// B792: the slot had its header, so the only whole copy of that page was deleted.
+func TestAFirstPageThatIsTornInUntrashIsWrittenAgain(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 400_000).putAll().prove(0, 1)
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	must(r.shelf.trashFile(transitSuffix(2*page), func(f disk.File) error { return writePurged(f, r.shelf.file, r.List(1)) }))
+	r.rot(SlotsAt + r.Slots[1].Offset + page - 1)
+	r = r.restart(fsys, Options{})
+	r.want(nil, verifySlot(r.shelf.file, r.ID, r.Slots[1].Place))
+	wantFiles(t, fsys, 1)
+}
+
 // Room for the first slot could be had only by removing a purged one.
 func TestAHostAtItsLimitBringsBackEveryPurgedSlot(t *testing.T) {
 	for _, age := range []time.Duration{0, 2 * day} {
@@ -173,7 +185,7 @@ func TestASlotThatWasPurgedInTwoPartsComesBackWhole(t *testing.T) {
 		must(first.WriteAt(purgedHead(unlisted), 0))
 		r.want(nil, copyReadable(first, loneSlotAt, r.shelf.file, SlotsAt+p.Offset, moved+page-loneSlotAt))
 		r.want(nil, r.shelf.file.Punch(SlotsAt+p.Offset, moved))
-		r.want(nil, r.shelf.writePurged(must(fsys.Create(trashName(r.ID, age, purgedSuffix))), unlisted))
+		r.want(nil, writePurged(must(fsys.Create(trashName(r.ID, age, purgedSuffix))), r.shelf.file, unlisted))
 		r.want(nil, r.shelf.file.Punch(SlotsAt+p.Offset, spanOf(p)))
 
 		r = r.restart(fsys, opts)
@@ -233,7 +245,7 @@ func TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed(t *testing.T) {
 func TestAWholePurgedCopyReplacesASlotWithWrongBytes(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 5000, 300_000).putAll().prove(0, 1)
-	must(r.shelf.trashSlots(r.List(1))) // A crash ends the purge here.
+	must(r.shelf.trashSlots(r.shelf.file, r.List(1))) // A crash ends the purge here.
 	must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, 8*page), r.bodyAt(1)))
 	must(r.store.Untrash())
 	r.wantSlots(0, 1)
@@ -262,7 +274,7 @@ func TestAPurgedSlotWhoseMoveHasFailedGoesAfterItsWeek(t *testing.T) {
 func TestADamagedCopyOfADamagedSlotStaysInTheTrash(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 5000, 300_000, 5000).putAll().prove(0, 1, 2)
-	purged := must(r.shelf.trashSlots(r.List(1, 2))) // A crash ends the purge here.
+	purged := must(r.shelf.trashSlots(r.shelf.file, r.List(1, 2))) // A crash ends the purge here.
 	f := must(r.store.space.trash.openFile(purged))
 	defer f.Close()
 	junk := bytes.Repeat([]byte{1}, page)
@@ -286,14 +298,14 @@ func TestAPassingReadErrorDestroysNoPurgedSlot(t *testing.T) {
 			if c.purge {
 				fsys.SetBadSectors(inSlot(SlotsAt + r.Slots[1].Offset))
 			}
-			_ = r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))) // With a fix, it may fail.
+			_ = r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))) // It fails at a bad sector.
 			if fsys.SetBadSectors(nil); c.untrash {
 				fsys.SetBadSectors(inSlot(loneSlotAt))
 			}
 			_, _ = r.store.Untrash()
 			fsys.SetBadSectors(nil)
 			must(r.store.Untrash())
-			knownbug.Shows(t, "B780", r.shelf.slotsIn(r.shelf.file).verify(r.Slots[1].Place))
+			r.want(nil, r.shelf.slotsIn(r.shelf.file).verify(r.Slots[1].Place))
 		})
 	}
 }

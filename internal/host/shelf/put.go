@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -115,7 +116,7 @@ func (s *Shelf) expect(places, hasRoom group.List) (usable, unaccounted group.Li
 
 // setAside moves the bytes at some places to the trash. No header and no line of the log names them,
 // so they can be neither read nor proved. It refuses if a later version has listed files on the shelf,
-// as the bytes may be theirs. The caller holds s.order.
+// as the bytes may be theirs. Bad sectors go as zeros. The caller holds s.order.
 func (s *Shelf) setAside(l *placeLog, places group.List) error {
 	if len(places) == 0 {
 		return nil
@@ -123,7 +124,7 @@ func (s *Shelf) setAside(l *placeLog, places group.List) error {
 		return errUnaccounted
 	} else if err != nil {
 		return err
-	} else if _, err := s.trashSlots(places); err != nil {
+	} else if _, err := s.trashSlots(overlay{File: s.file, under: bytes.NewReader(nil)}, places); err != nil {
 		return err
 	}
 	s.recent.mu.Lock()

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"io"
 	"path"
 	"strconv"
 	"strings"
@@ -31,6 +32,10 @@ const loneSlotAt = purgedPlacesAt + group.PlaceSize
 
 // purgeInPieces moves one slot to the trash. The caller holds s.store.transit and s.order.
 func (s *Shelf) purgeInPieces(l *placeLog, nonce uint64, p group.Place) error {
+	// Otherwise a bad sector would leave the slot in transit, and hold up every later purge of the shelf.
+	if _, err := io.Copy(io.Discard, io.NewSectionReader(s.file, SlotsAt+p.Offset, spanOf(p))); err != nil {
+		return err
+	}
 	const first = 2 * page // of the file, which then has the slot's first page
 	copied, err := s.trashFile(transitSuffix(first), func(f disk.File) error {
 		if _, err := f.WriteAt(purgedHead(group.List{p}), 0); err != nil {
@@ -111,6 +116,9 @@ func (s *Shelf) settle(purged *trashed) (err error) {
 		return err
 	}
 	if _, err := s.slotsIn(s.file).at(p.Offset); err == nil && l.places().Has(p) {
+		if err := s.mendFirstPage(p, f); err != nil {
+			return err
+		}
 		return trash.remove(purged)
 	} else if err != nil && !IsLoss(err) {
 		return err
@@ -120,6 +128,46 @@ func (s *Shelf) settle(purged *trashed) (err error) {
 		}
 	}
 	return trash.setSuffix(purged, purgedSuffix)
+}
+
+// mendFirstPage writes a slot's first page again from its file in transit, if that makes a damaged slot whole.
+// The page has more than the header, and a power cut may have torn it.
+func (s *Shelf) mendFirstPage(p group.Place, from disk.File) error {
+	if err := s.slotsIn(s.file).verify(p); disk.IsBroken(err) || !IsLoss(err) {
+		return err
+	}
+	mended := withPage{under: s.file, at: SlotsAt + p.Offset, page: make([]byte, page)}
+	_, err := from.ReadAt(mended.page, loneSlotAt)
+	if err == nil {
+		err = s.slotsIn(mended).verify(p)
+	}
+	if IsLoss(err) && !disk.IsBroken(err) {
+		return nil // The damage is elsewhere.
+	} else if err != nil {
+		return err
+	} else if _, err := s.file.WriteAt(mended.page, mended.at); err != nil {
+		return err
+	}
+	s.note(p.Offset, nil)
+	return s.sync()
+}
+
+// withPage reads a file as if it had another page at one position.
+type withPage struct {
+	under io.ReaderAt
+	at    int64
+	page  []byte
+}
+
+func (w withPage) ReadAt(b []byte, at int64) (int, error) {
+	return byPage(b, at, func(part []byte, at int64) (err error) {
+		if at/page*page == w.at {
+			copy(part, w.page[at-w.at:])
+		} else {
+			_, err = w.under.ReadAt(part, at)
+		}
+		return err
+	})
 }
 
 func (s *Shelf) moveOut(l *placeLog, p group.Place, purged *trashed, to disk.File) (err error) {
