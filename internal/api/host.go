@@ -259,6 +259,8 @@ type Challenge struct {
 	List    bool          `cbor:"4,keyasint"` // and for a cell of the packing list
 	// Abridged asks for the slots' proofs as [slot.Abridge] leaves them.
 	Abridged bool `cbor:"5,keyasint,omitempty"`
+	// Strict asks the host to admit only what is certain: an error of its disk, which may pass, fails the call.
+	Strict bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxChallenge is the most slots in a challenge.
@@ -326,6 +328,8 @@ type Holding struct {
 	Trashed bool `cbor:"8,keyasint,omitempty"`
 	// Unreadable means that an error of the disk or the system keeps the host from reading the shelf's head. No other field but Shelf is then set.
 	Unreadable bool `cbor:"9,keyasint,omitempty"`
+	// HidesFiles means that errors of the disk kept the host from counting the unlisted slots.
+	HidesFiles bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Description is what a shelf says of itself.

@@ -138,7 +138,7 @@ func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
 	void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
 	return api.Holding{
 		Shelf: id, Assigned: head.Label.Assigned, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted),
-		List: head.Seal.Contents.List, Generation: head.Label.Mark.Generation,
+		List: head.Seal.Contents.List, Generation: head.Label.Mark.Generation, HidesFiles: errors.Is(err, shelf.ErrHidden),
 	}, nil
 }
 
@@ -170,13 +170,14 @@ func (h *Host) describe(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.
 		return api.Description{}, refusal(err)
 	}
 	unlisted = unlisted[:min(len(unlisted), group.MaxFiles)]
+	hidden := errors.Is(err, shelf.ErrHidden) || sh.HidesFiles(places, unlisted)
 	var encoded []byte
 	if len(places)*group.PlaceSize != head.Seal.Contents.ListSize() {
 		encoded, _ = sh.List() // The shelf may be open, or its list damaged.
 	}
 	return api.Description{
 		Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, EncodedList: encoded,
-		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted), Unreadable: sh.HidesFiles(places),
+		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted), Unreadable: hidden,
 	}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // prove answers a challenge, reading in the order of the disk. Each proof has
@@ -24,8 +25,11 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	}
 	h.proofs.Add(1)
 	defer h.proofs.Add(-1)
+	strict := c.Strict && from.Role == identity.Keeper
 	sh, err := h.store.Get(c.Shelf)
-	if err != nil {
+	if strict && disk.IsBroken(err) {
+		return api.Answer{}, errMayHaveSlot
+	} else if err != nil {
 		return api.Answer{}, refusal(err)
 	}
 	defer sh.Close()
@@ -50,8 +54,10 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	answer := api.Answer{Proofs: make([][]byte, len(c.Offsets))}
 	for i, offset := range c.Offsets {
 		answer.Proofs[i], err = proveSlot(sh, c, offset)
-		if err := admit(offset, err); err != nil {
-			return api.Answer{}, err
+		if refused := admit(offset, err); refused != nil {
+			return api.Answer{}, refused
+		} else if strict && err != nil && !sh.Lacks(offset) {
+			return api.Answer{}, errMayHaveSlot
 		}
 	}
 	if c.List {
@@ -63,6 +69,8 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	}
 	return answer, nil
 }
+
+var errMayHaveSlot = rpc.Errorf(rpc.Unavailable, "the disk has failed to read a slot, which may yet be whole")
 
 func checkChallenge(c api.Challenge) error {
 	if len(c.Offsets) > api.MaxChallenge || !slices.IsSorted(c.Offsets) {

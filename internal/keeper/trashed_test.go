@@ -3,8 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -620,9 +618,8 @@ func TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut(t *testing.T) {
 		time.Sleep(time.Duration(s.deadline))
 		plan, err := s.listAbsent()
 		if s.must(err); len(plan.Items) > 0 {
-			err = errors.New("a file whose slots are all intact is found absent")
+			t.Error("a file whose slots are all intact is found absent")
 		}
-		knownbug.Shows(t, "B782", err)
 	})
 }
 
@@ -641,10 +638,36 @@ func TestTrashWithAnUnreadableListIsNotBroughtBackForEver(t *testing.T) {
 		s.awaitFile(s.f)
 		orders.Store(0)
 		time.Sleep(3 * time.Duration(s.deadline))
-		var looping error
 		if n := orders.Load(); n > 1 {
-			looping = fmt.Errorf("the shelf was ordered back %d more times", n)
+			t.Errorf("the shelf was ordered back %d more times", n)
 		}
-		knownbug.Shows(t, "B783", looping)
+	})
+}
+
+// B781: such a shelf has its seat and the backup's list, and seemed to keep nothing else.
+func TestSeatedShelvesThatCannotCountTheirSlotsWithholdNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.put(1000)
+		restore := s.backup(s.keeper)
+		s.f = s.put(1000)
+		s.holders = s.awaitWhole(s.f)
+		stop(s.holders...)
+		stop(s.keeper)
+		restore()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		old := s.holders[:s.code.K]
+		for _, h := range old {
+			s.start(h)
+		}
+		readable := failReadsIn(2*slot.Align, math.MaxInt64)(s.swarm, old...)
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.wantGet(client.Unavailable)
+		readable.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(s.f)
 	})
 }

@@ -28,8 +28,8 @@ A second reader found the old cases unchanged, and saw each of the three new one
 
 ## Attacked
 By a tester who did not write it, on real processes. The file was `unavailable` or was read with errors in only the bodies of the slots, in the log, in one page of the list, or in the slots of an unsealed shelf, and also with errors in the slots on hosts of the previous release.
-Errors in the log and list together made it `not_found` ([B781](b781-an-unreadable-log-hides-a-forgotten-file.md)). A lasting error in the list now starts an endless loop ([B783](b783-an-unreadable-list-is-brought-back-for-ever.md)).
-`purge --absent` still takes an error on a shelf with a seat for a loss ([B782](b782-read-errors-on-seats-have-a-file-struck-out.md)).
+Errors in the log and list together made it `not_found` ([B781](b781-an-unreadable-log-hides-a-forgotten-file.md)). A lasting error in the list started an endless loop ([B783](b783-an-unreadable-list-is-brought-back-for-ever.md)).
+`purge --absent` took an error on a shelf with a seat for a loss ([B782](b782-read-errors-on-seats-have-a-file-struck-out.md)).
 
 In 14 runs of about three minutes under load, any number of hosts had passing errors in reads, writes and syncs, among kills, leaves, purges, and restored and lost catalogs. Three runs had hosts of the previous release,
 and in six a host was erased once it was called safe. No acknowledged file was `not_found`, and all were whole at the end.

@@ -1,6 +1,6 @@
 # B781: read errors in a shelf's log and list make a forgotten file `not_found`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found on real processes by a tester of the fixes to [B710](b710-unreadable-slots-in-the-trash.md) and [B711](b711-unreadable-shelves-left-out-of-an-inventory.md). The catalog was restored from a backup that knew a group and lacked one of its files, and the admin ran `end-wait`.
@@ -12,19 +12,16 @@ This is from the code. The shelf is brought back, has its seat again, and is giv
 So the shelf seems to keep just its group's list. The keeper does not ask for its description, and takes it off the record of unread shelves. `Shelf.HidesFiles` would not notice the log either.
 
 ## Fix
-None was written, for lack of time to test one.
-
-*Left to try:* have the inventory name a sealed shelf as unreadable if an error of the disk hits its log or list, without leaving it out of the comparison.
+- If an error of the disk hits a sealed shelf's log or list, `Shelf.Unlisted` goes by the slots' headers. Without its list, all of them count as unlisted. So the keeper learns of the file, and can read it.
+- If that fails too, the inventory says so (`Holding.HidesFiles`). The keeper then asks for the description, records the shelf as unread, and keeps what it had recorded of its files.
 
 ## Cost
-None.
+An inventory has a new field, which a host of an earlier version never sets. Each inventory and description of such a shelf reads a page of every slot.
+While a shelf's list cannot be read, `status` counts its slots as unlisted, and `purge` passes over the shelf.
 
 ## Tests
-Expected failure: `TestAnUnreadableLogHidesNoUnlistedSlot` in `host/shelf`.
+`TestAnUnreadableLogHidesNoUnlistedSlot` in `host/shelf` and `TestSeatedShelvesThatCannotCountTheirSlotsWithholdNotFound` in `keeper`, each of which failed without its part of the fix.
+On real processes the file was read while the errors lasted, in each of the three cases that had shown the bug.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-After a restore and `end-wait`, a file that the backup lacks may be `not_found` while the only hosts that have it get read errors in the log or packing list of its shelves.
-Nothing is deleted, and the file is read once the errors pass. Have failing disks mended before you run `end-wait`.
+Not yet.

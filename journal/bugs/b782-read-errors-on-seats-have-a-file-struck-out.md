@@ -1,6 +1,6 @@
 # B782: `purge --absent` strikes out a file whose holders have passing read errors
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found on real processes by a tester of the fix to [B710](b710-unreadable-slots-in-the-trash.md). Under a code of 2 of 4, three or four holders got `EIO` for a while, and every slot was intact. `purge --absent` showed the file, and `--yes` struck it out, in every run in which the errors hit its slots.
@@ -11,19 +11,14 @@ It was whole again within 40 s of the errors' end, at a deadline of 30 s. Meanwh
 A host answers a challenge for a slot that it cannot read as it does for one that it lacks. `absentAmong` in `keeper/trash` tells the two apart only for shelves in the trash.
 
 ## Fix
-None was written, for lack of time to test one.
-
-*Left to try:* read strictly from each holder that fails the challenge, as from the trash. A file on lasting bad sectors would then stay listed until those hosts are revoked or delete their shelves.
+The challenges of `purge --absent` are strict (`Challenge.Strict`). A host then admits a loss only if it reads, with no error of the disk, that the slot is missing or damaged (`Shelf.Lacks`). Otherwise it fails the call, and counts as a host that does not answer.
 
 ## Cost
-None.
+A file on lasting bad sectors stays listed until those hosts are revoked or delete their shelves, and such a host counts as silent for the group's other lost files too. The command names those hosts.
+A challenge has a new field. A host of an earlier version ignores it, so the bug remains for the slots on such hosts.
 
 ## Tests
-Expected failure: `TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper`.
+`TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper`, which failed without the fix. On real processes the file stayed listed and `unavailable`, with errors on all of four shelves and in the slots of three.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-`purge --absent` takes a slot that its holder's disk cannot read for one that is gone. If more than n−k holders have such errors, it strikes the file out, and that may be `not_found` until the errors pass.
-It is then listed again. Have failing disks mended before you run that command, and ask the operators about the content IDs that it shows.
+Not yet.

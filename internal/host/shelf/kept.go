@@ -142,19 +142,29 @@ func (s *Shelf) kept() (group.List, error) {
 	return s.keptOf(places)
 }
 
-// Unlisted returns the kept slots that a sealed shelf's packing list omits. It
-// reads no listed slot.
+// ErrHidden means that errors of the disk keep a sealed shelf from naming its slots.
+var ErrHidden = fmt.Errorf("%w: the disk can read neither its lists nor all its slots' headers", ErrDamaged)
+
+// Unlisted returns the kept slots that a sealed shelf's packing list omits, which is all of them if the disk cannot read that
+// list. It reads no listed slot, unless such an error in the list or log makes it go by the slots' headers.
 func (s *Shelf) Unlisted() (group.List, error) {
 	return settled(s, func() (group.List, error) {
-		head, listed, err := readPlaces(s.file, s.ID)
-		if err != nil || !head.Sealed() {
-			return nil, err
+		r := &errorRecorder{file: s.file}
+		head, listed, listErr := readPlaces(r, s.ID)
+		if !head.Sealed() || listErr != nil && r.broken == nil {
+			return nil, listErr
 		}
 		l, err := s.log()
 		if err != nil {
 			return nil, err
 		}
-		return s.keptOf(l.places().Without(listed))
+		places := l.places()
+		if listErr != nil || l.partial {
+			if places, err = s.scan(unreadableAnywhere); err != nil {
+				return nil, ErrHidden
+			}
+		}
+		return s.keptOf(places.Without(listed))
 	})
 }
 

@@ -80,11 +80,16 @@ func (s *Shelf) checkedLog() (*placeLog, error) {
 	return l, nil
 }
 
-// HidesFiles reports whether an error of the disk keeps [Shelf.Describe] from naming more places than those that it gave.
-func (s *Shelf) HidesFiles(named group.List) bool {
+// HidesFiles reports whether an error of the disk keeps [Shelf.Describe] and [Shelf.Unlisted] from naming more places than those that they gave.
+func (s *Shelf) HidesFiles(named, unlisted group.List) bool {
 	r := &errorRecorder{file: s.file}
-	if head, _, err := readPlaces(r, s.ID); err != nil || head.Sealed() {
-		return err != nil && r.broken != nil
+	if head, listed, err := readPlaces(r, s.ID); head.Sealed() && err == nil {
+		return len(named) < len(listed)
+	} else if head.Sealed() {
+		kept, err := s.Unlisted()
+		return r.broken != nil && (err != nil || len(unlisted) < len(kept))
+	} else if err != nil {
+		return r.broken != nil
 	}
 	l, err := s.log()
 	return err == nil && slices.ContainsFunc(l.places().Without(named), func(p group.Place) bool {

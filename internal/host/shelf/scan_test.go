@@ -2,14 +2,12 @@ package shelf
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -268,9 +266,13 @@ func TestAnUnreadableLogHidesNoUnlistedSlot(t *testing.T) {
 	}
 	fsys.SetBadSectors(func(at int64) bool { return logAt <= at && at < listsAt })
 	r = r.restart(fsys, Options{})
-	var hidden error
-	if unlisted, err := r.shelf.Unlisted(); err == nil && len(unlisted) == 0 && !r.shelf.HidesFiles(r.List(0)) {
-		hidden = errors.New("the shelf says that it keeps nothing beyond its list")
+	if unlisted := must(r.shelf.Unlisted()); !slices.Equal(unlisted, r.List(1)) {
+		t.Errorf("without its log, the shelf keeps %v beyond its list", unlisted)
 	}
-	knownbug.Shows(t, "B781", hidden)
+	fsys.SetBadSectors(func(at int64) bool { return logAt <= at && at < SlotsAt })
+	if unlisted := must(r.shelf.Unlisted()); !slices.Equal(unlisted, r.List(0, 1)) || r.shelf.HidesFiles(nil, unlisted) || !r.shelf.HidesFiles(nil, nil) {
+		t.Errorf("without its log and list, the shelf keeps %v", unlisted)
+	}
+	fsys.SetBadSectors(func(at int64) bool { return logAt <= at })
+	r.want(ErrHidden, errOf(r.shelf.Unlisted()))
 }

@@ -113,6 +113,16 @@ func (s *Shelf) Slot(offset int64) (*slot.Stored, error) {
 	return s.slotsIn(servedFile{s}).at(offset)
 }
 
+// Lacks reports whether the disk shows, with no error of its own, that no whole slot begins at an offset.
+func (s *Shelf) Lacks(offset int64) bool {
+	r := &errorRecorder{file: s.file}
+	stored, err := s.slotsIn(r).at(offset)
+	if err == nil {
+		err = s.slotsIn(r).verify(group.Place{Offset: offset, Entry: stored.Entry})
+	}
+	return IsLoss(err) && r.broken == nil
+}
+
 // slots opens the slots of one shelf's file.
 type slots struct {
 	file  io.ReaderAt

@@ -124,7 +124,7 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	switch {
 	case owned && !seated:
 		return nil
-	case seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0:
+	case seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0 && !held.HidesFiles:
 	default:
 		if shelf, err = s.extrasOf(ctx, h, held.Shelf); errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound {
 			return nil
@@ -138,9 +138,11 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if err == nil && c.places+len(shelf.Kept) > maxExtras {
 		err = errors.New("the host keeps too many unlisted files for one inventory")
 	}
-	if err != nil {
+	if err != nil || shelf.Shown.Unreadable && len(shelf.Kept) == 0 {
 		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
 		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(held.Shelf.Group), ofAnother)...)
+	}
+	if err != nil {
 		if held.Trashed {
 			s.noteMissed(c, held.Shelf)
 		}

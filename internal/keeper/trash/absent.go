@@ -95,7 +95,9 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		asking, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 		defer cancel()
 		source := sources[i]
-		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, challenge.NewQuestion(source.Peer, group.ShelfID{Group: rec.ID, Index: source.Index}, files))
+		q := challenge.NewQuestion(source.Peer, group.ShelfID{Group: rec.ID, Index: source.Index}, files)
+		q.Strict = true
+		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, q)
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
 		seated[i] = source.Index < len(rec.Seats) && rec.Seats[source.Index].Host == host.Num
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {

@@ -29,6 +29,7 @@ type Question struct {
 	List   *group.Contents // if the packing list must be proved too
 	// Routine challenges are repeated every period, so their proofs may be abridged.
 	Routine bool
+	Strict  bool // see [api.Challenge]
 
 	toRevoked bool // it goes even to a host that has been revoked
 }
@@ -131,7 +132,7 @@ type borrowedAnswer struct {
 // call makes one call, and checks its answer. The roots of abridged proofs are left for the
 // caller to compare.
 func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, abridged bool) (a Answer, _ error) {
-	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Offsets: make([]int64, len(q.Places))}
+	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Strict: q.Strict, Offsets: make([]int64, len(q.Places))}
 	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
 	call.Limit, call.ToRevoked = answerSlack, q.toRevoked
 	for i, p := range q.Places {
