@@ -289,12 +289,13 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
 | [B773](b773-keepers-split-one-way-into-unequal-parts.md) | five keepers that are split one way all keep their work, and repair can stop | **open** |
 | [B774](b774-a-host-that-only-resting-keepers-reach.md) | a host that only resting keepers reach cannot be used, and repair can stop | **open** |
-| [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | **open** |
-| [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | **open** |
-| [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | **open** |
-| [B783](b783-an-unreadable-list-is-brought-back-for-ever.md) | trash with an unreadable packing list is brought back and dropped for ever | **open** |
+| [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | fixed |
+| [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | fixed |
+| [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | fixed |
+| [B783](b783-an-unreadable-list-is-brought-back-for-ever.md) | trash with an unreadable packing list is brought back and dropped for ever | fixed |
 | [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | **open** |
 | [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | fixed |
 | [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | fixed |
 | [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | **open** |
 | [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | **open** |
+| [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
