@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -264,23 +265,29 @@ func TestRevokedHostsAreRebuiltFromAfterALostCatalog(t *testing.T) {
 	}
 }
 
+// restoreWithoutRevokedFile stores a file after a backup, revokes and stops all its holders, and restores the keeper.
+func (s *swarm) restoreWithoutRevokedFile() (file, []*node) {
+	holders := s.awaitWhole(s.put(1000))
+	restore := s.backup(s.keeper)
+	f := s.put(1000)
+	s.refuseShelves(s.hostsBut(holders...)...)
+	for _, h := range holders {
+		s.revoke(h.self.ID())
+	}
+	s.wantReadNow(f)
+	stop(s.keeper)
+	stop(holders...)
+	restore()
+	s.keeper.restored = true
+	s.start(s.keeper)
+	return f, holders
+}
+
 // The backup has the file's group, so that is not made anew, and it lacks the file.
 func TestAFileThatOnlyRevokedHostsHoldOutlivesARestore(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		holders := s.awaitWhole(s.put(1000))
-		restore := s.backup(s.keeper)
-		f := s.put(1000)
-		s.refuseShelves(s.hostsBut(holders...)...)
-		for _, h := range holders {
-			s.revoke(h.self.ID())
-		}
-		s.wantReadNow(f)
-		stop(s.keeper)
-		stop(holders...)
-		restore()
-		s.keeper.restored = true
-		s.start(s.keeper)
+		f, holders := s.restoreWithoutRevokedFile()
 		s.addHosts(len(holders))
 		time.Sleep(time.Duration(s.deadline))
 		for _, h := range holders {
@@ -288,6 +295,21 @@ func TestAFileThatOnlyRevokedHostsHoldOutlivesARestore(t *testing.T) {
 		}
 		s.awaitWhole(f, holders...)
 		s.wantReadNow(f)
+	})
+}
+
+// As above, but the admin ends the wait before the hosts are back.
+func TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f, holders := s.restoreWithoutRevokedFile()
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		for _, h := range holders {
+			s.start(h)
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		knownbug.Shows(t, "B795", s.denial(f))
 	})
 }
 

@@ -25,3 +25,8 @@ A revoked host is still not told its public address. So one behind a router, or 
 `TestRevokedHostsAreRebuiltFromAfterALostCatalog` and `TestAFileThatOnlyRevokedHostsHoldOutlivesARestore` fail without the fix. `TestARevokedKeyCannotChangeItsHostsAddress` guards the record. The tester's case then passed in three runs of three.
 
 ## Attacked
+By a tester who wrote none of the fix, on real processes, at 2 of 5, with four or all five of a file's holders revoked. The catalog was erased or restored from a backup, and the hosts ran throughout or came back later.
+Every file was read, and rebuilt so that it could be read without them. So it was with three members through the steps of "A key is stolen", and the key could then be revoked. The build before the fix denied every file in the one erased case that was run on both.
+A revoked host with what a failed store had left brought back no group, and did not withhold `not_found`. No host that lies was run.
+
+One case is left, and is the same without the fix: a restored catalog has the group but not the file, and the wait is ended before the revoked holders are asked. See [B795](b795-revoked-hosts-after-the-wait-is-ended.md).

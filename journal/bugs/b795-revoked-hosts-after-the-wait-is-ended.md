@@ -1,0 +1,27 @@
+# B795: after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found`
+
+Status: open.
+
+## How it showed
+Found by a tester of the fix of [B733](b733-revoked-hosts-after-a-lost-catalog.md), on real processes at 2 of 5. The keeper was backed up, two more files joined a group, and all five of its holders were revoked.
+The keeper was restored before other hosts had their slots, and told the revocations again. The admin ran `end-wait` while the five were off, and then started them.
+The group's older files were rebuilt from them. The two newer ones stayed `not_found`, in two runs of two, and `status` warned of nothing.
+So they did in five runs of six in which the hosts were started some seconds before `end-wait`, which counted them as unheard.
+That breaks P16 and P35, and what `end-wait` prints: that such a file is `not_found` only until one of its hosts comes back.
+
+The files came back if the hosts were not revoked, or one of the five was not, or they had run for a proof period before `end-wait`, or the catalog had been erased rather than restored.
+The build before the fix of B733 does the same, so that fix should stay.
+
+## Cause
+What a revoked host keeps beyond a list is never recorded, so it withholds no `not_found`. It can only join the list, by `relist` in `keeper/recovery/spares.go`, and after the admin's word only in a group that lists nothing (`extrasOf` in `unlisted.go`).
+`end-wait` takes no last inventory of a revoked host, which is asked once a period.
+
+## What was tried
+No fix has been tried. To have `end-wait` ask the revoked hosts would help those that run. To list files on their proofs after the word would leave k revoked hosts the power of [B731](b731-a-league-after-a-lost-catalog.md) for ever.
+
+## Tests
+`TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper` is expected to fail.
+
+## Known issue
+If keepers are restored from a backup, a newer file whose holders have all been revoked can stay `not_found` after `end-wait`, even once they are back. Nothing is deleted.
+Have revoked hosts run for a proof period (20 minutes) before `end-wait`. If it is too late for that, start the keepers with `--restored` again, and wait as long.
