@@ -13,8 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -184,5 +186,49 @@ func TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork(t *testing.T) {
 		k := s.keepersByKey(5)
 		s.refuseCalls(k[:3], k[3:])
 		knownbug.Shows(t, "B773", s.bothWork(k[:3], k[3:]))
+	})
+}
+
+func TestOnlyOnePartOfFourKeepersKeepsItsWorkWhenOneOfTheUncalledPairRests(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(4)
+		s.makeRest(k[3])
+		s.refuseCalls(k[:2], k[2:])
+		knownbug.Shows(t, "B773", s.bothWork(k[:2], k[2:]))
+	})
+}
+
+func TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k, f := s.keepersByKey(4), s.put(ownGroup)
+		s.awaitIndexed(f)
+		stat := func(k *node) (api.FileReport, error) {
+			return api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), k.peer(), f.cid)
+		}
+		s.refuseCalls(k[:2], k[2:])
+		time.Sleep(2 * time.Duration(s.deadline))
+		if report, err := stat(k[2]); err != nil || report.State != api.FileWhole {
+			t.Fatalf("a keeper that works calls the file %q: %v", report.State, err)
+		}
+		var wrong error
+		if report, err := stat(k[0]); err == nil && report.State == api.FileUnavailable {
+			wrong = errors.New("it took the proofs that it has not heard of for overdue")
+		}
+		knownbug.Shows(t, "B775", wrong)
+	})
+}
+
+// Two sites have two keepers each, and only one link between them works.
+func TestOnlyOneOfTwoKeepersThatAreTwoRelaysApartKeepsItsWork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(4)
+		s.refuseCalls(k[:1], k[2:])
+		s.refuseCalls(k[1:2], k[3:])
+		s.refuseCalls(k[2:3], k[:1])
+		s.refuseCalls(k[3:], k[:2])
+		knownbug.Shows(t, "B776", s.bothWork(k[:1], k[3:]))
 	})
 }

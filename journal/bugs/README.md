@@ -287,8 +287,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
-| [B773](b773-keepers-split-one-way-into-unequal-parts.md) | five keepers that are split one way all keep their work, and repair can stop | **open** |
+| [B773](b773-keepers-split-one-way-into-unequal-parts.md) | four or more keepers that are split one way all keep their work, and repair can stop | **open** |
 | [B774](b774-a-host-that-only-resting-keepers-reach.md) | a host that only resting keepers reach cannot be used, and repair can stop | **open** |
+| [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md) | a keeper that is split off from the others calls whole files unavailable | **open** |
+| [B776](b776-keepers-that-are-two-relays-apart.md) | keepers that are two relays apart all keep their work, and repair can stop | **open** |
 | [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | fixed |
 | [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | fixed |
 | [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | fixed |

@@ -26,4 +26,14 @@ Such a host is passed on within about a grace of its return, and counts as gone 
 With no spare host it took 12 s, or 19 s if the host came back with an empty disk, and stores were taken.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes, with no spare host. Nothing was found. All 18 files were whole 14 to 21 s after the host's return, of a deadline of 48, in each of these (one run each):
+
+- The host came back at a new address.
+- Its keeper's calls to it were dropped, and its own calls arrived. That keeper was cut off from a second keeper too.
+- Only its keeper's packets of over 600 bytes were dropped.
+- It came back with an empty disk, and only one keeper of five reached it. `stat` did not call all files `whole` before their slots were back.
+- Three hosts of six came back, all cut off from one keeper.
+- There were only two keepers.
+- Both other keepers were of the previous release.
+
+Lying hosts, a stolen key and thousands of gone hosts were not tried.

@@ -20,4 +20,7 @@ None in messages. A third keeper can now delay calls to such a host, which had n
 `TestAShelfIsRebuiltOnAHostWhoseKeeperIsOutOfReachToo` in `internal/keeper` fails without the fix. On real processes, once each: the loss was repaired in 17 s, of a deadline of 48, and the host kept all of its 20 new seats.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes, with a deadline of 48 s. The loss was repaired in 17 s if the third keeper was of the previous release, and in 16 s if the host's own keeper was (one run each).
+With four keepers, of which one of the two possible relays could not reach the host either, it took 35, 29 and 16 s. The relay is drawn at random, so more such keepers could make a repair late. That was not run.
+
+The fix does not help a keeper that needs two relays to reach the host's keeper, which is [B776](b776-keepers-that-are-two-relays-apart.md).

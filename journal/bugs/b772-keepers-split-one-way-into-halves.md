@@ -30,4 +30,8 @@ The rule covers only halves. A one-way split into unequal parts is [B773](b773-k
 On real processes the loss was repaired in 13 s in both forms, of a deadline of 60 (one run each).
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes with four keepers and a deadline of 48 s. With the uncalled pair on the previous release, the other pair gave way, and the loss was repaired in 13 s.
+With one pair's ports closed to everyone else, a new host joined and the loss was repaired on it (one run each). Two faults showed, and neither is a reason to undo the fix:
+
+- If one of the uncalled pair rests, the parts are unequal, and repair stops. That is [B773](b773-keepers-split-one-way-into-unequal-parts.md), which so takes only four keepers.
+- A client that reaches only the pair that rests is told that whole files are `unavailable`. That is [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md). It showed without the fix too, but the fix makes it likelier.

@@ -1,10 +1,13 @@
-# B773: five keepers that are split one way all keep their work, and repair can stop
+# B773: four or more keepers that are split one way all keep their work, and repair can stop
 
 Status: open.
 
 ## How it showed
-Found by the author of the fix of [B772](b772-keepers-split-one-way-into-halves.md), in a test on fake time. It has not been run on real processes. Three keepers of five cannot call the other two, which can call them. All five keep their work,
+Found by the author of the fix of [B772](b772-keepers-split-one-way-into-halves.md), in a test on fake time. Three keepers of five cannot call the other two, which can call them. All five keep their work,
 and the three know nothing of the hosts of the two. In B772 that stopped repairs (P4, P50).
+
+A tester of that fix showed it on real processes with four keepers. One pair could not call the other, of which one rested. The only free host was the other's, and a holder died.
+6, 9 and 13 of 18 files were still short of a slot after two deadlines, in three runs of three. They were repaired 3 s after the links were mended. Without the cut the repair took 13 s.
 
 ## Cause
 The three are the larger part, so they work. The two hear everyone and see no split, and neither is uncalled, since each calls the other.
@@ -16,8 +19,8 @@ That is worse, and takes a simpler fault, so the change was not kept.
 B772's rule could be applied to parts of any size, but one stolen key could then make all other keepers rest, by listening and not answering. That was not run.
 
 ## Tests
-`TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork` in `internal/keeper` is an expected failure.
+`TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork` and `TestOnlyOnePartOfFourKeepersKeepsItsWorkWhenOneOfTheUncalledPairRests` in `internal/keeper` are expected failures.
 
 ## Known issue
-If most of five or more keepers cannot call the rest, which can call them and each other, all keep their work. The larger part then cannot use the hosts of the smaller, and a repair that needs one of those waits.
+If most of the working keepers cannot call the rest, which can call them and each other, all keep their work. It takes five keepers, or four if one of those that cannot be called rests. The larger part then cannot use the hosts of the smaller, and a repair that needs one of those waits.
 `status` does not name the links. Let every keeper reach every other keeper's port, or stop the keepers that cannot be called.
