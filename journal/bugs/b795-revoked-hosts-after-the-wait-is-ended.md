@@ -17,7 +17,11 @@ What a revoked host keeps beyond a list is never recorded, so it withholds no `n
 `end-wait` takes no last inventory of a revoked host, which is asked once a period.
 
 ## What was tried
-No fix has been tried. To have `end-wait` ask the revoked hosts would help those that run. To list files on their proofs after the word would leave k revoked hosts the power of [B731](b731-a-league-after-a-lost-catalog.md) for ever.
+Revoked hosts' proofs were let count after the word too, for any shelf that was labelled before the loss. The file was then read and rebuilt, in the test below.
+But two revoked hosts, at 2 of 4, then had a file of their own listed and copied to a new group, and withheld it. Its repairs were still failing after 35 tries. Revoking is what stops that,
+and after any lost catalog it would never again have done so. That was judged worse than this bug, which has a way out, and the change was not kept.
+
+To have `end-wait` ask the revoked hosts would help those that run. That was not tried.
 
 ## Tests
 `TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper` is expected to fail.
