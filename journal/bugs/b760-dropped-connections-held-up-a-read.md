@@ -20,4 +20,6 @@ More handshakes with a peer that was only slow. The first calls after such a dro
 `TestAReadGetsPastKeptConnectionsThatARouterHasDropped` in `client` fails without the fix. On real processes the same GET passed in 32 to 34 s, in three runs of three.
 
 ## Attacked
-Not yet. The tester also saw two stores take 310 s after a drop, once. Stores were not tried again.
+By a tester who wrote none of it, on real processes. Eight GETs at once after a drop all passed within 31 s, in two runs. Their bytes were compared in one, and were right.
+With only the connections to hosts dropped, a store passed in 45 s. With those to the keepers dropped too, it failed after 30 s, as it does with 6c635dc: [B787](b787-dropped-connections-fail-a-store.md).
+Drops between keepers and hosts were not tried, nor was the cost in handshakes measured.

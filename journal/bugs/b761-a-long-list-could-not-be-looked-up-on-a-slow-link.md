@@ -19,4 +19,5 @@ On such a link, each 256 files first lose about 30 s to the look-up that fails. 
 `TestVerifyLooksUpALongListOverASlowLink` in `client` fails without the fix. On real processes at 250 kbit/s, all 6,144 slots of the 256 files were proved in 439 s.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of it, on real processes at 250 kbit/s. The list had 240 stored files, and five IDs that were never stored, some at the edges of parts. One keeper of three was killed after 42 s, and the link was later freed.
+Every verdict was right, and in order. With all three killed, every file got "no keeper could answer", and none `not_found`. A part that fails also throws away the answers to the earlier parts of its 256 files.
