@@ -470,6 +470,23 @@ var cases = []struct {
 		s.seats(15, "a", "b", "c")
 		s.givenByThief().dies(49).status(30.1)
 	}},
+	{"even if an earlier report did not", "counted", func(s *story) {
+		s.seats(12, "", "b", "c")
+		s.seats(15, "a", "b", "c")
+		s.givenByThief().dies(49).status(30.1)
+	}},
+	{"or if the only report is from before the slot came", "counted", func(s *story) {
+		s.seats(5, "", "b", "c")
+		s.givenByThief().dies(49).status(30.1)
+	}},
+	{"or is of another group", "counted", func(s *story) {
+		s.seats(145, "x", "y", "z").CID = "late"
+		s.givenByThief().dies(49).status(30.1)
+	}},
+	{"or if there was no thief", "counted", func(s *story) {
+		s.seats(15, "", "b", "c")
+		s.dies(49).status(30.1)
+	}},
 	{"or status says that it is behind", "", func(s *story) { s.dies(49).warn(30.1) }},
 	{"but not if it only warns of a charge", "counted", func(s *story) { s.dies(49).warnOfCharges(30.1) }},
 	{"which covers a host that fails its readers", "repaired liars-caught", func(s *story) { s.trickles().warnOfCharges(60) }},
