@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // crowdBehind restores 20 files over a thin link, which takes them 100 s. While there are fetches, its
-// router delays a keeper's answer by queue. It returns an error if more were in flight than the link bears.
-func crowdBehind(t *testing.T, queue, timeout time.Duration) error {
+// router delays a keeper's answer by queue. The keeper is paused for away at the start.
+// It returns an error if more were in flight than the link bears.
+func crowdBehind(t *testing.T, queue, timeout, away time.Duration) error {
 	const files, roundTrip, each = 20, 20 * time.Millisecond, 10 * time.Second
 	m, began := &memory{}, time.Now()
 	var items []Item
@@ -36,7 +38,7 @@ func crowdBehind(t *testing.T, queue, timeout time.Duration) error {
 		}),
 		Received: func() int64 { return int64(time.Since(began).Seconds()) * thinLinkRate },
 		Echo: func(ctx context.Context) error {
-			if pause.For(ctx, roundTrip); inFlight.Load() > 0 {
+			if pause.For(ctx, max(away-time.Since(began), 0)+roundTrip); inFlight.Load() > 0 {
 				pause.For(ctx, queue)
 			}
 			return ctx.Err()
@@ -50,9 +52,15 @@ func crowdBehind(t *testing.T, queue, timeout time.Duration) error {
 }
 
 func TestARestoreStaysNarrowBehindAShortQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 150*time.Millisecond, time.Hour)) })
+	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 150*time.Millisecond, time.Hour, 0)) })
 }
 
 func TestARestoreThatGetsOnStaysNarrowUntilItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 2*promptAnswer, 2*time.Minute)) })
+	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 2*promptAnswer, 2*time.Minute, 0)) })
+}
+
+func TestARestoreStaysNarrowThoughItsFirstAnswerWasLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, "B767", crowdBehind(t, 150*time.Millisecond, time.Hour, 2*time.Second))
+	})
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type stuckList struct {
 	link    int64 // the bytes a second that arrive
 	echo    time.Duration
 	timeout time.Duration
+
+	laterEcho time.Duration // is added to echo after the first second
 }
 
 // restore returns an error unless the healthy file comes within a limit.
@@ -53,7 +56,13 @@ func (l stuckList) restore(t *testing.T, limit time.Duration) error {
 			return nil, rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
 		}),
 		Received: func() int64 { return int64(time.Since(began).Seconds()) * l.link },
-		Echo:     func(ctx context.Context) error { pause.For(ctx, l.echo); return ctx.Err() },
+		Echo: func(ctx context.Context) error {
+			if time.Since(began) >= time.Second {
+				pause.For(ctx, l.laterEcho)
+			}
+			pause.For(ctx, l.echo)
+			return ctx.Err()
+		},
 		Report: func(r Result) {
 			if r.Err == nil && time.Since(began) <= limit {
 				late = nil
@@ -199,5 +208,44 @@ func TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry(t *testing.T) {
 		}
 		check(t, job.Run(ctx, items, t.TempDir()))
 		knownbug.Shows(t, "B696", broken)
+	})
+}
+
+// A restore may begin with a keeper that is near, and have to go on with one that is not.
+func TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow(t *testing.T) {
+	const far, timeout = 2 * queueDelay, 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		check(t, stuckList{stuck: 40, echo: far, timeout: timeout}.restore(t, timeout))
+		knownbug.Shows(t, "B766", stuckList{stuck: 40, laterEcho: far, timeout: timeout}.restore(t, timeout))
+	})
+}
+
+// The command prints a line for each failure, but only counts the files that were not tried.
+func TestFilesThatTheTimeoutLeftNoTurnAreNotTried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, failed := &memory{}, 0
+		var items []Item
+		for i := range 10 * restoreWidth {
+			items = append(items, Item{Path: fmt.Sprint(i), CID: m.add("content")})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		job := &Restore{
+			Source: sourceFunc(func(ctx context.Context, _ client.Stored) (File, error) {
+				<-ctx.Done()
+				return nil, rpc.Errorf(rpc.Unavailable, "the file had not arrived yet")
+			}),
+			Report: func(r Result) {
+				if !errors.Is(r.Err, ErrNotTried) {
+					failed++
+				}
+			},
+		}
+		check(t, job.Run(ctx, items, t.TempDir()))
+		var broken error
+		if failed > restoreWidth {
+			broken = fmt.Errorf("%d files were reported as tried, though at most %d had a turn", failed, restoreWidth)
+		}
+		knownbug.Shows(t, "B768", broken)
 	})
 }
