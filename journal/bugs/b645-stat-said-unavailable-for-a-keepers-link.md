@@ -34,7 +34,9 @@ No slot went back to `held` while it was dead or overwritten. `whole` was said o
 
 The client's change was attacked by another tester, on real processes at 4 of 6 and 5 of 6, with the earlier client beside it. With one keeper of three cut off it never said `unavailable`, where the earlier one did in 30 of 102 runs.
 Nor did it with a host paused as well, or with two keepers whose packets to the hosts were dropped. But two keepers whose connections are refused at once can agree before the third answers: 27 of 101 runs then said `unavailable` of a file that `get` read.
-The client then stopped at two that agreed. With the three seconds more, none of 102 runs of that case said so, where 6c635dc did in 46. That last change has not been attacked.
+The client then stopped at two that agreed. With the three seconds more, none of 102 runs of that case said so, where 6c635dc did in 46.
+A third tester ran that case again: none of 102 runs said `unavailable`, and 27 did before that last change. Nor did any of 102 with one keeper cut off. With three hosts of six killed and each keeper paused in turn,
+at a deadline of 120 s, it rightly said `unavailable` in 3 to 11 s, and at once with a keeper killed. The new test passed 500 runs.
 With three hosts of six killed and a keeper paused it said `unavailable`, rightly, but took up to 36 s at the default deadline.
 
 ## Known issue

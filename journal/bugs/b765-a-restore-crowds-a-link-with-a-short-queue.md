@@ -27,10 +27,12 @@ In B695's case, 100 healthy files behind ten on slow hosts still came in 2.2 s.
 A restore begins with two empty look-ups. If no keeper answers them, that takes a second, or an eighth of the timeout if that is less, and the limit stays at 250 ms.
 If a keeper's answers later slow by over 50 ms for another reason, the restore takes its link to be full: it widens more slowly behind slow hosts, and files on silent hosts do not give way ([B696](b696-sixteen-stuck-files-stop-a-restore.md)).
 Where both hosts and keepers are slow, but files keep ending, it now stays narrow to the end.
-We expect a link to be crowded still if its queue holds under 50 ms, or if it is already full when the restore begins. Neither was tried.
+We expect a link to be crowded still if its queue holds under 50 ms, which was not tried.
 
 ## Tests
 `TestARestoreStaysNarrowBehindAShortQueue` and `TestARestoreThatGetsOnStaysNarrowUntilItsTimeout`, in `internal/app/bulk`, fail without the fix.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. The 20 files all came in 120 s through the queue of 6 kB, and in 119 s through one of 3 kB (123 s with 6c635dc).
+The cost to files on silent hosts is real, and one keeper's death can bring it about: that is [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md). After a start on a busy link or with a paused keeper, the link is still crowded: that is [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md).
+The new tests passed 200 runs, and the package's tests three with the race detector.

@@ -30,4 +30,5 @@ Hosts that take well over ten seconds are still taken for silent, so their files
 `TestTwoFilesOnSilentHostsStopNoneOnLateHosts`, in `internal/app/bulk`, fails without the fix.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. In the first case, 142 late files came in 50 s, and none before the fix. With `--timeout 40s`, 109 came. Without the two files, 119 came in 40 s, and 123 before the fix.
+Behind six files on silent hosts the late ones began about ten seconds later, and 184 had come after 70 s (179 with 6c635dc). Each was run once. Hosts that are over ten seconds late were not tried. The test passed 200 runs.

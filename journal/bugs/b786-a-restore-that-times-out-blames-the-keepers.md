@@ -21,4 +21,5 @@ If the keepers all fail in the last three seconds of the timeout, they are not b
 `TestAFetchThatHadNoTimeBlamesNoKeeper` and `TestAFetchBlamesKeepersOnlyOnceTheirAnswerIsOverdue`, in `client`, fail without the fix. The second also checks that silent keepers are still blamed.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. On a healthy swarm no run blamed a keeper, where each did before the fix. With all three keepers paused or killed, before the command or seven seconds before its timeout,
+they were blamed as before, for one file and for a list. But the rest of a long list is now printed file by file: that is [B768](b768-a-restore-that-times-out-prints-every-file-left.md). The new tests passed 500 runs, and the package's tests two with the race detector.

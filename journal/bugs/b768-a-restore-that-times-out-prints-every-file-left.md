@@ -1,0 +1,20 @@
+# B768: a restore that runs out of time prints a line for every file that is left
+
+Status: open.
+
+## How it showed
+Found by the tester of the fix of [B786](b786-a-restore-that-times-out-blames-the-keepers.md), which caused it, on real processes, with no fault. It breaks no listed promise.
+`get --list --timeout 3s` of 300,000 files printed about 295,000 lines on standard error, and ended a second later than before. Before that fix, and with 6c635dc, it printed 96 to 225 lines.
+Four runs with 40,000 files printed over 39,000 lines each, against 121 to 270. The exit status and the summary are right. An interruption still prints 13 lines.
+
+## Cause
+A restore gave up on the rest of its list after 16 failures in a row that blamed the keepers, and such files are only counted (`find` in `bulk/restore.go`). The false blame set that off at a timeout. Nothing does now.
+
+## Fix
+None was tried. A file whose turn comes after the timeout could be reported as not tried. B786's fix should stay, since the lines are now true.
+
+## Tests
+Expected failure: `TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`.
+
+## Known issue
+When `--timeout` ends, `get --list` prints a "timed out" line for each file that it had not reached, and these can bury the real failures. Nothing is lost. Read the summary at the end, and run the same command again.
