@@ -23,4 +23,6 @@ A host whose proof misses every round is still blamed, since the client cannot t
 On real processes the gateway's uploads added no slot in six rounds of six. Nor did `put` of 16 files at 150 kbit/s, whether they lay in one group or two.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of it, on real processes. A gateway on 1 Mbit/s was given 40 duplicates of 100 kB at once. They added no slot, whether they lay in one group or five, and all passed `verify`.
+With one of their hosts paused, only 1 and 3 of them were acknowledged within six minutes, in two runs, and those passed `verify`. The fix is not the cause: without it 1 was, with 6c635dc none, and of 40 new files on sound hosts 2.
+That fits the cost of [B423](b423-uploads-crowd-a-gateways-slow-uplink.md). The callers then hung up, so it is not known whether the rest would have been stored. Hosts that answer slowly on purpose were not tried.
