@@ -23,4 +23,5 @@ A host still logs nothing when an error of the disk stops `untrash`, and counts 
 `TestAPassingReadErrorDestroysNoPurgedSlot` in `host/shelf`, which failed without the fix. On real processes the slot was whole after an error in `untrash` (15 MiB) and in `purge` (1.5 MiB), in one run of each.
 
 ## Attacked
-Not yet.
+A tester ran 53 rounds of `purge` and `untrash` on real processes, with slots of 1.5 and 15 MiB. From 1% to 10% of the host's reads failed, in some rounds its writes too, and it was often killed before the last `untrash`. The slot was whole after every round.
+It also came back after an error in mid-move that was followed by one in the head of its file, or by a start of the previous release.

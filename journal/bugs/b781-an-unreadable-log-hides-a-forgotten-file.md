@@ -24,4 +24,8 @@ While a shelf's list cannot be read, `status` counts its slots as unlisted, and 
 On real processes the file was read while the errors lasted, in each of the three cases that had shown the bug.
 
 ## Attacked
-Not yet.
+A tester repeated the case on real processes. With errors in the log and list the file was read, under a keeper of the previous release too. With errors in all but the head it was `unavailable`, `status` named the hosts, `purge` refused, and it was read once they had passed.
+With errors in the lists of four seated shelves, `purge` offered no listed slot, under either version of the keeper.
+
+The fix needs both sides upgraded. The file was `not_found` while the errors lasted with hosts of the previous release (one run), and with its keeper if the errors hit the slots too (two runs).
+A log and list that read as zeros, with no error, still hide the file: [B798](b798-a-blank-log-hides-a-forgotten-file.md).

@@ -21,4 +21,5 @@ A challenge has a new field. A host of an earlier version ignores it, so the bug
 `TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper`, which failed without the fix. On real processes the file stayed listed and `unavailable`, with errors on all of four shelves and in the slots of three.
 
 ## Attacked
-Not yet.
+A tester tried it on real processes. A file stayed listed when errors hit its slots on three hosts, in a group with a readable file and spare hosts, and the command named those three. A file whose slots had been overwritten on three hosts was still struck out.
+With hosts of the previous release the bug showed, as the cost says, and the file was listed again once the errors had passed.

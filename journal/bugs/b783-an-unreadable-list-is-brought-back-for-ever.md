@@ -20,4 +20,5 @@ None beyond that of B781.
 `TestTrashWithAnUnreadableListIsNotBroughtBackForEver` in `keeper`, which failed without the fix. On real processes there was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
 
 ## Attacked
-Not yet.
+A tester repeated the case on real processes under a keeper of the previous release. There was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
+With errors in all but the head, under the new keeper, the hosts kept their shelves and were not called safe, and the file was read once the errors had passed.

@@ -2,12 +2,14 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -275,4 +277,22 @@ func TestAnUnreadableLogHidesNoUnlistedSlot(t *testing.T) {
 	}
 	fsys.SetBadSectors(func(at int64) bool { return logAt <= at })
 	r.want(ErrHidden, errOf(r.shelf.Unlisted()))
+}
+
+// As above, but the log reads as zeros, with no error.
+func TestABlankLogHidesNoUnlistedSlot(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 5000).putAll().prove(0, 1)
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	if len(must(r.shelf.Unlisted())) != 1 {
+		t.Fatal("the second slot is not kept")
+	}
+	must(r.shelf.file.WriteAt(make([]byte, listsAt-logAt), logAt))
+	r = r.restart(fsys, Options{})
+	r.want(nil, r.shelf.slotsIn(r.shelf.file).verify(r.Slots[1].Place))
+	var hidden error
+	if unlisted, err := r.shelf.Unlisted(); err == nil && len(unlisted) == 0 && !r.shelf.HidesFiles(r.List(0), nil) {
+		hidden = errors.New("the shelf says that it keeps nothing beyond its list")
+	}
+	knownbug.Shows(t, "B798", hidden)
 }
