@@ -306,3 +306,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | **open** |
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
 | [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | **open** |
+| [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | **open** |
