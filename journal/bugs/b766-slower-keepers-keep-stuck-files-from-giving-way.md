@@ -1,6 +1,6 @@
 # B766: once the keepers answer 50 ms slower, files on silent hosts stop a restore again
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by the tester of the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), which caused it and names it as a cost, on real processes (P15). A list had 40 files with three of their four hosts paused,
@@ -16,14 +16,16 @@ One keeper's death is enough. With one near keeper and two that were 100 ms away
 Of the restores beside them from before the fix, all eight got all 100 with the kill. Two of eight got none without it, on a busy machine, and why was not found out.
 
 ## Cause
-A restore times a keeper's answer once, at its start (`promptLimit` in `bulk/fetchwindow.go`). Fetches give way only after an answer that is less than 50 ms slower than that, whichever keeper gave it.
+A restore times a keeper's answer once, at its start (`promptLimit` in `bulk/fetchwindow.go`). Fetches gave way only after an answer that was less than 50 ms slower than that, whichever keeper gave it.
 
 ## Fix
-None was tried. The measured limit could govern widening alone, and 250 ms giving way, which also needs an idle link. B765's fix should stay: 6c635dc is no better here, and without that fix a thin link does worse than with 6c635dc, with no fault.
+The measured limit governs widening alone. Fetches give way after any answer within 250 ms, as before B765's fix, since that also needs an idle link.
+
+## Cost
+None known.
 
 ## Tests
-Expected failure: `TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`.
+`TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix.
 
-## Known issue
-If the keepers' answers become over 50 ms slower during `get --list`, as when a near keeper dies and a far one takes over, then 16 files on silent hosts hold up the files after them, and `--timeout` can end first.
-Nothing is lost. Run the same command again: it times the keepers anew.
+## Attacked
+Nobody has tried to break this fix.

@@ -1,6 +1,6 @@
 # B768: a restore that runs out of time prints a line for every file that is left
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by the tester of the fix of [B786](b786-a-restore-that-times-out-blames-the-keepers.md), which caused it, on real processes, with no fault. It breaks no listed promise.
@@ -8,13 +8,16 @@ Found by the tester of the fix of [B786](b786-a-restore-that-times-out-blames-th
 Four runs with 40,000 files printed over 39,000 lines each, against 121 to 270. The exit status and the summary are right. An interruption still prints 13 lines.
 
 ## Cause
-A restore gave up on the rest of its list after 16 failures in a row that blamed the keepers, and such files are only counted (`find` in `bulk/restore.go`). The false blame set that off at a timeout. Nothing does now.
+A restore gave up on the rest of its list after 16 failures in a row that blamed the keepers, and such files are only counted (`find` in `bulk/restore.go`). The false blame set that off at a timeout. After B786's fix nothing did.
 
 ## Fix
-None was tried. A file whose turn comes after the timeout could be reported as not tried. B786's fix should stay, since the lines are now true.
+A file whose first turn comes after the timeout is reported as not tried, and so is only counted. It is still `unavailable`, and still has its line with `--json`.
+
+## Cost
+None.
 
 ## Tests
-Expected failure: `TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`.
+`TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`, fails without the fix.
 
-## Known issue
-When `--timeout` ends, `get --list` prints a "timed out" line for each file that it had not reached, and these can bury the real failures. Nothing is lost. Read the summary at the end, and run the same command again.
+## Attacked
+Nobody has tried to break this fix.

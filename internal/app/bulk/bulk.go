@@ -17,7 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
-// ErrNotTried marks the files that were spared a wait that others had had in vain.
+// ErrNotTried marks the files that were spared a wait that others had had in vain, or whose turn came too late.
 var ErrNotTried = errors.New("not tried")
 
 // Result is what became of one file.

@@ -46,7 +46,8 @@ type fetchWindow struct {
 	inFlight int
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
-	prompt   bool      // a keeper has answered promptly since then
+	prompt   bool      // a keeper has answered since then about as soon as on an idle link
+	heard    bool      // or within promptAnswer, since it may be a farther keeper than the one that was timed
 
 	halfTime time.Time     // of the timeout; zero if there is none
 	stuck    time.Duration // after that, it opens fully if no fetch has ended for this long
@@ -108,9 +109,10 @@ func promptLimit(ctx context.Context, echo func(context.Context) error) time.Dur
 // probe times a keeper's answer every second while the window holds fetches back, until ctx ends.
 func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error, limit time.Duration) {
 	for echo != nil && pause.For(ctx, time.Second) {
-		if began := time.Now(); w.holdsBack() && echo(ctx) == nil && time.Since(began) < limit {
+		if began := time.Now(); w.holdsBack() && echo(ctx) == nil {
+			took := time.Since(began)
 			w.mu.Lock()
-			w.prompt = true
+			w.prompt, w.heard = w.prompt || took < limit, w.heard || took < promptAnswer
 			w.mu.Unlock()
 		}
 	}
@@ -139,7 +141,7 @@ func (w *fetchWindow) observe(bytes int64) {
 	defer w.changed.Broadcast()
 	if bytes >= idleLink {
 		w.received = time.Now()
-	} else if w.prompt && w.stalledFor() >= stallTime {
+	} else if w.heard && w.stalledFor() >= stallTime {
 		w.giveWay()
 	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
@@ -152,7 +154,7 @@ func (w *fetchWindow) observe(bytes int64) {
 	case borne < w.width && !w.quick:
 		w.width = max(w.width-1, narrowest)
 	}
-	w.quick, w.prompt = false, false
+	w.quick, w.prompt, w.heard = false, false, false
 }
 
 // giveWay ends the fetches that have not found their files. The oldest stay, in case all hosts are only slow to answer.

@@ -220,11 +220,15 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	return size, false, err
 }
 
+var errOutOfTime = rpc.Errorf(rpc.Unavailable, "the time had run out")
+
 // find gives up on the rest of the list once as many fetches as may be in flight
-// have waited for a keeper in vain.
+// have waited for a keeper in vain, or the time is up.
 func (r *Restore) find(ctx context.Context, d *download) (file File, err error) {
 	if r.unanswered.Load() >= restoreWidth {
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)
+	} else if ctx.Err() == context.DeadlineExceeded && d.err == nil && !d.gaveWay {
+		return nil, fmt.Errorf("%w, since %w", ErrNotTried, errOutOfTime)
 	}
 	find := func(ctx context.Context) (File, error) {
 		return r.Source.Find(ctx, client.Stored{CID: d.CID, Root: d.Root})

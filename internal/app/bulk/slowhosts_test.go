@@ -216,7 +216,7 @@ func TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow(t *testing.T) {
 	const far, timeout = 2 * queueDelay, 30 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		check(t, stuckList{stuck: 40, echo: far, timeout: timeout}.restore(t, timeout))
-		knownbug.Shows(t, "B766", stuckList{stuck: 40, laterEcho: far, timeout: timeout}.restore(t, timeout))
+		check(t, stuckList{stuck: 40, laterEcho: far, timeout: timeout}.restore(t, timeout))
 	})
 }
 
@@ -242,10 +242,8 @@ func TestFilesThatTheTimeoutLeftNoTurnAreNotTried(t *testing.T) {
 			},
 		}
 		check(t, job.Run(ctx, items, t.TempDir()))
-		var broken error
 		if failed > restoreWidth {
-			broken = fmt.Errorf("%d files were reported as tried, though at most %d had a turn", failed, restoreWidth)
+			t.Errorf("%d files were reported as tried, though at most %d had a turn", failed, restoreWidth)
 		}
-		knownbug.Shows(t, "B768", broken)
 	})
 }
