@@ -24,7 +24,7 @@ func (h *history) known(s record.Span) time.Duration {
 // is silent is gone after a grace, and status has half as long again to say so.
 // Any other loss waits a period for its challenge, and a grace for the answer.
 func (h *history) noticeable(g gap, t record.Time) bool {
-	if h.challengedBy(g, t) {
+	if h.known(record.Span{From: g.From, To: t}) > h.run.Deadline*2/3+h.grace*3/2 {
 		return true
 	}
 	silence := g.From
@@ -40,27 +40,6 @@ func (h *history) noticeable(g gap, t record.Time) bool {
 		silence = max(silence, down[i].From)
 	}
 	return h.known(record.Span{From: silence, To: t}) > 2*h.grace
-}
-
-// challengedBy reports whether a gap has waited by t for its challenge, and for the answer.
-func (h *history) challengedBy(g gap, t record.Time) bool {
-	return h.known(record.Span{From: g.From, To: t}) > h.run.Deadline*2/3+h.grace*3/2
-}
-
-// awaitsChallenge reports whether a gap's slot had gone to a host by a stolen key's order, and the challenge of its seat is not due by t.
-// That host's silence tells the keepers nothing. A report since must show that it had no seat, and none by t that it had.
-func (h *history) awaitsChallenge(g gap, t record.Time) bool {
-	return !h.challengedBy(g, t) && slices.ContainsFunc(g.placing.holdings[g.index], func(c *holding) bool {
-		if !c.perhaps().Touches(record.Span{From: g.From, To: t}) || !h.struck(c.shelf, c.came, record.Misled) {
-			return false
-		}
-		reports := slices.DeleteFunc(slices.Clone(h.Seats), func(s record.Seats) bool {
-			return len(s.Hosts) != h.run.N || !slices.ContainsFunc(h.acksOf[s.CID], func(a ack) bool { return a.Copy.Group == c.group })
-		})
-		seated := func(s record.Seats) bool { return s.Hosts[g.index] == c.host }
-		return slices.ContainsFunc(reports, func(s record.Seats) bool { return s.From > c.came.To && !seated(s) }) &&
-			!slices.ContainsFunc(reports, func(s record.Seats) bool { return s.From <= t && seated(s) })
-	})
 }
 
 // datedGaps returns the gaps as status must date them. A slot that a host rebuilt in its first return was whole, on a
@@ -113,7 +92,7 @@ func checkCounted(h *history, f *Finding) {
 	gaps, told := h.datedGaps(), toldGaps{}
 	for _, r := range h.Reports {
 		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
-			return !h.noticeable(g, r.From) || h.awaitsChallenge(g, r.From) || h.forgotten(g.placing, r.Span) || h.awaitsProbe(r, g)
+			return !h.noticeable(g, r.From) || h.forgotten(g.placing, r.Span) || h.awaitsProbe(r, g)
 		})
 		if len(due) == 0 {
 			continue

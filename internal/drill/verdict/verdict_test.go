@@ -457,36 +457,6 @@ var cases = []struct {
 	{"a dead host's slot is not counted yet", "", func(s *story) { s.dies(49).status(29.9) }},
 	{"nor after two graces", "counted", func(s *story) { s.dies(49).status(30.1) }},
 	{"it is counted", "", func(s *story) { s.dies(49).status(30.1).Lost = 1 }},
-	{"it need not be yet, if a thief gave the host its slot and it has no seat", "", func(s *story) {
-		s.seats(15, "", "b", "c")
-		s.givenByThief().dies(49).status(30.1)
-	}},
-	{"but must if no report shows that", "counted", func(s *story) { s.givenByThief().dies(49).status(30.1) }},
-	{"and after a period, and a grace and a half", "counted", func(s *story) {
-		s.seats(15, "", "b", "c")
-		s.givenByThief().dies(49).status(47.6)
-	}},
-	{"and after two graces, if stat gave it the seat", "counted", func(s *story) {
-		s.seats(15, "a", "b", "c")
-		s.givenByThief().dies(49).status(30.1)
-	}},
-	{"even if an earlier report did not", "counted", func(s *story) {
-		s.seats(12, "", "b", "c")
-		s.seats(15, "a", "b", "c")
-		s.givenByThief().dies(49).status(30.1)
-	}},
-	{"or if the only report is from before the slot came", "counted", func(s *story) {
-		s.seats(5, "", "b", "c")
-		s.givenByThief().dies(49).status(30.1)
-	}},
-	{"or is of another group", "counted", func(s *story) {
-		s.seats(145, "x", "y", "z").CID = "late"
-		s.givenByThief().dies(49).status(30.1)
-	}},
-	{"or if there was no thief", "counted", func(s *story) {
-		s.seats(15, "", "b", "c")
-		s.dies(49).status(30.1)
-	}},
 	{"or status says that it is behind", "", func(s *story) { s.dies(49).warn(30.1) }},
 	{"but not if it only warns of a charge", "counted", func(s *story) { s.dies(49).warnOfCharges(30.1) }},
 	{"which covers a host that fails its readers", "repaired liars-caught", func(s *story) { s.trickles().warnOfCharges(60) }},
@@ -1357,11 +1327,4 @@ func TestAnEmptyRecordDoesNotPass(t *testing.T) {
 	if _, err := Judge(new(record.Record), 0); err == nil {
 		t.Error("judged a record with no run")
 	}
-}
-
-// givenByThief has a take a stolen key's order as it gains its slot.
-func (s *story) givenByThief() *story {
-	s.fault("a", 9, 10, record.Misled)
-	s.Faults[len(s.Faults)-1].Groups = []string{"g"}
-	return s
 }
