@@ -25,7 +25,7 @@ The measured limit governs widening alone. Fetches give way after any answer wit
 None known.
 
 ## Tests
-`TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix.
+`TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix. In the tester's first case, all 100 healthy files now came (one run).
 
 ## Attacked
 Nobody has tried to break this fix.
