@@ -269,6 +269,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | **open** |
+| [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores is kept twice if its group is slow to open | **open** |
 | [B740](b740-a-handover-through-a-chain-of-strays.md) | a handover through a chain of strays could put a file on one host fewer | fixed |
 | [B741](b741-a-called-off-rebuild-was-not-read.md) | readers were not told of a rebuilt shelf whose move had been called off | fixed |
 | [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
@@ -284,9 +285,9 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B762](b762-a-slow-link-had-duplicates-stored-again.md) | on a slow link, files that the swarm had were stored again | fixed |
 | [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | **open** |
 | [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md) | a restore crowded a slow link whose router has a short queue | fixed |
-| [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md) | once the keepers answer 50 ms slower, files on silent hosts stop a restore again | **open** |
+| [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md) | once the keepers answer 50 ms slower, files on silent hosts stop a restore again | fixed |
 | [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a busy link, or with a paused keeper, crowds a slow link to its end | **open** |
-| [B768](b768-a-restore-that-times-out-prints-every-file-left.md) | a restore that runs out of time prints a line for every file that is left | **open** |
+| [B768](b768-a-restore-that-times-out-prints-every-file-left.md) | a restore that runs out of time prints a line for every file that is left | fixed |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
