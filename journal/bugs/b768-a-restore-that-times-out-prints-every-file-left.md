@@ -17,7 +17,7 @@ A file whose first turn comes after the timeout is reported as not tried, and so
 None.
 
 ## Tests
-`TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`, fails without the fix.
+`TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`, fails without the fix. The tester's case then printed 29 and 30 lines.
 
 ## Attacked
 Nobody has tried to break this fix.
