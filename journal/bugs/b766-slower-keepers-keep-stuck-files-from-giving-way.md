@@ -28,4 +28,6 @@ None known.
 `TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix. In the tester's first case, all 100 healthy files now came (one run).
 
 ## Attacked
-Nobody has tried to break this fix.
+A tester who wrote none of it had six minutes, on real processes. With the near keeper killed, eight restores of eight got every healthy file, where 6c635dc got none.
+But with that keeper left running and two others 100 ms away, **16 of 24 got none**, as did all eight of 6c635dc's. The cause was not found, and the case is now among the known issues of [B696](b696-sixteen-stuck-files-stop-a-restore.md).
+The changed test was read, and is as strict.

@@ -20,4 +20,5 @@ None.
 `TestFilesThatTheTimeoutLeftNoTurnAreNotTried`, in `internal/app/bulk`, fails without the fix. The tester's case then printed 29 and 30 lines.
 
 ## Attacked
-Nobody has tried to break this fix.
+A tester who wrote none of it had six minutes, on real processes, and every exit status was right. Once, with the keeper paused and a timeout of 200 ms, the summary named a file that was not tried, and left out the advice about keepers.
+The changed test was read, and is as strict.
