@@ -38,5 +38,5 @@ with or without two files on paused hosts. No host was called slow for a fetch t
 
 ## Known issue
 `get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.
-Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer, or 50 ms longer than at the start, or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
+Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
 With some keepers 100 ms away, such files often held up the rest on real processes too. Why is not known, and no test shows that case.

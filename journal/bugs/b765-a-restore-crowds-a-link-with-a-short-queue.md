@@ -25,7 +25,7 @@ In B695's case, 100 healthy files behind ten on slow hosts still came in 2.2 s.
 
 ## Cost
 A restore begins with two empty look-ups. If no keeper answers them, that takes a second, or an eighth of the timeout if that is less, and the limit stays at 250 ms.
-If a keeper's answers later slow by over 50 ms for another reason, the restore takes its link to be full: it widens more slowly behind slow hosts, and files on silent hosts do not give way ([B696](b696-sixteen-stuck-files-stop-a-restore.md)).
+If a keeper's answers later slow by over 50 ms for another reason, the restore takes its link to be full: it widens more slowly behind slow hosts. Files on silent hosts did not give way then either, until B766 was fixed.
 Where both hosts and keepers are slow, but files keep ending, it now stays narrow to the end.
 We expect a link to be crowded still if its queue holds under 50 ms, which was not tried.
 
