@@ -14,8 +14,8 @@ import (
 )
 
 // Set is what the network's key alone decides: who the keepers and members are, how new
-// files are coded, and the deadline. A node obeys the newest that it has seen,
-// so no keeper can change any of these, and one that is removed can order nothing.
+// files are coded, the deadline, and which hosts may have which seats. A node obeys the newest that it
+// has seen, so no keeper can change any of these, and one that is removed can order nothing.
 type Set struct {
 	Number       uint64            `cbor:"1,keyasint"` // counts from 1
 	Keepers      []ID              `cbor:"2,keyasint"`
@@ -23,6 +23,10 @@ type Set struct {
 	Deadline     settings.Deadline `cbor:"4,keyasint"`
 	EarlierCodes []erasure.Code    `cbor:"5,keyasint"` // of earlier sets, which stored groups may still have
 	Members      int               `cbor:"6,keyasint"` // so many of the first Keepers vote on the catalog
+	// Closed means that most seats are for invited hosts; see [Set.InvitedSeats]. A set without it is open.
+	Closed bool `cbor:"7,keyasint,omitempty"`
+	// RevokedInvitations is in rising order. Their hosts are guests.
+	RevokedInvitations []InvitationID `cbor:"8,keyasint,omitempty"`
 }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.
@@ -39,6 +43,9 @@ func (Set) Purpose() string { return "holdfast set v1" }
 
 // MaxKeepers keeps a set small enough to go with any message.
 const MaxKeepers = 256
+
+// MaxRevokedInvitations does the same. Each takes 9 bytes.
+const MaxRevokedInvitations = 1024
 
 // SignedSet is the network key's signature of a [Set], and then the set in
 // deterministic CBOR. It has no certificate, since every node knows that key and
@@ -70,6 +77,9 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	if set.Members < 0 || set.Members > len(set.Keepers) {
 		return Set{}, fmt.Errorf("a set of %d keepers cannot have %d members", len(set.Keepers), set.Members)
 	}
+	if len(set.RevokedInvitations) > MaxRevokedInvitations || !slices.IsSorted(set.RevokedInvitations) {
+		return Set{}, fmt.Errorf("a set lists at most %d revoked invitations, in rising order", MaxRevokedInvitations)
+	}
 	return set, set.Code.Validate()
 }
 
@@ -95,9 +105,15 @@ type openSet struct {
 
 // supersedes orders all sets, so that nodes agree in whatever order they see
 // them. Two copies of the network's folder can sign one number twice. The set
-// with fewer keepers then wins, so that an addition does not undo a removal.
+// with fewer keepers then wins, so that an addition does not undo a removal, and
+// after that the one that revokes more invitations.
 func (s *openSet) supersedes(old *openSet) bool {
-	return cmp.Or(cmp.Compare(s.Number, old.Number), cmp.Compare(len(old.Keepers), len(s.Keepers)), bytes.Compare(s.signed, old.signed)) > 0
+	return cmp.Or(
+		cmp.Compare(s.Number, old.Number),
+		cmp.Compare(len(old.Keepers), len(s.Keepers)),
+		cmp.Compare(len(s.RevokedInvitations), len(old.RevokedInvitations)),
+		bytes.Compare(s.signed, old.signed),
+	) > 0
 }
 
 // Adopt takes up a set if it is newer than the one held, and reports whether it

@@ -111,7 +111,11 @@ func (s Signed[T]) verify(trust *Trust, want Role) (Holder, error) {
 // Signature returns a node's bare signature of a statement. It is for those who
 // know both the signer and the statement already, and carries no authority.
 func Signature[T Statement](self *Self, statement T) []byte {
-	return ed25519.Sign(self.key, Signed[T]{Body: codec.MustMarshal(statement)}.message(self.Network()))
+	return signature(self.key, self.Network(), statement)
+}
+
+func signature[T Statement](key ed25519.PrivateKey, network Network, statement T) []byte {
+	return ed25519.Sign(key, Signed[T]{Body: codec.MustMarshal(statement)}.message(network))
 }
 
 // IsSignature reports whether sig is what [Signature] gives for that signer.
