@@ -34,6 +34,8 @@ type Drop struct {
 	// Successor holds the same index of the group. With none, only a shelf that has
 	// no kept slot is dropped.
 	Successor *rpc.Peer `cbor:"2,keyasint"`
+	// Voucher is the successor's. A shelf of an invited seat is handed to no guest.
+	Voucher identity.Voucher `cbor:"3,keyasint,omitempty"`
 }
 
 // Purpose implements [identity.Statement].

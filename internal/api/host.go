@@ -173,6 +173,8 @@ type News struct {
 	Standing Standing                    `cbor:"5,keyasint"`
 	Conduct  Conduct                     `cbor:"6,keyasint"`
 	Revoked  identity.Revoked            `cbor:"7,keyasint,omitempty"`
+	// Voucher is the one in the host's record. A host that has another joins again.
+	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
 }
 
 // PingReply is a host's own account of itself. None of it is proof of anything.
@@ -270,6 +272,8 @@ const MaxChallenge = 256
 type Answer struct {
 	Proofs [][]byte `cbor:"1,keyasint"`
 	List   []byte   `cbor:"2,keyasint,omitempty"`
+	// Voucher is the host's, and is given only in answer to [Confirm].
+	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
 }
 
 // Ticket lets one operator put the slots of some files in their places.

@@ -93,6 +93,8 @@ type Welcome struct {
 type JoinRequest struct {
 	Addr   string `cbor:"1,keyasint"`
 	Region string `cbor:"2,keyasint"`
+	// Voucher is nil for a guest.
+	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
 }
 
 // OfferRequest describes 1 to [MaxBatch] files, already encoded with the network's code.
@@ -400,4 +402,8 @@ type HostReport struct {
 	Standing Standing    `json:"standing" cbor:"4,keyasint"`
 	Shelves  int         `json:"shelves" cbor:"5,keyasint"`
 	BanWaits bool        `json:"ban_waits,omitempty" cbor:"6,keyasint"` // for the admin
+
+	// Invitation and InvitationID say which invitation the host is invited by. A guest has neither.
+	Invitation   string                `json:"invitation,omitempty" cbor:"40,keyasint,omitempty"`
+	InvitationID identity.InvitationID `json:"invitation_id,omitempty" cbor:"41,keyasint,omitempty"`
 }

@@ -97,6 +97,7 @@ func (h *Host) confirm(ctx context.Context, from rpc.Caller, c api.Confirmation)
 		answer, err = h.keepAndProve(c)
 		return refusal(err)
 	})
+	answer.Voucher = h.voucher()
 	return answer, err
 }
 

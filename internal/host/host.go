@@ -10,7 +10,7 @@
 //	read      read.go
 //	repair    rebuild.go
 //	handover  handover.go, successor.go, trash.go
-//	keepers   join.go, presence.go, state.go
+//	keepers   join.go, presence.go, state.go, voucher.go
 package host
 
 import (
@@ -66,6 +66,11 @@ type Config struct {
 	Locate func(ctx context.Context, seen netip.Addr, keepers []rpc.Peer) (nat.Address, error)
 	// Leaving says whether the owner wants the shelves moved. Optional.
 	Leaving func() bool
+
+	// Vouchers are the host's own, already checked. Without one it is a guest.
+	Vouchers identity.Vouchers
+	// SaveVouchers writes them where they outlast DataDir. Without it the host accepts no new one.
+	SaveVouchers func(identity.Vouchers) error
 }
 
 // Host is a host. Make one with [New].
@@ -90,6 +95,9 @@ type Host struct {
 	reads      atomic.Int32 // reads being served to readers
 	helps      atomic.Int32 // reads being served to rebuilders
 	complaints chan api.Complaint
+
+	vouchers vouchers
+	rejoin   chan struct{} // signals that the keepers lack the host's voucher
 
 	besideMu sync.Mutex // held from the note of a shelf in state.Beside until it exists
 
@@ -133,7 +141,9 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		marksRead: make(chan struct{}),
 
 		complaints: make(chan api.Complaint, maxComplaints),
+		rejoin:     make(chan struct{}, 1),
 	}
+	h.vouchers.set(cfg.Vouchers)
 	store, err := shelf.Open(fsys, shelf.Options{
 		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
 		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
@@ -159,6 +169,7 @@ func (h *Host) route() {
 	api.Ping.Handle(h.server, h.ping)
 	api.Distrust.Handle(h.server, h.distrust)
 	api.AdoptSet.Handle(h.server, h.adoptSet)
+	api.GiveVoucher.Handle(h.server, h.takeVoucher)
 	api.PingProbe.Handle(h.server, h.pingProbe)
 	api.Echo.Handle(h.server, echo)
 	api.Prove.Handle(h.server, h.prove)

@@ -43,15 +43,14 @@ type problem struct {
 }
 
 // stayJoined joins at the start, and again whenever the pings stop: the keepers
-// may have forgotten the host, or its address may have changed.
+// may have forgotten the host, or its address may have changed. It also joins when they lack its voucher.
 func (h *Host) stayJoined(ctx context.Context) {
 	for h.join(ctx) {
 		joined := time.Now()
-		if !h.awaitSilence(ctx) {
-			return
-		}
 		// A keeper does not call back an address that it already has.
-		if !h.pingedSince(joined) {
+		if silent := h.awaitSilence(ctx); ctx.Err() != nil {
+			return
+		} else if silent && !h.pingedSince(joined) {
 			h.reportProblem(api.ErrNoCallBack)
 		}
 	}
@@ -123,7 +122,7 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	welcome, err := api.Ask(ctx, h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
+	welcome, err := api.Ask(ctx, h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Region: h.cfg.Region, Voucher: h.voucher()})
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
 		return api.NoCallBack(address.Addr)
@@ -160,13 +159,15 @@ func (h *Host) locate(ctx context.Context) (nat.Address, error) {
 	return h.cfg.Locate(ctx, seen, h.keepers.Ranked(nil))
 }
 
-// awaitSilence returns true once the pings have stopped, and false if ctx ends.
+// awaitSilence returns true once the pings have stopped, and false if ctx ends or the host must show its voucher.
 func (h *Host) awaitSilence(ctx context.Context) bool {
 	for {
 		// With jitter, or all the hosts of a dead keeper would call at once.
 		beat := h.deadline().Beat()
 		select {
 		case <-ctx.Done():
+			return false
+		case <-h.rejoin:
 			return false
 		case <-h.pinged:
 		case <-time.After(rejoinAfter*beat + rand.N(beat/2+1)):

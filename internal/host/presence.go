@@ -71,6 +71,9 @@ func (h *Host) applyNews(news api.News) {
 		h.log.Warn("ignoring a list of revoked keys", "error", err)
 	}
 	h.learn(news.Set, news.Keepers)
+	if !news.Voucher.Equal(h.voucher()) { // The catalog is old, or the set has just revoked that one.
+		signal(h.rejoin)
+	}
 	h.state.keepTally(news.Tally)
 	if mark, err := news.Mark.Peek(); err == nil {
 		h.state.replaceMark(mark, api.SignedMark{Mark: &news.Mark})

@@ -65,14 +65,15 @@ type node struct {
 	etcd      *simetcd.Member // of a simulated keeper that is a member
 	source    netip.Addr      // of its connections, which tells its machine
 	region    string
-	disk      int64    // the speed that it gives
-	link      int64    // its limit each way, in bytes a second
-	space     int64    // its limit, if it has one
-	dial      rpc.Dial // of a keeper, if not the usual
-	index     disk.FS  // likewise
-	restored  bool     // what the admin says of a keeper's disk
-	leaving   bool     // what a host's owner wants when it starts
-	openFiles int      // its limit on descriptors, if it has one
+	vouchers  identity.Vouchers // a host's; change or read them only while it is stopped
+	disk      int64             // the speed that it gives
+	link      int64             // its limit each way, in bytes a second
+	space     int64             // its limit, if it has one
+	dial      rpc.Dial          // of a keeper, if not the usual
+	index     disk.FS           // likewise
+	restored  bool              // what the admin says of a keeper's disk
+	leaving   bool              // what a host's owner wants when it starts
+	openFiles int               // its limit on descriptors, if it has one
 	run       func(context.Context, net.Listener) error
 	stop      func()
 }
@@ -99,8 +100,12 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 // startSwarmOf starts a swarm that stores 2 of n.
 // A test on real time is left to run by itself. Beside those on fake time, which take every core, its keeper would starve.
 func startSwarmOf(t *testing.T, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
+	return startSwarmIn(t, rpctest.NewNetwork(), n, hosts, deadline, inFolders)
+}
+
+func startSwarmIn(t *testing.T, network rpctest.Network, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, n)
-	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}
+	s := &swarm{T: t, network: network, code: code, inFolders: inFolders}
 	if !s.simulated() {
 		s.network.Members = 1
 	}
@@ -137,16 +142,25 @@ func (s *swarm) awaitGoodHosts() {
 	})
 }
 
-func (s *swarm) addHost() { s.hosts = append(s.hosts, s.startHost(s.network.Anyone())) }
+// addHost starts a host that may have any seat.
+func (s *swarm) addHost() {
+	if s.network.Closed {
+		s.addInvited(firstInvitation)
+	} else {
+		s.addGuest()
+	}
+}
 
-func (s *swarm) startHost(self *identity.Self) *node {
+func (s *swarm) startHost(self *identity.Self, vouchers ...identity.Voucher) *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
 	h, keepers := s.newNode(self, net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
+	h.vouchers = vouchers
 	h.run = func(ctx context.Context, l net.Listener) error {
 		leaving := h.leaving
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
 			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers, Leaving: func() bool { return leaving },
+			Vouchers: h.vouchers, SaveVouchers: func(all identity.Vouchers) error { h.vouchers = all; return nil },
 		})
 		if err != nil {
 			return err

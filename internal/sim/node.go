@@ -24,6 +24,8 @@ type Node struct {
 	Self   *identity.Self
 	Addr   netip.AddrPort // where others call it
 	Region string
+	// Vouchers are a host's from its next start. They lie beside its key, and not on its Disk.
+	Vouchers identity.Vouchers
 	// Port is where it listens from its next start. If that is not Addr's, another
 	// program may stand at Addr.
 	Port uint16
@@ -219,7 +221,7 @@ func (n *Node) runHost(ctx context.Context, sockets *simnet.Sockets, l net.Liste
 	}
 	h, err := host.New(host.Config{
 		Self: self, Addr: n.Addr.String(), Region: n.Region, Keepers: n.swarm.Invitation().Keepers,
-		Up: n.Limit, Down: n.Limit, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load,
+		Up: n.Limit, Down: n.Limit, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load, Vouchers: n.Vouchers,
 	})
 	if err != nil {
 		return err

@@ -33,6 +33,11 @@ type Config struct {
 	Regions  int   // zero for hosts without a label
 	Link     int64 // of each host, in bytes a second
 	Log      io.Writer
+
+	// Invitations is how many the invited hosts are spread over. With none the network is open.
+	Invitations int
+	// GuestEvery makes one host in so many a guest. Zero is for none.
+	GuestEvery int
 }
 
 // fastLink is that of keepers and clients, in bytes a second.
@@ -53,6 +58,9 @@ type Swarm struct {
 	clients []*simnet.Sockets
 	copies  int // of the keepers, so far
 	stop    context.CancelFunc
+
+	invitations []identity.InvitationSecret
+	invited     int // hosts, so far
 }
 
 // Start starts every node of a new swarm. All that it draws comes from seed.
@@ -64,7 +72,11 @@ func Start(seed uint64, c Config) *Swarm {
 	s.stop = stop
 	go s.Etcd.Run(ctx)
 
-	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline}
+	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline, Closed: c.Invitations > 0}
+	for i := range c.Invitations {
+		secret, _ := identity.NewInvitation(s.Admin, fmt.Sprint("invitation-", i+1)) // The name is valid.
+		s.invitations = append(s.invitations, secret)
+	}
 	for i := range c.Keepers {
 		n := s.newNode(fmt.Sprint("keeper-", i+1), s.Admin.Issue(identity.Keeper, identity.Grant{}), address(1, i))
 		set.Keepers, n.etcd = append(set.Keepers, n.Self.ID()), s.Etcd
@@ -111,6 +123,10 @@ func (s *Swarm) AddHost() *Node {
 	n.Link, n.Limit = s.Link, s.Link
 	if s.Regions > 0 {
 		n.Region = fmt.Sprint("region-", 1+i%s.Regions)
+	}
+	if guest := s.GuestEvery > 0 && (i+1)%s.GuestEvery == 0; !guest && s.Invitations > 0 {
+		voucher, _ := s.invitations[s.invited%s.Invitations].Vouch(s.Admin.Network(), n.Self.ID()) // The secret is the admin's own.
+		n.Vouchers, s.invited = identity.Vouchers{voucher}, s.invited+1
 	}
 	s.Hosts = append(s.Hosts, n)
 	n.Start()

@@ -27,12 +27,13 @@ type Trust struct {
 	mu      sync.RWMutex
 	lists   Revoked
 	revoked map[ID]bool
-	checked map[string]Holder // by certificate; none of Anyone, which cost nothing to make
+	checked map[string]Holder         // by certificate; none of Anyone, which cost nothing to make
+	vouched map[[32]byte]InvitationID // by the hash of a host's key and its voucher
 }
 
 // NewTrust returns the trust of a node that has heard of no set and no revocations.
 func NewTrust(network Network) *Trust {
-	t := &Trust{network: network, revoked: map[ID]bool{}, checked: map[string]Holder{}}
+	t := &Trust{network: network, revoked: map[ID]bool{}, checked: map[string]Holder{}, vouched: map[[32]byte]InvitationID{}}
 	t.set.Store(&openSet{})
 	return t
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
 // InvitationID names a private invitation. It is the first eight bytes of the invitation's public key,
@@ -66,15 +67,19 @@ func CheckInvitationName(name string) error {
 // An invitation's certificate is its public key, the network key's signature of the [Invitation], and its name.
 const certificateHead = ed25519.PublicKeySize + ed25519.SignatureSize
 
-func openInvitation(cert []byte, network Network) (Invitation, error) {
+func readInvitation(cert []byte) (Invitation, error) {
 	if len(cert) <= certificateHead || len(cert) > certificateHead+maxInvitationName {
 		return Invitation{}, errors.New("the invitation's certificate has the wrong length")
 	}
-	v := Invitation{Key: ID(cert), Name: string(cert[certificateHead:])}
-	if !IsSignature(cert[ed25519.PublicKeySize:certificateHead], network, network.Key, v) {
+	return Invitation{Key: ID(cert), Name: string(cert[certificateHead:])}, nil
+}
+
+func openInvitation(cert []byte, network Network) (Invitation, error) {
+	v, err := readInvitation(cert)
+	if err == nil && !IsSignature(cert[ed25519.PublicKeySize:certificateHead], network, network.Key, v) {
 		return Invitation{}, fmt.Errorf("the invitation was not certified by network %s", network.Short())
 	}
-	return v, nil
+	return v, err
 }
 
 // InvitationSecret is the seed of an invitation's private key, and then its certificate. Whoever has it can
@@ -167,6 +172,36 @@ func (s Set) InvitedSeats(code erasure.Code) int {
 // MaySit reports whether a host may have a seat of a group, by the newest set. Keepers, clients and hosts
 // each check that for themselves.
 func (t *Trust) MaySit(code erasure.Code, index int, host ID, v Voucher) bool {
-	set := t.Set()
-	return index >= set.InvitedSeats(code) || set.InvitationOf(t.network, host, v) != 0
+	return index >= t.Set().InvitedSeats(code) || t.Invited(host, v)
 }
+
+// Invited reports whether a voucher is a host's own, and of an invitation that the newest set does not revoke.
+func (t *Trust) Invited(host ID, v Voucher) bool {
+	return len(v) > 0 && t.Set().Honours(t.openVoucher(host, v))
+}
+
+// openVoucher returns the ID that [Voucher.Open] gives, or zero. It remembers true vouchers, since a client
+// is shown 16 for each store.
+func (t *Trust) openVoucher(host ID, v Voucher) InvitationID {
+	key := merkle.Sum(append(host[:], v...))
+	t.mu.RLock()
+	id, known := t.vouched[key]
+	t.mu.RUnlock()
+	if known {
+		return id
+	}
+	invitation, err := v.Open(t.network, host)
+	if err != nil {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.vouched) == maxVouched {
+		clear(t.vouched)
+	}
+	t.vouched[key] = invitation.ID()
+	return invitation.ID()
+}
+
+// maxVouched is the most vouchers remembered: more than the target's 40,000 hosts, in about 5 MB.
+const maxVouched = 1 << 16

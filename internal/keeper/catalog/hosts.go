@@ -27,6 +27,9 @@ type Host struct {
 	Share    judge.Share   `cbor:"7,keyasint"` // what it held when it took its standing
 	Keeper   identity.ID   `cbor:"8,keyasint"` // if set, overrides rendezvous hashing
 
+	// Voucher is the one that it last joined with. Whoever has a keeper's key can write here, so each reader checks it.
+	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
+
 	Offences   judge.Offences `cbor:"9,keyasint"`
 	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict
 	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies

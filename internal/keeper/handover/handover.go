@@ -172,7 +172,7 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) || rec.Redraw.Due.Has(index) {
 		return api.Drop{}, fmt.Errorf("shelf %v may still be needed", stray.Label.Shelf)
 	}
-	return api.Drop{Label: stray.Label, Successor: &successor.Peer}, nil
+	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}, nil
 }
 
 // checkSecondShelves fails if a seat's holder also has a stray of the group, whose own seat is not proved.

@@ -208,7 +208,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		if tell {
 			req.News = &api.News{
 				Mark: identity.Sign(s.Self, s.Catalog.Mark()), Tally: tally, Keepers: s.welcome().Keepers,
-				Set: set, Standing: standing, Conduct: conduct, Revoked: revoked,
+				Set: set, Standing: standing, Conduct: conduct, Revoked: revoked, Voucher: record.Voucher,
 			}
 		}
 		sent := time.Now()

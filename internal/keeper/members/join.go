@@ -36,7 +36,7 @@ func (s *Service) welcome() api.Welcome {
 // maxLabel bounds what a stranger can have written into the catalog.
 const maxLabel = 128
 
-// Join enrols a host, or follows it to a new address.
+// Join enrols a host, or records its new address, region or voucher.
 func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) (api.Welcome, error) {
 	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
 		return api.Welcome{}, rpc.Errorf(rpc.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
@@ -50,7 +50,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	}
 	now := time.Now().UnixMilli()
 	applicant := catalog.Host{
-		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region,
+		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Voucher: req.Voucher,
 		Standing: api.Good, SinceMS: now, JoinedMS: now,
 	}
 	known, enrolled := s.Catalog.HostByID(from.ID)
@@ -60,7 +60,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		s.Hooks.Refused(known)
 		return api.Welcome{}, err
 	}
-	if !starting && known.Peer == applicant.Peer && known.Region == applicant.Region {
+	if !starting && known.Peer == applicant.Peer && known.Region == applicant.Region && known.Voucher.Equal(req.Voucher) {
 		return s.welcome(), nil
 	}
 
@@ -69,6 +69,9 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return api.Welcome{}, err
 	}
 	defer end()
+	if _, err := req.Voucher.Open(s.Self.Network(), from.ID); err != nil && len(req.Voucher) > 0 {
+		return api.Welcome{}, rpc.Errorf(rpc.Denied, "%v", err)
+	}
 	reply, reached, err := s.callBack(from, req.Addr, known)
 	if err != nil {
 		return api.Welcome{}, err
@@ -194,6 +197,7 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 			return catalog.ErrConflict // its number has just gone to a newcomer
 		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
+		h.Voucher = applicant.Voucher
 		if starting && h.Standing == api.Gone {
 			h.Standing, h.SinceMS, h.JoinedMS, h.Keeper = api.Good, applicant.SinceMS, applicant.JoinedMS, identity.ID{}
 		}

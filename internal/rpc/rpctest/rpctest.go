@@ -21,6 +21,11 @@ type Network struct {
 	Members int              // in its sets; none where a test stands in for etcd
 	keepers []*identity.Self // all that its sets name
 	issued  *atomic.Int32
+
+	// These go into the sets that are signed from now on.
+	Closed             bool
+	RevokedInvitations []identity.InvitationID
+	invitations        *sync.Map // their secrets, by name
 }
 
 // maxKeepers is how many keepers one test may ask for.
@@ -31,7 +36,7 @@ func NewNetwork() Network { return NetworkOf(identity.NewNetwork()) }
 
 // NetworkOf returns the network of an admin's key, which may have some keepers already.
 func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
-	n := Network{Admin: admin, keepers: slices.Clone(keepers), issued: new(atomic.Int32)}
+	n := Network{Admin: admin, keepers: slices.Clone(keepers), issued: new(atomic.Int32), invitations: new(sync.Map)}
 	n.issued.Store(int32(len(keepers)))
 	for range maxKeepers {
 		n.keepers = append(n.keepers, n.Admin.Issue(identity.Keeper, identity.Grant{}))
@@ -42,7 +47,8 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 // Set signs a set of all the keepers that [Network.Keeper] has given or will
 // give, less those removed.
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
-	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members}
+	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed}
+	set.RevokedInvitations = slices.Sorted(slices.Values(n.RevokedInvitations))
 	for _, keeper := range n.keepers {
 		if !slices.Contains(removed, keeper.ID()) {
 			set.Keepers = append(set.Keepers, keeper.ID())
