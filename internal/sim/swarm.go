@@ -30,9 +30,9 @@ type Config struct {
 	Keepers  int
 	Members  int // how many of the keepers run etcd
 	Hosts    int
-	Regions  int   // zero for hosts without a label
-	Link     int64 // of each host, in bytes a second
-	Log      io.Writer
+	Regions  int       // zero for hosts without a label
+	Link     int64     // of each host, in bytes a second
+	Log      io.Writer `json:"-"`
 
 	// Invitations is how many the invited hosts are spread over. With none the network is open.
 	Invitations int

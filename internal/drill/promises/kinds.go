@@ -23,6 +23,23 @@ type Kind struct {
 	undrawn bool
 	// harsh kinds are drawn apart from the others, by [Simulation.harshen].
 	harsh bool
+	// added must be set on every new kind. The original kinds are drawn together, so one
+	// more among them would change the faults of every seed. An added kind is drawn
+	// from the seed and its own name alone.
+	added bool
+}
+
+// MarshalText returns the kind's name, which stands for it in a saved plan.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.Name), nil }
+
+// UnmarshalText finds the kind with exactly that name.
+func (k *Kind) UnmarshalText(name []byte) error {
+	i := slices.IndexFunc(Kinds, func(k Kind) bool { return k.Name == string(name) })
+	if i < 0 {
+		return fmt.Errorf("no fault is called %q", name)
+	}
+	*k = Kinds[i]
+	return nil
 }
 
 // need is what a kind of fault takes beyond processes and files.

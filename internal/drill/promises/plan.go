@@ -2,6 +2,8 @@ package promises
 
 import (
 	"cmp"
+	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -26,18 +28,36 @@ const (
 	faultStream = 100 // and those after it, one for each step
 )
 
-// step is one fault of a plan.
-type step struct {
-	Kind
-	at float64
+// Step is one fault of a plan.
+type Step struct {
+	Kind   Kind
+	At     float64 // deadlines from the start of the run
+	Stream uint64  // of the seed's random numbers, from which the fault draws its details
 }
 
-// plan draws the faults of a run of some deadlines. It has every kind that
-// is not wide, and as many wide ones as fit: each seed goes on through the list
-// of those where the last with as many keepers left off.
-func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
-	rng := load.NewRand(seed, planStream)
+// plan draws the steps of a run of some deadlines. No added kind changes the
+// step of any other kind.
+func plan(seed uint64, kinds []Kind, deadlines int) []Step {
 	room := float64(deadlines) - lastCalm - firstFault
+	steps := planOriginal(seed, slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.added }), room)
+	for _, kind := range kinds {
+		if !kind.added {
+			continue
+		}
+		lasts := kind.lasts
+		if kind.wide {
+			lasts = wideRoom
+		}
+		at := firstFault + randFor(seed, "time of "+kind.Name).Float64()*max(room-lasts, 0)
+		steps = append(steps, Step{kind, at, streamFor("details of " + kind.Name)})
+	}
+	return steps
+}
+
+// planOriginal has every kind that is not wide, and as many wide ones as fit: each
+// seed goes on through the list of those where the last with as many keepers left off.
+func planOriginal(seed uint64, kinds []Kind, room float64) (steps []Step) {
+	rng := load.NewRand(seed, planStream)
 	var narrow, wide []Kind
 	for _, kind := range kinds {
 		if kind.wide {
@@ -50,17 +70,26 @@ func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
 		narrow = slices.Repeat(narrow, repeats)
 	}
 	for _, kind := range narrow {
-		steps = append(steps, step{kind, firstFault + rng.Float64()*max(room-kind.lasts, 0)})
+		steps = append(steps, Step{Kind: kind, At: firstFault + rng.Float64()*max(room-kind.lasts, 0)})
 	}
 	turns := max(int(room/wideRoom+1e-9), 1)
 	for turn := range turns * min(len(wide), 1) {
 		kind := wide[(ordinal(seed)*uint64(turns)+uint64(turn))%uint64(len(wide))]
 		each := room / float64(turns)
-		steps = append(steps, step{kind, firstFault + float64(turn)*each + rng.Float64()*max(each-wideRoom, 0.1)})
+		steps = append(steps, Step{Kind: kind, At: firstFault + float64(turn)*each + rng.Float64()*max(each-wideRoom, 0.1)})
 	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+	for i := range steps {
+		steps[i].Stream = faultStream + uint64(i)
+	}
 	return steps
 }
+
+// randFor returns a seed's random numbers for one named purpose. Whatever is
+// drawn from them changes nothing else that the seed draws.
+func randFor(seed uint64, purpose string) *rand.Rand { return load.NewRand(seed, streamFor(purpose)) }
+
+func streamFor(purpose string) uint64 { return 1<<32 | uint64(crc32.ChecksumIEEE([]byte(purpose))) }
 
 // loneEvery is how often a seed has a lone keeper rather than three.
 const loneEvery = 4

@@ -13,9 +13,9 @@ func TestAnyEightSeedsLeaveNoFaultOut(t *testing.T) {
 			lone := keepersFor(seed, nil) == 1
 			kinds := slices.DeleteFunc(slices.Clone(ofProcesses), func(k Kind) bool { return k.needs&threeKeepers != 0 && lone })
 			for _, step := range plan(seed, kinds, 5) {
-				seen[step.Name] = true
-				if step.at < firstFault || step.at+step.lasts > 5-lastCalm {
-					t.Fatalf("seed %d has %s at %.2f deadlines", seed, step.Name, step.at)
+				seen[step.Kind.Name] = true
+				if step.At < firstFault || step.At+step.Kind.lasts > 5-lastCalm {
+					t.Fatalf("seed %d has %s at %.2f deadlines", seed, step.Kind.Name, step.At)
 				}
 			}
 		}

@@ -28,6 +28,7 @@ type Options struct {
 	Swarm           swarm.Options // Keepers may be zero, for the seed to choose
 	Seed            uint64
 	Faults          []Kind // none means the usual ones
+	Steps           []Step // nil, to draw them from Seed and Faults
 	Stores, Fetches float64
 	Flood           int // stores in each wave of a flood
 	Least           record.Least
@@ -137,28 +138,34 @@ func (r *run) hosts() []*node {
 	return slices.DeleteFunc(r.allNodes(), func(n *node) bool { return n.role != record.Host })
 }
 
-// play runs the load and the plan together.
-func (r *run) play(ctx context.Context) error {
+// steps returns the run's plan of faults.
+func (r *run) steps() []Step {
+	if r.Steps != nil {
+		return r.Steps
+	}
 	kinds := r.Faults
 	if len(kinds) == 0 {
 		kinds = usualKinds()
 	}
-	steps := plan(r.Seed, slices.DeleteFunc(slices.Clone(kinds), r.cannot), r.Least.Deadlines)
+	return plan(r.Seed, slices.DeleteFunc(slices.Clone(kinds), r.cannot), r.Least.Deadlines)
+}
 
+// play runs the load and the plan together.
+func (r *run) play(ctx context.Context) error {
 	work, ctx := errgroup.WithContext(ctx)
 	var oneWide sync.Mutex
 	var striking sync.WaitGroup
-	for i, step := range steps {
+	for _, step := range r.steps() {
 		striking.Add(1)
 		work.Go(func() error {
 			defer striking.Done()
-			s := &strike{run: r, ctx: ctx, kind: step.Name, rng: load.NewRand(r.Seed, faultStream+uint64(i))}
-			s.sleep(time.Duration(step.at * float64(s.deadline())))
-			if step.wide {
+			s := &strike{run: r, ctx: ctx, kind: step.Kind.Name, rng: load.NewRand(r.Seed, step.Stream)}
+			s.sleep(time.Duration(step.At * float64(s.deadline())))
+			if step.Kind.wide {
 				oneWide.Lock()
 				defer oneWide.Unlock()
 			}
-			return s.carryOut(step.inject)
+			return s.carryOut(step.Kind.inject)
 		})
 	}
 	lastEnded := make(chan record.Time, 1)

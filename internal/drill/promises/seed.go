@@ -21,15 +21,46 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim"
 )
 
-// Simulation is a run in the simulator, as drawn from a seed.
+// Simulation is the plan of a run in the simulator: the swarm, the load and every
+// fault. It is drawn from a seed before any node runs, and can be saved as JSON.
 type Simulation struct {
-	Options
-	Shape sim.Config
+	Seed            uint64
+	Shape           sim.Config
+	Stores, Fetches float64 // a second
+	Flood           int     // stores in each wave of a flood
+	Least           record.Least
+	Steps           []Step
+
+	faults []Kind // from which the steps are drawn
 }
 
-// Draw draws a swarm's shape, its code, and which kinds of fault are on. With only
-// some on, mixes come up that a run with all of them would drown out.
-func Draw(seed uint64) Simulation {
+// Draw returns a seed's plan. If kinds of fault are named, they replace those that
+// the seed would draw.
+//
+// A seed keeps its plan for good. Anything new that it is to choose must come from [randFor].
+func Draw(seed uint64, named ...Kind) Simulation {
+	s := drawOriginal(seed)
+	for _, kind := range Kinds {
+		if kind.added && !kind.undrawn && seed%weekEvery != 0 && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
+			s.faults = append(s.faults, kind)
+		}
+	}
+	if len(named) > 0 {
+		s.faults = slices.Clone(named)
+	}
+	possible := slices.DeleteFunc(s.faults, func(k Kind) bool {
+		return k.needs&kernel != 0 || k.needs&threeKeepers != 0 && s.Shape.Keepers < 3
+	})
+	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
+	return s
+}
+
+// addedEvery gives each added kind to one seed in ten, which is about an original kind's share.
+const addedEvery = 10
+
+// drawOriginal draws a swarm's shape, its code, and which of the original kinds of fault
+// are on. With only some on, mixes come up that a run with all of them would drown out.
+func drawOriginal(seed uint64) Simulation {
 	rng := load.NewRand(seed, shapeStream)
 	code := drawCode(rng)
 	keepers := pick(rng, [][2]int{{1, 1}, {2, 1}, {3, 3}, {3, 3}, {4, 3}})
@@ -43,21 +74,19 @@ func Draw(seed uint64) Simulation {
 
 	const deadlines, stores, fetches = 4, 80, 160
 	seconds := deadlines * time.Duration(settings.DefaultDeadline).Seconds()
-	s.Options = Options{
-		Seed: seed, Stores: stores / seconds, Fetches: fetches / seconds, Flood: 20,
-		Least: record.Least{Deadlines: deadlines, Stores: stores / 4, Fetches: fetches / 4},
-	}
+	s.Seed, s.Stores, s.Fetches, s.Flood = seed, stores/seconds, fetches/seconds, 20
+	s.Least = record.Least{Deadlines: deadlines, Stores: stores / 4, Fetches: fetches / 4}
 	if seed%weekEvery == 0 {
 		return s.forAWeek()
 	}
-	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn || k.harsh })
+	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn || k.harsh || k.added })
 	for _, kind := range shuffled(rng, drawn) {
 		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(len(drawn)) < 9 { // so a new kind makes no seed longer
-			s.Faults = append(s.Faults, kind)
+			s.faults = append(s.faults, kind)
 		}
 	}
-	if len(s.Faults) == 0 {
-		s.Faults = []Kind{pick(rng, drawn)}
+	if len(s.faults) == 0 {
+		s.faults = []Kind{pick(rng, drawn)}
 	}
 	if seed > lastMildSeed {
 		s.harshen(rng)
@@ -72,11 +101,11 @@ const lastMildSeed = 500
 func (s *Simulation) harshen(rng *rand.Rand) {
 	for _, kind := range Kinds {
 		switch {
-		case !kind.harsh || rng.IntN(4) > 0:
+		case !kind.harsh || kind.added || rng.IntN(4) > 0:
 		case kind.wide: // A plan has room for two, and would seldom come to it.
-			s.Faults = append(slices.DeleteFunc(s.Faults, func(k Kind) bool { return k.wide }), kind)
+			s.faults = append(slices.DeleteFunc(s.faults, func(k Kind) bool { return k.wide }), kind)
 		default:
-			s.Faults = append(s.Faults, kind)
+			s.faults = append(s.faults, kind)
 		}
 	}
 	if rng.IntN(8) == 0 {
@@ -96,7 +125,7 @@ func (s Simulation) forAWeek() Simulation {
 	if err := errors.Join(errCode, errFaults); err != nil {
 		panic(err)
 	}
-	s.Shape.Settings.Code, s.Shape.Settings.ShelfSize, s.Faults = code, 1<<20, faults
+	s.Shape.Settings.Code, s.Shape.Settings.ShelfSize, s.faults = code, 1<<20, faults
 	s.Shape.Keepers, s.Shape.Members, s.Shape.Hosts, s.Shape.Regions = 1, 1, 5, 0
 	return s
 }
@@ -118,10 +147,11 @@ func pick[T any](rng *rand.Rand, among []T) T { return among[rng.IntN(len(among)
 
 func (s Simulation) String() string {
 	var faults []string
-	for _, kind := range s.Faults {
-		faults = append(faults, kind.Name)
+	for _, step := range s.Steps {
+		faults = append(faults, step.Kind.Name)
 	}
 	slices.Sort(faults)
+	faults = slices.Compact(faults)
 	return fmt.Sprintf("%v; %d hosts in %d regions, at %d Mbit/s; %d keepers, %d with etcd; faults %v",
 		s.Shape.Settings.Code, s.Shape.Hosts, s.Shape.Regions, s.Shape.Link*8/1e6, s.Shape.Keepers, s.Shape.Members, faults)
 }
@@ -135,8 +165,11 @@ func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, tra
 		return 0, err
 	}
 	defer bed.swarm.Close()
-	s.Record, s.Log = out, bed.swarm.Log().With("node", "drill")
-	err = drill(ctx, bed, s.Options)
+	err = drill(ctx, bed, Options{
+		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least,
+		Steps:  append([]Step{}, s.Steps...), // Not nil, even if there are none.
+		Record: out, Log: bed.swarm.Log().With("node", "drill"),
+	})
 	return bed.swarm.Network.Checksum(), err
 }
 

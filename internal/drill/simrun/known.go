@@ -2,40 +2,74 @@ package simrun
 
 import (
 	"fmt"
-	"strconv"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 )
 
-// Known is a seed that is expected to fail, since it shows a bug that is still open.
-type Known struct {
-	Bug    string
-	Broken string // the promises that it breaks, as its line gives them
-}
+const (
+	// maxKnown keeps saved failures from becoming the usual way to pass.
+	maxKnown = 10
+	// knownSchedules is how many schedules a known failure gets to show its bug.
+	knownSchedules = 16
+)
 
-// ParseKnown reads lines such as "220 B31 repaired, warned". Those that begin with # are comments.
-func ParseKnown(text string) (map[uint64]Known, error) {
-	known := map[uint64]Known{}
-	for line := range strings.Lines(text) {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(line, "#") {
+// neverExcused are the promises whose breach is a lost file or a wrong answer.
+var neverExcused = []string{"placed", "true-bytes", "readable", "remembered", "kept"}
+
+// LoadKnown reads the plans in a folder. Each is expected to fail, by a bug that is still open.
+func LoadKnown(dir string) (known []Plan, _ error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		if filepath.Ext(path) != ".json" {
 			continue
 		}
-		seed, err := strconv.ParseUint(fields[0], 10, 63)
-		if err != nil || len(fields) < 3 {
-			return nil, fmt.Errorf("%q is not a seed, a bug and the promises that it breaks", strings.TrimSpace(line))
+		switch p, err := LoadPlan(path); {
+		case err != nil:
+			return nil, err
+		case p.Bug == "" || len(p.Breaks) == 0:
+			return nil, fmt.Errorf("%s must name its bug, and the promises that it breaks", path)
+		case slices.ContainsFunc(p.Breaks, func(name string) bool { return slices.Contains(neverExcused, name) }):
+			return nil, fmt.Errorf("%s cannot be an expected failure: none may break any of %v", path, neverExcused)
+		case slices.ContainsFunc(known, func(other Plan) bool { return other.Seed == p.Seed }):
+			return nil, fmt.Errorf("%s is a second plan of seed %d", path, p.Seed)
+		default:
+			known = append(known, p)
 		}
-		known[seed] = Known{Bug: fields[1], Broken: strings.Join(fields[2:], " ")}
+	}
+	if len(known) > maxKnown {
+		return nil, fmt.Errorf("%s has %d expected failures, and the limit is %d", dir, len(known), maxKnown)
 	}
 	return known, nil
 }
 
-// judge passes a seed only if it has broken just the promises that it is known to.
-func (k Known) judge(seed uint64, line string, passed bool) (_ string, ok bool) {
-	switch {
-	case passed:
-		return fmt.Sprintf("seed %d FAILED to show %s: take it off the list of expected failures", seed, k.Bug), false
-	case strings.Contains(line, " BROKE "+k.Broken+":"):
-		return strings.Replace(line, "FAILED", "expected failure "+k.Bug, 1), true
+// showBug runs a known failure under one schedule after another, from the saved one,
+// until it fails. It passes only if it then breaks just the promises that it is known to.
+func showBug(p Plan, run func(Plan) outcome) outcome {
+	var cpu time.Duration
+	for range knownSchedules {
+		o := run(p)
+		cpu += o.cpu
+		if !o.passed {
+			o.cpu = cpu
+			return excuse(p, o)
+		}
+		p.Schedule++
 	}
-	return line, false
+	return outcome{cpu: cpu, line: fmt.Sprintf("seed %d FAILED to show %s under %d schedules: delete its saved plan", p.Seed, p.Bug, knownSchedules)}
+}
+
+// excuse passes a failed run of a known failure, if it broke just the expected promises.
+func excuse(known Plan, o outcome) outcome {
+	if !o.passed && slices.Equal(o.broken(), known.Breaks) {
+		o.line = strings.Replace(o.line, "FAILED", "expected failure "+known.Bug, 1)
+		o.passed, o.expected = true, true
+	}
+	return o
 }

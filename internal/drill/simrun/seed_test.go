@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"strings"
 	"syscall"
 	"testing"
 	"testing/cryptotest"
@@ -25,11 +24,11 @@ import (
 )
 
 var (
-	seed    = flag.Uint64("seed", 1, "what to run")
-	dir     = flag.String("dir", "", "an empty folder for the trace, the record and the verdict")
-	faults  = flag.String("faults", "", "these kinds instead of those that the seed draws")
-	storm   = flag.String("storm", "", "play this storm, given in JSON, instead")
-	profile = flag.Bool("profile", false, "write a profile of the processor too")
+	seed     = flag.Uint64("seed", 1, "what to run")
+	dir      = flag.String("dir", "", "a folder that has the plan, and gets the trace, the record and the verdict")
+	schedule = flag.Uint64("schedule", 0, "which order of goroutines, and which keys")
+	storm    = flag.String("storm", "", "play this storm, given in JSON, instead")
+	profile  = flag.Bool("profile", false, "write a profile of the processor too")
 )
 
 // TestSeed is the program that a [Batch] runs for each seed. It is a test only
@@ -52,10 +51,11 @@ func TestSeed(t *testing.T) {
 		}
 		syscall.Exit(0)
 	}()
-	cryptotest.SetGlobalRandom(t, *seed)
+	random := *seed + *schedule<<48
+	cryptotest.SetGlobalRandom(t, random)
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Second) // so that the bubble's own goroutine is waiting
-		seeded.Start(*seed)
+		seeded.Start(random)
 		if *storm != "" {
 			ended <- runStorm()
 		} else {
@@ -65,13 +65,12 @@ func TestSeed(t *testing.T) {
 	})
 }
 
-func runSeed() (err error) {
-	s := promises.Draw(*seed)
-	if *faults != "" {
-		if s.Faults, err = promises.Choose(strings.Split(*faults, ",")); err != nil {
-			return err
-		}
+func runSeed() error {
+	saved, err := LoadPlan(filepath.Join(*dir, PlanFile))
+	if err != nil {
+		return err
 	}
+	s := saved.Simulation
 	trace, err := os.Create(filepath.Join(*dir, TraceFile))
 	if err != nil {
 		return err

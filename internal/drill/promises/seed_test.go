@@ -1,0 +1,65 @@
+package promises
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// digestOfPlans sums up the swarms and the faults of seeds 1 to 3,000, without some kinds.
+func digestOfPlans(without func(Kind) bool) string {
+	h := sha256.New()
+	for seed := uint64(1); seed <= 3000; seed++ {
+		s := Draw(seed)
+		c := s.Shape
+		fmt.Fprintln(h, c.Settings.Code.K, c.Settings.Code.N, c.Settings.ShelfSize, c.Keepers, c.Members, c.Hosts, c.Regions, c.Link)
+		for _, step := range s.Steps {
+			if !without(step.Kind) {
+				fmt.Fprintf(h, "%s %.6f %d\n", step.Kind.Name, step.At, step.Stream)
+			}
+		}
+	}
+	return fmt.Sprintf("%x", h.Sum(nil)[:8])
+}
+
+func seedsWith(name string, first, last uint64) (count int) {
+	for seed := first; seed <= last; seed++ {
+		if slices.ContainsFunc(Draw(seed).Steps, func(s Step) bool { return s.Kind.Name == name }) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSeedsKeepTheirFaults(t *testing.T) {
+	const at0f04413 = "0ba9f74e6bc7711c" // Never change this.
+	if got := digestOfPlans(func(k Kind) bool { return k.added }); got != at0f04413 {
+		t.Errorf("seeds draw other faults than they did (%s): mark a new kind as added, and take any new choice from randFor", got)
+	}
+}
+
+func TestAnAddedKindChangesNoOtherFault(t *testing.T) {
+	defer func(kinds []Kind) { Kinds = kinds }(Kinds)
+	for _, kind := range []Kind{{Name: "new"}, {Name: "new-wide", wide: true}, {Name: "new-harsh", harsh: true}} {
+		isNew := func(k Kind) bool { return k.Name == kind.Name }
+		before := digestOfPlans(isNew)
+		kind.added = true
+		Kinds = append([]Kind{kind}, Kinds...)
+		if digestOfPlans(isNew) != before {
+			t.Errorf("adding %s changed other faults", kind.Name)
+		}
+		if count := seedsWith(kind.Name, 1, 500); count < 30 || count > 70 {
+			t.Errorf("%d of 500 seeds draw %s, want about a tenth", count, kind.Name)
+		}
+	}
+}
+
+func TestTheLastSeedsOfCIDrawEveryHarshKind(t *testing.T) {
+	const lastOfCI = 540 // as in .ci/run
+	for _, kind := range Kinds {
+		if count := seedsWith(kind.Name, lastMildSeed+1, lastOfCI); kind.harsh && count < 5 {
+			t.Errorf("only %d seeds draw %s", count, kind.Name)
+		}
+	}
+}
