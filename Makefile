@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test promises check sim fuzz race lint clean
+.PHONY: build dist demo test promises check sim fuzz race race-packages race-etcd race-keeper lint bug-lists clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -27,9 +27,9 @@ test: build
 	bin/drill promises --short --seed 1
 
 # Every usual fault of hosts, liars and clients, with three keepers and then with one,
-# on a swarm that two cores can carry. It takes a little over five minutes.
+# on a swarm that two cores can carry. Each of the two seeds takes under three minutes.
 promises: build
-	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
+	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4 --parallel $$(($(CORES) < 4 ? 1 : 2))
 
 # Every node as its own process, judged from outside against docs/promise-list.md.
 # It needs Linux and root, and a run takes two cores. See check/README.md.
@@ -58,16 +58,32 @@ fuzz:
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
-# The catalog's tests and a few of the keeper's run real etcd, which fails on a starved machine,
-# so each of the two comes after the rest.
+# `make race RACE=./client` runs one package.
 RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
-RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m
-race: bin/race/overlay.json
-	$(RACE_TEST) $(RACE)
+RACE_ENV = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864
+RACE_TEST = $(RACE_ENV) go test -race -overlay bin/race/overlay.json -tags raceoverlay -timeout 30m -count=1
 ifeq ($(origin RACE),file)
-	$(RACE_TEST) ./internal/keeper/catalog/...
-	$(RACE_TEST) ./internal/keeper
+race: race-packages race-etcd race-keeper
+else
+race: race-packages
 endif
+
+race-packages: bin/race/overlay.json
+	$(RACE_TEST) $(RACE)
+
+# These run real etcd on the real clock, so they fail on starved cores.
+KEEPER_ON_ETCD = TestAFlippedBitInEtcdsDatabase|TestAKeeperWithAnOldDiskCatchesUp|EtcdRaisesAtItsQuota|TestAJoinTellsNothing|OnRealEtcd
+race-etcd: bin/race/overlay.json
+	$(RACE_TEST) ./internal/keeper/catalog/...
+	$(RACE_TEST) -run '$(KEEPER_ON_ETCD)' ./internal/keeper
+
+# The keeper's other tests, a few to a process: the detector slows down with the number
+# of goroutines in its process, and each of these tests has a whole swarm.
+race-keeper: bin/race/overlay.json
+	$(RACE_TEST) -c -o bin/race/keeper.test ./internal/keeper
+	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' | grep -Ev '$(KEEPER_ON_ETCD)' > bin/race/keeper.tests
+	cd internal/keeper && xargs -n 4 < $(CURDIR)/bin/race/keeper.tests | sed 's/ /|/g; s/.*/^(&)$$/' | \
+		$(RACE_ENV) GOMAXPROCS=4 xargs -n 1 -P $$((($(CORES) + 1) / 2)) $(CURDIR)/bin/race/keeper.test -test.paniconexit0 -test.timeout 30m -test.run
 
 # On fake time, Go 1.26 lets two threads fire timers under one race detector context, which
 # crashes now and then (golang/go#78156). This gives such timers their own thread's context.
@@ -86,6 +102,10 @@ lint:
 	GOOS=darwin go vet ./...
 	GOOS=windows go vet ./...
 	go tool staticcheck ./...
+
+# Writes docs/known-issues.md and the index of journal/bugs from the entries there.
+bug-lists:
+	go test ./internal/drill/knownbug -run TestTheListsOfBugsAreUpToDate -update
 
 clean:
 	rm -rf bin dist
