@@ -1,7 +1,8 @@
 # Bugs
+<!-- Written by "make bug-lists" from the entries in this folder. -->
 
-One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. B1 to B55 were found at f0f747d, and the rest
-since; some numbers were never used. What is still open is in the [known issues](../../README.md#known-issues).
+One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
+A *limit* has no fix, or lies outside the promises. The [known issues](../../docs/known-issues.md) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|

@@ -1,6 +1,6 @@
 # B4: tests failed at random
 
-Status: partly fixed.
+Status: partly fixed. Effect: tests.
 
 ## How it showed
 CI failed now and then with nothing wrong in the change. At f0f747d one of the keeper's tests failed once in 23 runs, tests on real etcd timed out under

@@ -1,6 +1,6 @@
 # B171: a host that answers each challenge late puts off its other challenges
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 On fake time, a host with 600 shelves took two minutes over each challenge. Its shelves were then challenged every 104 minutes, not every 20. It was found by reading, while mending [B36](b36-stallers.md).

@@ -1,6 +1,6 @@
 # B172: a host that serves only the keepers' addresses keeps its seats
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 On fake time, a host refused every read but those from its keeper's address, and had its seat a deadline later. This is what is left of [B36](b36-stallers.md)'s hosts that starve their readers.

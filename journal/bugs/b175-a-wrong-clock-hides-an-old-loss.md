@@ -1,6 +1,6 @@
 # B175: a keeper's wrong clock hides the age of a loss, so `status` does not warn
 
-Status: partly fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 The documents say that no clock need be right (P74), and that `status` warns of an old loss whatever the cause (P47). With real processes at 6f841ff, a keeper's clock was an hour ahead

@@ -1,6 +1,6 @@
 # B224: a network that was made by the version at f0f747d cannot be upgraded
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a tester of the admin's tools, who wrote none of the code. The runbook's upgrade was tried from f0f747d. The new keepers, hosts and clients all refused their old keys and settings, and exited.

@@ -1,6 +1,6 @@
 # B25: a read failed with k good hosts running
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 1. With n−k hosts gone, one dropped connection to an honest host failed a read at once, whatever `--timeout` said.

@@ -1,6 +1,6 @@
 # B278: a lost shelf is not rebuilt if the only free host answers minutes late
 
-Status: partly fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Found by the simulator: seed 73047 at the commit that fixed B276, traced by a developer who wrote none of the code at fault. The keepers kept restarting, and every free host sat on its moves

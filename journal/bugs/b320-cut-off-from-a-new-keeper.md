@@ -1,6 +1,6 @@
 # B320: a host that is cut off from its new keeper loses its seats, though other keepers reach it
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by the tester who checked the promises. `check/run --scenario laggards --seed 61023` still broke P8 and P33 at 189b823, which has the fix of [B242](b242-a-host-changes-keepers-only-once.md).

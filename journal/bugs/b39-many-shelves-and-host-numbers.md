@@ -1,6 +1,6 @@
 # B39: an old swarm had more shelves than it could prove, and more host numbers than gossip could carry
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by readers of the code at f0f747d.

@@ -1,6 +1,6 @@
 # B42: a store that hosts kept spoiling left dozens of copies
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by readers of the code at f0f747d.

@@ -1,6 +1,6 @@
 # B441: a damaged slot on a nearly full host is not repaired without a spare host
 
-Status: partly fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Shown on real processes by a tester of B371's fix, from its author's lead. A swarm had exactly n hosts. One had `--space 28MiB` and a slot of 20 MiB, whose first page was overwritten.

@@ -1,6 +1,6 @@
 # B51: with every keeper down no file can be read, and with no quorum nothing is repaired
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 With all keepers stopped and every host running, `get` exits 4 (`unavailable`). With two keepers of three stopped, a dead host's slots

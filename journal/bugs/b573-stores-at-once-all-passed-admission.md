@@ -1,6 +1,6 @@
 # B573: stores that came at once all passed admission
 
-Status: partly fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Found by a tester of the core, on real processes (P54). A swarm that was full at about 15 MB acknowledged twelve files of 6 MB that were put at once, and then forecast that a storm

@@ -1,6 +1,6 @@
 # B581: after a lost catalog, what a failed store left cannot be purged
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a tester of the operator's tools, on real processes. A `put` was killed when one host of four had its slot, and that host restarted. The keeper was later started with empty data, heard every host,

@@ -1,6 +1,6 @@
 # B641: old trash gives way to a repair that cannot fit
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 A tester of B441's fix, which caused it, read it in the code. A test of `host/shelf` shows it. It was not run on real processes.

@@ -1,6 +1,6 @@
 # B651: an operator with no quota can keep the others out with stores that it does not finish
 
-Status: partly fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Found by a tester of the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). An empty swarm with three keepers was full at 56 MB.

@@ -1,6 +1,6 @@
 # B696: 16 files on silent or very slow hosts hold up the rest of a list
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.

@@ -1,6 +1,6 @@
 # B722: `verify --json` of a very long list ends after its timeout
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A tester of the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).

@@ -1,6 +1,6 @@
 # B730: hosts with over a third of the seats can stop all repair
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by a reader of the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.

@@ -1,6 +1,6 @@
 # B731: after a lost catalog, k hosts can have honest hosts' seats moved
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.

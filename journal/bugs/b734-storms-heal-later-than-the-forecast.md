@@ -1,6 +1,6 @@
 # B734: a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 A developer ran the storm that [B35](b35-admission-too-generous.md) still lacked: 60 hosts that hold about as much as admission allows, of which 5% leave at once.

@@ -1,6 +1,6 @@
 # B735: a file that a crowd stores is kept twice if its group is slow to open
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by the simulator: seed 490 at e98397a broke `one-copy` (P26). Twelve clients had been waiting to store one file, and most hosts had just come back. Two of them were given a place each in the same group, and both copies were acknowledged.

@@ -1,6 +1,6 @@
 # B744: after a lost catalog, a brief silence can cost a host a seat
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by the simulator: seeds 101970 and 102495 at 6c635dc broke `not-robbed`. In each, the keepers and some hosts went back to old disks, and a group that had been open was recovered from its shelves.

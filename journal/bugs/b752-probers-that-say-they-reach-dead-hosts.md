@@ -1,6 +1,6 @@
 # B752: after a large loss, hosts that say they reach the dead ones can delay or stop repair
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by the simulator: seed 101761 at 6c635dc, traced by a developer who wrote none of the code at fault. A dead host was declared gone after 31 minutes, so its slots were rebuilt late (P4).

@@ -1,6 +1,6 @@
 # B753: a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by the simulator: seed 101279 at 6c635dc, traced by a developer who wrote none of the code at fault. A lost slot was rebuilt and proved on a host in the second of its brief returns.

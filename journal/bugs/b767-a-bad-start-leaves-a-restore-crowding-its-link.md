@@ -1,6 +1,6 @@
 # B767: a restore that starts on a busy link, or with a paused keeper, crowds a slow link to its end
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by the tester of the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), on real processes (P3), in that bug's case: twenty files of 150 kB on healthy hosts, 250 kbit/s, a queue of 6 kB, and `--timeout 200s`.

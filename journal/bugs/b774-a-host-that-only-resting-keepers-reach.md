@@ -1,6 +1,6 @@
 # B774: a host that only resting keepers reach cannot be used, and repair can stop
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by a tester of the core, on real processes. Two keepers of three rested, as they were cut off from four hosts of seven. The third was then cut off from the only free host, which the resting keepers, all hosts and the client reached.

@@ -1,6 +1,6 @@
 # B784: after one failed sync, a shelf stays lost if its host has no room for a copy
 
-Status: open.
+Status: open. Effect: repair.
 
 ## How it showed
 Found on real processes by a tester of the hosts' disks. In a swarm of just n hosts, one had 19 MB on one shelf and `--space 28MiB`. Its syncs failed for a second, during a store.

@@ -1,6 +1,6 @@
 # B787: after a router forgets a client's connections, its next store fails
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a tester who attacked the fix of [B760](b760-dropped-connections-held-up-a-read.md), on real processes. A router silently dropped a gateway's open connections, and let new ones through.

@@ -6,30 +6,38 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-var (
-	repository = os.DirFS("../../..")
+const root = "../../.."
 
-	shown       = regexp.MustCompile(`knownbug\.Shows\([^,]+, "B0*(\d+)"`)
-	journalHead = regexp.MustCompile(`\A# B0*(\d+)[:,] .*\n+Status: (fixed|partly fixed|open)\.`)
-	knownIssue  = regexp.MustCompile(`(?m)^- \*\*B0*(\d+)`)
+var (
+	repository = os.DirFS(root)
+
+	shown = regexp.MustCompile(`knownbug\.Shows\([^,]+, "B0*(\d+)"`)
+	saved = regexp.MustCompile(`"Bug": "B?(.*)"`)
 )
 
-// Each bug that is open has an expected failure, a journal file that says so, and a known issue. No other bug has any.
-func TestTheTestsTheJournalAndTheREADMEAgreeOnWhatIsOpen(t *testing.T) {
-	tests, journal, readme := expectedFailures(t), openInJournal(t), knownIssues(t)
+// An open bug has a test that is expected to fail, and a fixed one has none. A limit may have one.
+func TestTheTestsAndTheJournalAgreeOnWhatIsOpen(t *testing.T) {
+	tests := expectedFailures(t)
 	tests["4"] = true // What is left of B4 is tests that time out on a starved machine, which no test can show every time.
-	all := map[string]bool{}
-	for _, bugs := range []map[string]bool{tests, journal, readme} {
-		maps.Copy(all, bugs)
-	}
-	for _, bug := range slices.Sorted(maps.Keys(all)) {
-		if !tests[bug] || !journal[bug] || !readme[bug] {
-			t.Errorf("B%s has an expected failure: %v; is open in journal/bugs: %v; is in the README's known issues: %v", bug, tests[bug], journal[bug], readme[bug])
+	unexplained := maps.Clone(tests)
+	for _, b := range readBugs(t) {
+		if b.status != "fixed" {
+			delete(unexplained, strconv.Itoa(b.number))
 		}
+		if b.isOpen() && !tests[strconv.Itoa(b.number)] {
+			t.Errorf("B%d is open in journal/bugs, but no test or saved plan shows it", b.number)
+		}
+		if b.isOpen() && !slices.ContainsFunc(effects, func(e effect) bool { return e.name == b.effect }) {
+			t.Errorf("%s needs \"Effect: NAME.\" after its status, with a name from %v", b.file, effects)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(unexplained)) {
+		t.Errorf("B%s has an expected failure, but is not open in journal/bugs", number)
 	}
 }
 
@@ -46,30 +54,10 @@ func expectedFailures(t *testing.T) map[string]bool {
 			t.Fatal(err)
 		}
 	}
-	return bugs
-}
-
-func openInJournal(t *testing.T) map[string]bool {
-	bugs := map[string]bool{}
-	names, _ := fs.Glob(repository, "journal/bugs/b*.md")
-	for _, name := range names {
-		if head := journalHead.FindStringSubmatch(read(t, name)); head == nil {
-			t.Errorf("%s does not begin with a bug's number and its status", name)
-		} else if head[2] != "fixed" {
-			bugs[head[1]] = true
-		}
+	plans, _ := fs.Glob(repository, ".ci/known-failures/*.json")
+	for _, name := range plans {
+		addAll(bugs, saved, read(t, name))
 	}
-	return bugs
-}
-
-func knownIssues(t *testing.T) map[string]bool {
-	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	if !found {
-		t.Error("the README has no known issues")
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	bugs := map[string]bool{}
-	addAll(bugs, knownIssue, section)
 	return bugs
 }
 

@@ -1,6 +1,6 @@
 // Package knownbug marks a test as expected to fail. Such a test runs like any
 // other: it passes while its bug shows, and fails once the bug is gone, so that
-// the README's known issues cannot outlive their bugs.
+// the known issues cannot outlive their bugs.
 package knownbug
 
 import "testing"
@@ -11,7 +11,7 @@ import "testing"
 func Shows(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("%s no longer shows: make this an ordinary test, and take %[1]s out of the README's known issues", bug)
+		t.Errorf("%s no longer shows: make this an ordinary test, and mark %[1]s as fixed in journal/bugs", bug)
 		return
 	}
 	t.Logf("expected failure, %s: %v", bug, broken)

@@ -1,0 +1,113 @@
+package knownbug
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "write the lists of bugs, instead of checking them")
+
+// bug is the head of an entry in journal/bugs.
+type bug struct {
+	number                      int
+	file, title, status, effect string
+}
+
+func (b bug) isOpen() bool { return b.status == "open" || b.status == "partly fixed" }
+
+var entryHead = regexp.MustCompile(`\A# B0*(\d+)[:,] (.*)\n+Status: (fixed|partly fixed|open|limit)\.(?: Effect: ([a-z ]+)\.)?`)
+
+type effect struct{ name, heading string }
+
+// effects are the parts of the known issues, worst first.
+var effects = []effect{
+	{"loss", "Files can be lost"},
+	{"wrong answer", "An answer can be wrong"},
+	{"repair", "Repair can be late, or stop"},
+	{"requests", "Reads, stores and commands can fail, or cost more"},
+	{"tests", "Gaps in the tests"},
+}
+
+func TestTheListsOfBugsAreUpToDate(t *testing.T) {
+	bugs := readBugs(t)
+	for name, text := range map[string]string{"journal/bugs/README.md": index(bugs), "docs/known-issues.md": knownIssues(bugs)} {
+		if *update {
+			if err := os.WriteFile(path.Join(root, name), []byte(text), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if read(t, name) != text {
+			t.Errorf("%s is out of date: run make bug-lists", name)
+		}
+	}
+}
+
+func readBugs(t *testing.T) (bugs []bug) {
+	names, _ := fs.Glob(repository, "journal/bugs/b*.md")
+	for _, name := range names {
+		head := entryHead.FindStringSubmatch(read(t, name))
+		if head == nil {
+			t.Errorf("%s does not begin with a bug's number, its title and its status", name)
+			continue
+		}
+		number, _ := strconv.Atoi(head[1])
+		bugs = append(bugs, bug{number, path.Base(name), head[2], head[3], head[4]})
+	}
+	slices.SortStableFunc(bugs, func(a, b bug) int { return a.number - b.number })
+	return bugs
+}
+
+func index(bugs []bug) string {
+	var page strings.Builder
+	page.WriteString(`# Bugs
+<!-- Written by "make bug-lists" from the entries in this folder. -->
+
+One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
+A *limit* has no fix, or lies outside the promises. The [known issues](../../docs/known-issues.md) list the open bugs by their effect.
+
+| | what happened | status |
+|---|---|---|
+`)
+	for _, b := range bugs {
+		if b.status != "fixed" {
+			b.status = "**" + b.status + "**"
+		}
+		fmt.Fprintf(&page, "| [B%d](%s) | %s | %s |\n", b.number, b.file, b.title, b.status)
+	}
+	return page.String()
+}
+
+func knownIssues(bugs []bug) string {
+	var page strings.Builder
+	page.WriteString(`# Known issues
+<!-- Written by "make bug-lists" from the entries in journal/bugs. -->
+
+Each line links to an entry, which says when it happens and what to do about it.
+`)
+	list := func(heading string, belongs func(bug) bool) {
+		if slices.ContainsFunc(bugs, belongs) {
+			fmt.Fprintf(&page, "\n## %s\n", heading)
+		}
+		for _, b := range bugs {
+			if !belongs(b) {
+				continue
+			} else if b.status == "partly fixed" {
+				b.title += " (partly fixed)"
+			}
+			fmt.Fprintf(&page, "- [B%d](../journal/bugs/%s): %s\n", b.number, b.file, b.title)
+		}
+	}
+	list("Limits that have no fix, or lie outside the promises", func(b bug) bool { return b.status == "limit" })
+	for _, e := range effects {
+		list(e.heading, func(b bug) bool { return b.isOpen() && b.effect == e.name })
+	}
+	return page.String()
+}
