@@ -30,6 +30,7 @@ func TestMain(m *testing.M) {
 	if holdfast, err = exec.LookPath(filepath.Join(dir, "holdfast")); err != nil {
 		panic(err)
 	}
+	os.Setenv("XDG_STATE_HOME", filepath.Join(dir, "state"))
 	os.Setenv("HOLDFAST_UPNP", "off")
 	os.Setenv("HOLDFAST_CACHE", "0") // A read must show that the swarm has the file.
 	m.Run()

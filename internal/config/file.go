@@ -12,9 +12,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // maxFileSize is in bytes: room for some thousands of keepers.
@@ -94,31 +95,8 @@ func writeFile(path string, data []byte, rename func(root *os.Root, from, to str
 	if err := rename(root, filepath.Base(f.Name()), filepath.Base(path)); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return disk.SyncDir(dir)
 }
 
 // MakeDir makes a folder and those above it, durably.
-func MakeDir(dir string) error {
-	parent := filepath.Dir(filepath.Clean(dir))
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
-		return err
-	}
-	if err := MakeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	return syncDir(parent)
-}
-
-func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // It has no such call.
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func MakeDir(dir string) error { return disk.MakeDir(filepath.Clean(dir)) }

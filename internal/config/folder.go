@@ -39,6 +39,9 @@ func SaveKey(dir string, self *identity.Self) error {
 	return writeFile(KeyFile(dir), self.EncodePEM(), disk.RenameNew)
 }
 
+// LockFile returns the file that [Lock] keeps open. A folder has it once a node has run there.
+func LockFile(dir string) string { return filepath.Join(dir, "lock") }
+
 // lockTimeout lets a process that has just been killed finish dying.
 const lockTimeout = 2 * time.Second
 
@@ -46,7 +49,7 @@ const lockTimeout = 2 * time.Second
 // process ends. The lock lies outside [DataDir], so it holds whatever becomes
 // of that.
 func Lock(dir string) (unlock func(), err error) {
-	lock := flock.New(filepath.Join(dir, "lock"))
+	lock := flock.New(LockFile(dir))
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
 	if locked, err := lock.TryLockContext(ctx, lockTimeout/100); err != nil && ctx.Err() == nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/host/nat"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -109,28 +110,22 @@ func completeHost(settings *config.Host, invitation string) error {
 }
 
 func runHostFolder(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
-	if err := config.MakeDir(dir); err != nil {
-		return fmt.Errorf("%w; choose a --dir that you can write to", err)
-	}
-	unlock, err := config.Lock(dir)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	if settings.Count > 0 {
-		return runHosts(ctx, dir, settings, log)
-	}
-	return runHost(ctx, dir, settings, log)
+	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data disk.FS) error {
+		if settings.Count > 0 {
+			return runHosts(ctx, dir, settings, log)
+		}
+		return runHost(ctx, dir, data, settings, log)
+	})
 }
 
-func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Logger) (err error) {
+func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host, log *slog.Logger) (err error) {
 	allowTimerSlack()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(fleet.Threads, runtime.GOMAXPROCS(0))) // Each more costs most of a MiB.
 	}
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
-		DataDir: config.DataDir(dir), Region: settings.Region, Keepers: settings.Keepers,
+		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers,
 		Space: int64(settings.Space), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
 		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}
@@ -222,56 +217,4 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 			config.DataDir(dir), owner.Short(), config.KeyFile(dir))
 	}
 	return self, nil
-}
-
-// runHosts runs a process for each of a folder's hosts, for as long as any is left.
-func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
-	saved, err := saveHost(dir, settings, log)
-	if err != nil {
-		return err
-	}
-	var beside sync.WaitGroup
-	defer beside.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	if !saved { // The next start writes the folder's settings over those of its hosts.
-		beside.Go(func() { saveHostLater(ctx, dir, settings) })
-	}
-	hosts := fleet.New(log)
-	defer hosts.Stop()
-	var last *fleet.Process
-	for i := range settings.Count {
-		nth, err := settings.Nth(i)
-		if err != nil {
-			return err
-		}
-		if last, err = startHost(hosts, config.NthDir(dir, i), nth, log); err != nil {
-			return err
-		}
-		log.Info("host started", "dir", config.NthDir(dir, i), "listen", nth.Listen, "pid", last.PID())
-	}
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-hosts.Ended():
-		return fmt.Errorf("no host is left: %w", last.Err())
-	}
-}
-
-func startHost(hosts *fleet.Fleet, dir string, settings config.Host, log *slog.Logger) (*fleet.Process, error) {
-	holdfast, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	if err := config.MakeDir(dir); err != nil {
-		return nil, err
-	}
-	command := append([]string{holdfast, "host", "--dir", dir}, logFlags(log)...)
-	if saved, err := saveHost(dir, settings, log); err != nil {
-		return nil, err
-	} else if !saved {
-		log.Warn("this host starts with the flags that it had before, except for --space", "dir", dir)
-		command = append(command, "--space", settings.Space.String())
-	}
-	return hosts.Start(dir, command, fleet.FewThreads)
 }

@@ -89,11 +89,13 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
 	}
 
-	unlock, err := config.Lock(dir)
-	if err != nil {
-		return err
-	}
-	defer unlock()
+	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data disk.FS) error {
+		cfg.FS = data
+		return serveKeeper(ctx, dir, cfg, settings, metricsAddr, log)
+	})
+}
+
+func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings config.Keeper, metricsAddr string, log *slog.Logger) error {
 	listener, source, err := listen(settings.Listen)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,19 +72,8 @@ func (f *Fleet) Start(dir string, argv []string, env ...string) (*Process, error
 	if err := <-started; err != nil {
 		return nil, err
 	}
-	f.processes = append(f.processes, p)
+	f.processes = append(slices.DeleteFunc(f.processes, (*Process).Failed), p) // A node that keeps failing must not pile up.
 	return p, nil
-}
-
-// Ended returns a channel that is closed once every node has exited. No node
-// may be started after it is called.
-func (f *Fleet) Ended() <-chan struct{} {
-	ended := make(chan struct{})
-	go func() {
-		f.running.Wait()
-		close(ended)
-	}()
-	return ended
 }
 
 // Stop stops all nodes at once, so that none has time to miss another, and
@@ -104,6 +94,16 @@ func (f *Fleet) Stop() {
 
 // PID returns the process's ID.
 func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Failed reports whether the process has ended with an error of its own, as opposed to being stopped or killed.
+func (p *Process) Failed() bool {
+	select {
+	case <-p.exited:
+		return p.cmd.ProcessState.ExitCode() > 0
+	default:
+		return false
+	}
+}
 
 // Err returns nil while the process runs, and afterwards its last words.
 func (p *Process) Err() error {

@@ -9,8 +9,8 @@ import (
 )
 
 // Dir returns the folder at path, which is made when a file is first created.
-// It goes by that path every time, so a folder that is erased or swapped under
-// a running host is seen for what it has become.
+// It goes by that path every time, wherever the path has come to lead. A node
+// that must not write to another disk uses [Pin].
 func Dir(path string) FS { return dir{path, os.O_RDWR} }
 
 // ReadOnly is like [Dir], but its files cannot be written.
@@ -36,7 +36,7 @@ func (d dir) Open(name string) (File, error) {
 }
 
 func (d dir) Create(name string) (File, error) {
-	if err := makeDir(d.path); err != nil {
+	if err := MakeDir(d.path); err != nil {
 		return nil, err
 	}
 	f, err := d.open(name, d.mode|os.O_CREATE|os.O_TRUNC)
@@ -59,20 +59,20 @@ func (d dir) open(name string, flag int) (*file, error) {
 	return &file{f, path}, nil
 }
 
-// makeDir makes a folder and those above it, durably.
-func makeDir(path string) error {
+// MakeDir makes a folder and those above it, durably.
+func MakeDir(path string) error {
 	_, err := os.Stat(path)
 	parent := filepath.Dir(path)
 	if !IsMissing(err) || parent == path {
 		return err
 	}
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	return SyncDir(parent)
 }
 
 func (d dir) List() (map[string]int64, error) {
@@ -96,10 +96,10 @@ func (d dir) List() (map[string]int64, error) {
 
 func (d dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
 func (d dir) Remove(name string) error     { return os.Remove(d.join(name)) }
-func (d dir) Sync() error                  { return syncDir(d.path) }
+func (d dir) Sync() error                  { return SyncDir(d.path) }
 
 func (d dir) Free() (int64, error) {
-	if err := makeDir(d.path); err != nil {
+	if err := MakeDir(d.path); err != nil {
 		return 0, err
 	}
 	return freeSpace(d.path)

@@ -14,3 +14,6 @@ func punch(f *os.File, off, n int64) error {
 func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }
 
 func uncache(*os.File) {}
+
+// available returns the bytes that a file system has free.
+func available(s *unix.Statfs_t) int64 { return int64(s.Bavail) * int64(s.Bsize) }

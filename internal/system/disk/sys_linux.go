@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,3 +19,7 @@ func punch(f *os.File, off, n int64) error {
 func scatter(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+// available returns the bytes that a file system has free. Linux counts them in units of Frsize. Bsize is
+// only the best size for a transfer, and is far larger on some network and FUSE mounts.
+func available(s *unix.Statfs_t) int64 { return int64(s.Bavail) * int64(cmp.Or(s.Frsize, s.Bsize)) }

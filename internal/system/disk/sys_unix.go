@@ -43,10 +43,11 @@ func freeSpace(path string) (int64, error) {
 	if err := unix.Statfs(path, &s); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return int64(s.Bavail) * int64(s.Bsize), nil
+	return available(&s), nil
 }
 
-func syncDir(path string) error {
+// SyncDir makes the creations, renames and removals in a folder durable.
+func SyncDir(path string) error {
 	d, err := os.Open(path)
 	if err != nil {
 		return err
@@ -69,4 +70,8 @@ func nextData(f *os.File, off int64) (int64, error) {
 		return off, nil // This file system cannot tell.
 	}
 	return next, nil
+}
+
+func sameDisk(a, b fs.FileInfo) bool {
+	return a.Sys().(*syscall.Stat_t).Dev == b.Sys().(*syscall.Stat_t).Dev
 }

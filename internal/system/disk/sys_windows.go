@@ -16,6 +16,8 @@ var (
 	passingErrors  = []error{windows.ERROR_NOT_ENOUGH_MEMORY, windows.ERROR_NO_SYSTEM_RESOURCES, windows.ERROR_TOO_MANY_OPEN_FILES, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION}
 	readOnlyErrors = []error{windows.ERROR_WRITE_PROTECT}
 
+	unsupportedErrors = []error{windows.ERROR_INVALID_FUNCTION, windows.ERROR_NOT_SUPPORTED}
+
 	getCompressedFileSize = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetCompressedFileSizeW")
 )
 
@@ -68,8 +70,22 @@ func freeSpace(path string) (int64, error) {
 	return int64(free), err
 }
 
-// syncDir has nothing to do: NTFS journals names, and a folder cannot be flushed.
-func syncDir(string) error { return nil }
+// SyncDir makes the creations, renames and removals in a folder durable. Windows flushes a folder only through
+// a handle that may write to it. A user gets none for the root of a drive, and some file systems, such
+// as network shares, cannot flush a folder at all. Neither is an error, since nothing more can be done there.
+func SyncDir(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := f.Sync(); !isAny(err, unsupportedErrors) {
+		return err
+	}
+	return nil
+}
 
 // HasOtherNames reports whether an open file is known to have more than one hard link.
 func HasOtherNames(f *os.File) bool {
@@ -83,3 +99,6 @@ func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
 func scatter(*os.File) {}
 
 func uncache(*os.File) {}
+
+// sameDisk need not tell disks apart: on Windows the paths of a disk that has gone lead nowhere, and not to a disk beneath.
+func sameDisk(_, _ fs.FileInfo) bool { return true }

@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	sysdisk "github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // image is a member's whole state: a database, and the log entries that come
@@ -152,15 +152,8 @@ func exists(path string) bool {
 }
 
 func syncDirs(dirs ...string) error {
-	if runtime.GOOS == "windows" {
-		return nil // It cannot, and its file systems journal their folders.
-	}
 	for _, dir := range dirs {
-		f, err := os.Open(dir)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		if err := sysdisk.SyncDir(dir); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// folderCheckInterval is how soon an idle node finds that its folder has gone.
+const folderCheckInterval = time.Second
+
+var errUnmounted = errors.New("no disk is mounted")
+
+// inFolder runs a node in its folder, which it makes if need be and locks. The node does not
+// start while its disk is not mounted. If the folder goes or is replaced, the node is stopped with an
+// error, so that whatever supervises it starts it again.
+func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data disk.FS) error) error {
+	mounts := mountsOf(network)
+	if err := makeFolder(dir, mounts); err != nil {
+		return err
+	}
+	unlock, err := config.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	data, err := disk.Pin(config.DataDir(dir), config.LockFile(dir))
+	if err != nil {
+		return folderGone(dir, err)
+	}
+	if err := errors.Join(mounts.Note(dir), mounts.Note(config.DataDir(dir))); err != nil {
+		log.Warn("cannot record where this folder's disk is mounted, so a start without it is refused only if /etc/fstab lists it", "error", err)
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for pause.For(ctx, folderCheckInterval) && data.Check() == nil {
+		}
+		stop()
+	}()
+	err = run(ctx, data)
+	if gone := data.Check(); gone != nil {
+		return folderGone(dir, gone)
+	}
+	return err
+}
+
+func folderGone(dir string, err error) error {
+	return fmt.Errorf("%s: %w; check that its disk is connected and mounted, and start again", dir, err)
+}
+
+// makeFolder makes a node's folder, unless a disk that it needs is missing.
+func makeFolder(dir string, mounts disk.Mounts) error {
+	if point, record := missingDisk(dir, mounts); point != "" {
+		if record == mounts.Table {
+			record = "its line in " + record
+		}
+		return fmt.Errorf("%w at %s, and %s needs it: mount it, and start again. If that disk is gone for good, remove %s", errUnmounted, point, dir, record)
+	}
+	if err := config.MakeDir(dir); err != nil {
+		return fmt.Errorf("%w; choose a --dir that you can write to", err)
+	}
+	return nil
+}
+
+// missingDisk is [disk.Mounts.Unmounted] for a node's folder and for its data, which may have a disk of its own.
+// A disk is not missed if what it held has been copied to the same path.
+func missingDisk(dir string, mounts disk.Mounts) (point, record string) {
+	ofFolder, record := mounts.Unmounted(dir)
+	if _, err := os.Stat(config.LockFile(dir)); ofFolder != "" && err != nil {
+		return ofFolder, record
+	}
+	ofData, record := mounts.Unmounted(config.DataDir(dir))
+	if files, _ := os.ReadDir(config.DataDir(dir)); ofData != ofFolder && len(files) == 0 {
+		return ofData, record
+	}
+	return "", ""
+}
+
+// mountsOf returns the records of the disks that a network's nodes use on this machine. The notes
+// lie in the state folder that systemd gives a service, or else in the user's.
+func mountsOf(network identity.Network) disk.Mounts {
+	home, _ := os.UserHomeDir()
+	user := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(cmp.Or(home, "/"), ".local", "state"))
+	state := cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Join(user, "holdfast"))
+	return disk.Mounts{Table: "/etc/fstab", Notes: filepath.Join(filepath.SplitList(state)[0], "disks", network.Short())}
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/app/fleet"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// restartInterval is the least time between two starts of one of a folder's hosts, as in the systemd units.
+const restartInterval = 5 * time.Second
+
+// runHosts runs a process for each of a folder's hosts, for as long as any is left. Each may have a disk of its own, so one
+// that fails is started again once its disk is there. One that was stopped or killed stays so.
+func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
+	saved, err := saveHost(dir, settings, log)
+	if err != nil {
+		return err
+	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if !saved { // The next start writes the folder's settings over those of its hosts.
+		beside.Go(func() { saveHostLater(ctx, dir, settings) })
+	}
+	processes := fleet.New(log)
+	defer processes.Stop()
+	hosts := make([]*childHost, settings.Count)
+	for i := range hosts {
+		nth, err := settings.Nth(i)
+		if err != nil {
+			return err
+		}
+		hosts[i] = &childHost{dir: config.NthDir(dir, i), settings: nth, fleet: processes, log: log}
+		if err := hosts[i].start(); errors.Is(err, errUnmounted) {
+			log.Error("this host waits for its disk", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	for pause.For(ctx, folderCheckInterval) {
+		if !slices.ContainsFunc(hosts, func(h *childHost) bool { return h.err() == nil }) {
+			return fmt.Errorf("no host is left: %w", hosts[len(hosts)-1].err())
+		}
+		for _, h := range hosts {
+			if h.startDue() {
+				_ = h.start() // The first failure has been logged.
+			}
+		}
+	}
+	return nil
+}
+
+// childHost is one of a folder's hosts.
+type childHost struct {
+	dir      string
+	settings config.Host
+	fleet    *fleet.Fleet
+	log      *slog.Logger
+
+	process  *fleet.Process // the latest; nil until it has started
+	triedAt  time.Time
+	startErr error
+}
+
+// err returns why the host is not running, or nil.
+func (h *childHost) err() error {
+	if h.startErr != nil {
+		return h.startErr
+	}
+	return h.process.Err()
+}
+
+func (h *childHost) startDue() bool {
+	if time.Since(h.triedAt) < restartInterval || h.process != nil && !h.process.Failed() {
+		return false
+	}
+	_, err := os.Stat(config.KeyFile(h.dir))
+	return h.process == nil || err == nil // One that has run must come back as the same host.
+}
+
+func (h *childHost) start() (err error) {
+	defer func() { h.triedAt, h.startErr = time.Now(), err }()
+	holdfast, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := makeFolder(h.dir, mountsOf(h.settings.Network)); err != nil {
+		return err
+	}
+	command := append([]string{holdfast, "host", "--dir", h.dir}, logFlags(h.log)...)
+	if saved, err := saveHost(h.dir, h.settings, h.log); err != nil {
+		return err
+	} else if !saved {
+		h.log.Warn("this host starts with the flags that it had before, except for --space", "dir", h.dir)
+		command = append(command, "--space", h.settings.Space.String())
+	}
+	process, err := h.fleet.Start(h.dir, command, fleet.FewThreads)
+	if err != nil {
+		return err
+	}
+	h.process = process
+	h.log.Info("host started", "dir", h.dir, "listen", h.settings.Listen, "pid", process.PID())
+	return nil
+}
