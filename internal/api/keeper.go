@@ -87,11 +87,14 @@ type Welcome struct {
 	Seen     string             `cbor:"4,keyasint,omitempty"` // the IP address that a Hello came from
 	// Resting has the keepers that have given their work to those in Keepers. They still answer from the catalog.
 	Resting []rpc.Peer `cbor:"5,keyasint,omitempty"`
+	// NeedsIPv4 tells a host that has joined that it answered only over IPv6, and so can hold no seat.
+	NeedsIPv4 bool `cbor:"9,keyasint,omitempty"`
 }
 
 // JoinRequest is a host's request to join. Its ID is the connection's.
 type JoinRequest struct {
 	Addr   string `cbor:"1,keyasint"`
+	Alt    string `cbor:"9,keyasint,omitempty"` // an IPv6 address, if Addr is an IPv4 one
 	Region string `cbor:"2,keyasint"`
 	// Voucher is nil for a guest.
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
@@ -245,14 +248,32 @@ func (s Source) appendCBOR(b []byte) []byte {
 	}
 	b = codec.AppendMap(b, fields)
 	b = codec.AppendInt(codec.AppendInt(b, 1), s.Index)
-	b = codec.AppendMap(codec.AppendInt(b, 2), 2)
-	b = codec.AppendBytes(codec.AppendInt(b, 1), s.Peer.ID[:])
-	b = codec.AppendString(codec.AppendInt(b, 2), s.Peer.Addr)
+	b = appendPeer(codec.AppendInt(b, 2), s.Peer)
 	if s.Doubtful {
 		b = codec.AppendBool(codec.AppendInt(b, 3), true)
 	}
 	if s.Silent {
 		b = codec.AppendBool(codec.AppendInt(b, 4), true)
+	}
+	return b
+}
+
+func appendPeer(b []byte, p rpc.Peer) []byte {
+	fields := 2
+	if p.Alt != "" {
+		fields++
+	}
+	if p.MinScope != rpc.NoScope {
+		fields++
+	}
+	b = codec.AppendMap(b, fields)
+	b = codec.AppendBytes(codec.AppendInt(b, 1), p.ID[:])
+	b = codec.AppendString(codec.AppendInt(b, 2), p.Addr)
+	if p.Alt != "" {
+		b = codec.AppendString(codec.AppendInt(b, 3), p.Alt)
+	}
+	if p.MinScope != rpc.NoScope {
+		b = codec.AppendInt(codec.AppendInt(b, 4), int(p.MinScope))
 	}
 	return b
 }

@@ -136,12 +136,3 @@ func (d Download[Req]) Handle(s *Server, handle func(context.Context, Caller, Re
 
 // None is an empty message.
 type None struct{}
-
-// Peer is a node's key, and where to find it.
-type Peer struct {
-	ID   identity.ID `toml:"id" cbor:"1,keyasint"`
-	Addr string      `toml:"addr" cbor:"2,keyasint"`
-}
-
-// String names the peer in a log.
-func (p Peer) String() string { return p.ID.Short() + "@" + p.Addr }

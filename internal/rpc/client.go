@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,7 +23,7 @@ type Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // ClientOptions are all optional.
 type ClientOptions struct {
-	Source  netip.Addr // the address that connections come from
+	Source  netip.Addr // the address that connections of its family come from
 	Pacer   Pacer
 	MaxIdle int // connections kept between calls
 	// MaxConns bounds the connections in all. A call that needs one more waits for another call to end.
@@ -69,37 +68,10 @@ func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	return c
 }
 
-func dialTCP(opts ClientOptions) Dial {
-	dialer := &net.Dialer{KeepAlive: keepAliveAfter}
-	dialer.ControlContext = func(ctx context.Context, _, address string, socket syscall.RawConn) error {
-		if allowed, ok := ctx.Value(dialCheckKey{}).(func(netip.Addr) bool); ok {
-			if to, err := netip.ParseAddrPort(address); err != nil || !allowed(to.Addr()) {
-				return errors.New("that address may not be dialled")
-			}
-		}
-		if opts.Prepare != nil {
-			opts.Prepare(socket)
-		}
-		return nil
-	}
-	if opts.Source.IsValid() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
-	}
-	return dialer.DialContext
-}
-
-type dialCheckKey struct{}
-
-// WithDialCheck has the calls that are made in ctx dial only addresses that are
-// allowed. The check is made on the socket, so a name cannot resolve its way past it.
-func WithDialCheck(ctx context.Context, allowed func(netip.Addr) bool) context.Context {
-	return context.WithValue(ctx, dialCheckKey{}, allowed)
-}
-
 type reachedKey struct{}
 
 // WithReached has a call that is made in ctx write down the address that answered it.
-func WithReached(ctx context.Context, reached *netip.Addr) context.Context {
+func WithReached(ctx context.Context, reached *netip.AddrPort) context.Context {
 	return context.WithValue(ctx, reachedKey{}, reached)
 }
 
@@ -130,9 +102,8 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		return nil, req.failure(ctx, err)
 	}
 	res.reservation = reservation
-	if reached, ok := ctx.Value(reachedKey{}).(*netip.Addr); ok {
-		remote, _ := netip.ParseAddrPort(res.conn.socket.RemoteAddr().String())
-		*reached = remote.Addr().Unmap()
+	if reached, ok := ctx.Value(reachedKey{}).(*netip.AddrPort); ok {
+		*reached = remoteOf(res.conn.socket)
 	}
 	if res.status == statusRefused {
 		defer res.Close()
@@ -159,7 +130,7 @@ func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response
 		conn.pool = nil // A kept one would hold on to a part of the relay's budget.
 		return conn.roundTrip(ctx, req)
 	}
-	if conn := c.idle.take(req.to, time.Time{}); conn != nil {
+	if conn := c.idle.take(req.to, familyIn(ctx), time.Time{}); conn != nil {
 		res, err := conn.roundTrip(ctx, req)
 		if err == nil || req.spent || ctx.Err() != nil {
 			return res, err
@@ -174,19 +145,23 @@ func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response
 
 // dial returns a new connection, or one that has come free while it waited to
 // shake hands. Heartbeats, proofs and orders do not wait.
-func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (_ *conn, err error) {
+func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (*conn, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	var tcp net.Conn
+	secure := func(ctx context.Context, tcp net.Conn) (*conn, error) { return c.shakeHands(ctx, tcp, to, class, began) }
 	if via == (Peer{}) {
-		tcp, err = c.connect(ctx, "tcp", to.Addr)
-	} else {
-		tcp, err = c.connectVia(ctx, via, to)
+		return reach(ctx, c.connect, to, secure, (*conn).close)
 	}
+	tcp, err := c.connectVia(ctx, via, to)
 	if err != nil {
 		return nil, err
 	}
+	return secure(ctx, tcp)
+}
+
+// shakeHands is the second half of a dial that began at the given time. It closes tcp unless it returns it.
+func (c *Client) shakeHands(ctx context.Context, tcp net.Conn, to Peer, class Class, began time.Time) (*conn, error) {
 	if class != Control {
 		end, err := c.handshakes.begin(ctx, to)
 		if err != nil {
@@ -194,7 +169,7 @@ func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (_ *conn, 
 			return nil, err
 		}
 		defer end()
-		if freed := c.idle.take(to, began); freed != nil {
+		if freed := c.idle.take(to, familyIn(ctx), began); freed != nil {
 			tcp.Close()
 			return freed, nil
 		}
@@ -230,10 +205,12 @@ func (e ConnectError) Unwrap() error { return e.error }
 // CheckPort tells a peer that is out of reach from one that is stuck, since a
 // call to either only times out.
 func (c *Client) CheckPort(ctx context.Context, to Peer) error {
-	tcp, err := c.connect(ctx, "tcp", to.Addr)
-	if err != nil {
+	hangUp := func(_ context.Context, tcp net.Conn) (None, error) {
+		tcp.Close()
+		return None{}, nil
+	}
+	if _, err := reach(ctx, c.connect, to, hangUp, func(None) {}); err != nil {
 		return ConnectError{err}
 	}
-	tcp.Close()
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 type conn struct {
 	pool   *pool // nil if it is not to be kept
 	to     Peer
+	family Family
 	socket *socket
 	secure *tls.Conn
 	limit  io.LimitedReader // between secure and in; tight while a head is read
@@ -30,7 +31,7 @@ type conn struct {
 }
 
 func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {
-	c := &conn{pool: pool, to: to, socket: socket, secure: secure}
+	c := &conn{pool: pool, to: to, family: FamilyOf(remoteOf(socket).Addr()), socket: socket, secure: secure}
 	c.limit.R = secure
 	c.in = bufio.NewReaderSize(&c.limit, maxHead)
 	return c

@@ -40,16 +40,19 @@ type pool struct {
 	wanted int // dials that wait for a connection to be closed
 }
 
-// take returns the connection to a peer that was used last, or nil if none has
+// take returns the connection to a peer, over some family, that was used last, or nil if none has
 // been since the given time.
-func (p *pool) take(to Peer, since time.Time) *conn {
+func (p *pool) take(to Peer, family Family, since time.Time) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	conns := p.byPeer[to]
-	if len(conns) == 0 || conns[len(conns)-1].idleSince.Before(since) {
-		return nil
+	for _, c := range slices.Backward(p.byPeer[to]) {
+		if c.idleSince.Before(since) {
+			break
+		} else if family == AnyFamily || family == c.family {
+			return p.remove(c)
+		}
 	}
-	return p.remove(conns[len(conns)-1])
+	return nil
 }
 
 // remoteAddr returns where the connection to a peer that was used last leads, or nil if there is none.

@@ -72,7 +72,7 @@ func (c *Client) connectVia(ctx context.Context, via, to Peer) (_ net.Conn, err 
 	if err := req.prepare(to.ID, bytes.NewReader(nil), 0); err != nil {
 		return nil, err
 	}
-	conn, err := c.dial(ctx, via, Peer{}, Control)
+	conn, err := c.dial(WithFamily(ctx, AnyFamily), via, Peer{}, Control)
 	if err != nil {
 		return nil, err
 	}
