@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +33,8 @@ type contact struct {
 	pingedAt time.Time
 	problem  *problem // nil while pings come, unless its join is refused
 	news     api.News
+
+	needsIPv4 bool // see [api.Welcome.NeedsIPv4]
 }
 
 // problem is why the keepers are not in touch.
@@ -93,8 +94,9 @@ func (h *Host) keeperToAsk() (rpc.Peer, bool) {
 // join tries until it succeeds. It returns false if ctx ends first.
 func (h *Host) join(ctx context.Context) bool {
 	for wait := firstRetry; ; {
-		err := h.joinOnce(ctx)
+		address, err := h.joinOnce(ctx)
 		if err == nil {
+			h.log.Info("joined the swarm", "addr", address.Addr)
 			return true
 		} else if ctx.Err() == nil {
 			h.reportProblem(err)
@@ -110,10 +112,10 @@ func (h *Host) join(ctx context.Context) bool {
 	}
 }
 
-func (h *Host) joinOnce(ctx context.Context) error {
-	address, err := h.locate(ctx)
+func (h *Host) joinOnce(ctx context.Context) (nat.Address, error) {
+	address, family, err := h.locate(ctx)
 	if err != nil {
-		return err
+		return address, err
 	}
 	h.contact.mu.Lock()
 	h.contact.address = address
@@ -122,21 +124,24 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	welcome, err := api.Ask(ctx, h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Region: h.cfg.Region, Voucher: h.voucher()})
+	welcome, err := api.Ask(rpc.WithFamily(ctx, family), h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Alt: address.Alt, Region: h.cfg.Region, Voucher: h.voucher()})
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
-		return api.NoCallBack(address.Addr)
+		return address, api.NoCallBack(address.Addr)
 	} else if err != nil {
-		return err
+		return address, err
 	}
 	h.learn(welcome.Set, welcome.Keepers)
-	h.log.Info("joined the swarm", "addr", address.Addr)
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
+	if welcome.NeedsIPv4 && !h.contact.needsIPv4 {
+		h.log.Warn(noIPv4, "advice", address.Advice)
+	}
+	h.contact.needsIPv4 = welcome.NeedsIPv4
 	if p := h.contact.problem; p != nil && p.refused {
 		h.contact.problem = nil
 	}
-	return nil
+	return address, nil
 }
 
 func (h *Host) pingedSince(t time.Time) bool {
@@ -145,23 +150,10 @@ func (h *Host) pingedSince(t time.Time) bool {
 	return h.contact.pingedAt.After(t)
 }
 
-func (h *Host) locate(ctx context.Context) (nat.Address, error) {
-	if h.cfg.Locate == nil {
-		return nat.Address{Addr: h.cfg.Addr, Advice: "open that port"}, nil
-	}
-	asking, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	welcome, err := api.Ask(asking, h.keepers, api.Hello, rpc.None{})
-	if err != nil && rpc.CodeOf(err) != rpc.Denied { // A revoked host is still read from, so it goes on to say where it is.
-		return nat.Address{}, err
-	}
-	seen, _ := netip.ParseAddr(welcome.Seen) // Without it, the machine's own address is tried.
-	return h.cfg.Locate(ctx, seen, h.keepers.Ranked(nil))
-}
-
 // awaitSilence returns true once the pings have stopped, and false if ctx ends or the host must show its voucher.
+// Meanwhile it keeps the host's addresses up to date.
 func (h *Host) awaitSilence(ctx context.Context) bool {
-	for {
+	for check := h.nextAddressCheck(); ; {
 		// With jitter, or all the hosts of a dead keeper would call at once.
 		beat := h.deadline().Beat()
 		select {
@@ -170,6 +162,11 @@ func (h *Host) awaitSilence(ctx context.Context) bool {
 		case <-h.rejoin:
 			return false
 		case <-h.pinged:
+		case <-check:
+			if _, err := h.joinOnce(ctx); err != nil { // The record stands, and pings show whether it is good.
+				h.log.Debug("cannot confirm this host's addresses", "error", err)
+			}
+			check = h.nextAddressCheck()
 		case <-time.After(rejoinAfter*beat + rand.N(beat/2+1)):
 			return true
 		}

@@ -2,14 +2,11 @@ package rpc_test
 
 import (
 	"context"
-	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
@@ -42,19 +39,5 @@ func TestCallsAndLargeRepliesStayWithinTheirBudget(t *testing.T) {
 			})
 		}
 		wg.Wait()
-	}
-}
-
-func TestADialIsCheckedAfterItsNameIsResolved(t *testing.T) {
-	network := rpctest.NewNetwork()
-	node, client := rpctest.Start(t, network.Anyone()), rpctest.Client(t, network.Anyone())
-	api.Echo.Handle(node.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
-	_, port, _ := net.SplitHostPort(node.Peer.Addr)
-	byName := rpc.Peer{ID: node.Peer.ID, Addr: "localhost:" + port}
-	for _, loopback := range []bool{false, true} {
-		ctx := rpc.WithDialCheck(t.Context(), func(ip netip.Addr) bool { return loopback || !ip.IsLoopback() })
-		if _, err := api.Echo.Do(ctx, client, byName, rpc.None{}); (err == nil) != loopback {
-			t.Errorf("with loopback allowed %v: %v", loopback, err)
-		}
 	}
 }

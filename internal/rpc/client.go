@@ -149,7 +149,9 @@ func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (*conn, er
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	secure := func(ctx context.Context, tcp net.Conn) (*conn, error) { return c.shakeHands(ctx, tcp, to, class, began) }
+	secure := func(ctx context.Context, tcp net.Conn) (*conn, error) {
+		return c.shakeHands(ctx, tcp, to, class, began)
+	}
 	if via == (Peer{}) {
 		return reach(ctx, c.connect, to, secure, (*conn).close)
 	}

@@ -119,6 +119,8 @@ func (r *Report) conclude(account api.Account, err error) {
 		r.Account, r.Why = &account, why(account)
 		if s := r.Running; account.Standing == api.Silent && s != nil && s.Problem == "" && time.Since(s.PingedAt) < newsTime {
 			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
+		} else if account.Standing == api.Leaving && !r.Leaving && s != nil && s.Problem != "" {
+			r.Why = s.Problem // Its owner has not asked for that.
 		}
 		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == account.Superseded
 	case rpc.CodeOf(err) == rpc.NotFound: // Keepers that have lost their catalog say so too, and may need its trash.

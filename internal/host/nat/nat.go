@@ -26,13 +26,14 @@ type Config struct {
 // Address is where to call a host.
 type Address struct {
 	Addr   string
+	Alt    string // its IPv6 address, if Addr is an IPv4 one and it has both
 	Advice string // for its owner, in case that fails
 }
 
 // Locator follows a host's address as it changes.
 type Locator struct {
 	cfg     Config
-	routeTo func(addr string) (net.IP, error)
+	routeTo func(family rpc.Family, addr string) (net.IP, error)
 	router  *router // nil without UPnP
 }
 
@@ -52,18 +53,34 @@ func (l *Locator) Run(ctx context.Context) {
 	}
 }
 
-// Locate returns the host's address now, given the one that a keeper has just
+// Locate returns the host's addresses now, given the one that a keeper has just
 // seen it call from, and the keepers that it knows of. A router is looked for only if those show that there is
 // one in the way.
 func (l *Locator) Locate(ctx context.Context, seen netip.Addr, keepers []rpc.Peer) (Address, error) {
-	port := l.cfg.Listening.Port()
-	own, err := l.ownName(keepers)
+	own, err := l.ownName(rpc.IPv4, keepers)
+	own6, err6 := l.ownName(rpc.IPv6, keepers)
+	if err != nil && err6 == nil {
+		own, err = own6, nil
+	}
 	if err != nil && l.cfg.Advertise == "" {
 		return Address{}, fmt.Errorf("cannot tell this machine's address: %w; check its network, or give one with --advertise", err)
 	}
+	a := l.firstAddress(ctx, own, seen)
+	first, _ := netip.ParseAddrPort(a.Addr)
+	if ip, _ := netip.ParseAddr(own6); first.Addr().Is6() {
+		a.Advice += ". If the keepers have IPv4, it needs an IPv4 address too"
+	} else if l.cfg.Advertise == "" && first.Addr().Is4() && ip.Is6() && ip.IsGlobalUnicast() {
+		a.Alt = netip.AddrPortFrom(ip, l.cfg.Listening.Port()).String()
+	}
+	return a, nil
+}
+
+// firstAddress returns where to call a machine that knows itself as own, and is seen as seen.
+func (l *Locator) firstAddress(ctx context.Context, own string, seen netip.Addr) Address {
+	port := l.cfg.Listening.Port()
 	inside, _ := netip.ParseAddr(own)
 	if isPublic(seen) && seen.Is4() && inside.Is4() && !inside.IsLoopback() && inside != seen {
-		return l.behindRouter(ctx, netip.AddrPortFrom(inside, port), seen), nil
+		return l.behindRouter(ctx, netip.AddrPortFrom(inside, port), seen)
 	}
 	a := Address{
 		Addr:   net.JoinHostPort(own, strconv.Itoa(int(port))),
@@ -72,7 +89,7 @@ func (l *Locator) Locate(ctx context.Context, seen netip.Addr, keepers []rpc.Pee
 	if l.cfg.Advertise != "" {
 		a.Addr, a.Advice = l.cfg.Advertise, fmt.Sprintf("check that --advertise leads to this machine's TCP port %d, and that no firewall is in the way", port)
 	}
-	return a, nil
+	return a
 }
 
 func (l *Locator) behindRouter(ctx context.Context, inside netip.AddrPort, seen netip.Addr) Address {
@@ -92,7 +109,7 @@ func (l *Locator) behindRouter(ctx context.Context, inside netip.AddrPort, seen 
 			port, advice = outside.Port(), fmt.Sprintf("your router says that it forwards the port, so let TCP port %d through this machine's firewall", inside.Port())
 		}
 	}
-	return Address{cmp.Or(l.cfg.Advertise, netip.AddrPortFrom(seen, port).String()), advice}
+	return Address{Addr: cmp.Or(l.cfg.Advertise, netip.AddrPortFrom(seen, port).String()), Advice: advice}
 }
 
 // portsFrom returns the outside ports to ask a router for. Another host in the
@@ -108,16 +125,16 @@ func portsFrom(first uint16) (ports []uint16) {
 // not.
 func isPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !ip.IsPrivate() }
 
-// ownName returns the IP listened on, or else the one that leads to some
+// ownName returns the IP listened on, or else the one of a family that leads to some
 // keeper. Loopback is of no use to others, but shows that the keeper's name is
 // this machine's own.
-func (l *Locator) ownName(keepers []rpc.Peer) (name string, err error) {
+func (l *Locator) ownName(family rpc.Family, keepers []rpc.Peer) (name string, err error) {
 	if ip := l.cfg.Listening.Addr().Unmap(); !ip.IsUnspecified() {
 		return ip.String(), nil
 	}
 	for _, keeper := range keepers {
 		var ip net.IP
-		if ip, err = l.routeTo(keeper.Addr); ip.IsLoopback() {
+		if ip, err = l.routeTo(family, keeper.Addr); ip.IsLoopback() {
 			name, _, _ = net.SplitHostPort(keeper.Addr)
 		} else if err == nil {
 			return ip.String(), nil
@@ -130,8 +147,8 @@ func (l *Locator) ownName(keepers []rpc.Peer) (name string, err error) {
 }
 
 // routeTo returns the IP that packets to addr would come from. It sends none.
-func routeTo(addr string) (net.IP, error) {
-	conn, err := net.Dial("udp", addr)
+func routeTo(family rpc.Family, addr string) (net.IP, error) {
+	conn, err := net.Dial("udp"+string(family), addr)
 	if err != nil {
 		return nil, err
 	}

@@ -31,14 +31,38 @@ func TestLocate(t *testing.T) {
 		for addr := range strings.FieldsSeq(c.keepers) {
 			keepers = append(keepers, rpc.Peer{Addr: addr})
 		}
-		l.routeTo = func(addr string) (net.IP, error) {
-			if ip := routes[addr]; ip != "" {
+		l.routeTo = func(family rpc.Family, addr string) (net.IP, error) {
+			if ip := routes[addr]; ip != "" && family == rpc.IPv4 {
 				return net.ParseIP(ip), nil
 			}
 			return nil, errors.New("no such host")
 		}
 		got, err := l.Locate(t.Context(), netip.MustParseAddr(c.seen), keepers)
 		if got.Addr != c.addr || !strings.Contains(got.Advice, c.advice) || (err != nil) != (c.addr == "") {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestAHostGivesAnAddressOfEachFamily(t *testing.T) {
+	for name, c := range map[string]struct{ listen, advertise, own4, own6, seen, addr, alt string }{
+		"both":                {"[::]:1", "", "192.0.2.7", "2001:db8::7", "192.0.2.7", "192.0.2.7:1", "[2001:db8::7]:1"},
+		"behind a router":     {"[::]:1", "", "192.168.1.5", "2001:db8::7", "203.0.113.9", "203.0.113.9:1", "[2001:db8::7]:1"},
+		"seen over IPv6":      {"[::]:1", "", "192.0.2.7", "2001:db8::7", "2001:db8::7", "192.0.2.7:1", "[2001:db8::7]:1"},
+		"only IPv6":           {"[::]:1", "", "", "2001:db8::7", "2001:db8::7", "[2001:db8::7]:1", ""},
+		"link-local IPv6":     {"[::]:1", "", "192.0.2.7", "fe80::7", "192.0.2.7", "192.0.2.7:1", ""},
+		"listening on one":    {"192.0.2.7:1", "", "192.0.2.7", "2001:db8::7", "192.0.2.7", "192.0.2.7:1", ""},
+		"the owner's address": {"[::]:1", "192.0.2.8:2", "192.0.2.7", "2001:db8::7", "192.0.2.7", "192.0.2.8:2", ""},
+	} {
+		l := New(Config{Listening: netip.MustParseAddrPort(c.listen), Advertise: c.advertise})
+		l.routeTo = func(family rpc.Family, _ string) (net.IP, error) {
+			if ip := map[rpc.Family]string{rpc.IPv4: c.own4, rpc.IPv6: c.own6}[family]; ip != "" {
+				return net.ParseIP(ip), nil
+			}
+			return nil, errors.New("no route")
+		}
+		got, err := l.Locate(t.Context(), netip.MustParseAddr(c.seen), []rpc.Peer{{Addr: "keeper.test:1"}})
+		if err != nil || got.Addr != c.addr || got.Alt != c.alt {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}

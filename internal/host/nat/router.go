@@ -62,7 +62,7 @@ func (r *router) forward(ctx context.Context, inside netip.AddrPort, ports []uin
 			}
 			r.gateway, r.mapping = g, m
 			return netip.AddrPortFrom(g.outside(ctx), port), nil
-		} else if faultOf(err) != portTaken {
+		} else if fault := faultOf(err); fault != portTaken && fault != portReserved {
 			break
 		}
 	}

@@ -34,7 +34,8 @@ type fakeRouter struct {
 	mu            sync.Mutex
 	ports         map[uint16]string
 	outside       string
-	fault         int // for every new mapping
+	fault         int    // for every new mapping
+	reserved      uint16 // a port that its owner has forwarded by hand
 	permanentOnly bool
 }
 
@@ -97,6 +98,8 @@ func (f *fakeRouter) control(w http.ResponseWriter, r *http.Request) {
 		fault = f.fault
 	case f.ports[a.NewExternalPort] != "" && f.ports[a.NewExternalPort] != to:
 		fault = portTaken
+	case a.NewExternalPort == f.reserved:
+		fault = 729
 	case f.permanentOnly && a.NewLeaseDuration != 0:
 		fault = onlyPermanent
 	default:
@@ -155,6 +158,14 @@ func TestAPortIsForwardedRenewedAndGivenBack(t *testing.T) {
 	running.Wait()
 	if !home.has(map[uint16]string{7500: neighbour}) {
 		t.Errorf("after the host has stopped, the router has %v", home.ports)
+	}
+}
+
+func TestAPortThatTheOwnerHasForwardedIsPassedOver(t *testing.T) {
+	home := newFakeRouter(t)
+	home.change(func() { home.reserved = 7500 })
+	if home.want(home.locator(""), "203.0.113.9:7501", "firewall"); !home.has(map[uint16]string{7501: inside.String()}) {
+		t.Errorf("the router has %v", home.ports)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 const (
 	portTaken     = 718
 	onlyPermanent = 725
+	portReserved  = 729 // by a rule that was not made through UPnP
 )
 
 var errNoRouter = errors.New("no router answered")

@@ -197,6 +197,7 @@ func (s *state) setKeeper(id identity.ID, ch change) error {
 func (s *state) setHost(v versioned[Host]) Host {
 	h := v.value
 	h.Revision, h.judged = v.revision, s.judged[h.Num]
+	h.limitScope()
 	if old, ok := s.hosts[h.Num]; ok && s.hostNums[old.Peer.ID] == h.Num {
 		delete(s.hostNums, old.Peer.ID)
 	}

@@ -212,8 +212,9 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 			}
 		}
 		sent := time.Now()
-		var reached netip.Addr
-		reply, err := node.Ask(rpc.WithReached(pinging, &reached), s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
+		var reached netip.AddrPort
+		calling := rpc.WithReached(rpc.WithFamily(pinging, s.pingFamily(record)), &reached)
+		reply, err := node.Ask(calling, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
 			if pinging.Err() == nil { // or this keeper gave the ping up
 				w.locked(func(*host, judge.Time) { w.history.PingFailed(now) })
@@ -279,11 +280,11 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
-	num := h.record.Num
+	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)
 	if p.Shed != 0 {
 		p.Free = 0 // Or a host could shed shelves and take new ones without end.
 	}
-	if p.Shed != 0 || reply.Leaving {
+	if p.Shed != 0 || leaving {
 		// Other keepers move the host's shelves. An inventory finds those that have moved, so
 		// that the host can hand them over.
 		if seats := s.Catalog.ShelfCount(num); seats != w.seats {
@@ -291,9 +292,9 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 		}
 	}
 	switch {
-	case reply.Leaving && h.record.Standing == api.Good:
+	case leaving && h.record.Standing == api.Good:
 		s.setStanding(h.record, api.Leaving, time.Now().UnixMilli())
-	case !reply.Leaving && h.record.Standing == api.Leaving:
+	case !leaving && h.record.Standing == api.Leaving:
 		s.setStanding(h.record, api.Good, time.Now().UnixMilli())
 	}
 	return true

@@ -38,32 +38,32 @@ type host struct {
 	statusAt time.Time   // when the ping that brought it was sent
 	monitor  *Monitor    // set while the host is this keeper's
 
-	calledAddr string // where it last answered a call back; empty once its record's address has changed
-	calledAt   time.Time
+	called   rpc.Peer // where it last answered a call back; zero once its record's address has changed
+	calledAt time.Time
 }
 
-// readersAddr returns where the host last answered: a call back, or a ping at its record's address.
-func (h *host) readersAddr() string {
-	if h.calledAddr == "" || h.statusAt.After(h.calledAt) {
-		return h.record.Peer.Addr
+// readersPeer returns where the host last answered: a call back, or a ping at its record's address.
+func (h *host) readersPeer() rpc.Peer {
+	if h.called.Addr == "" || h.statusAt.After(h.calledAt) {
+		return h.record.Peer
 	}
-	return h.calledAddr
+	return h.called
 }
 
-func (t *hostTable) readersAddr(record catalog.Host) string {
+func (t *hostTable) readersPeer(record catalog.Host) rpc.Peer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if h := t.hosts[record.Num]; h != nil && h.record.Peer.ID == record.Peer.ID {
-		return h.readersAddr()
+		return h.readersPeer()
 	}
-	return record.Peer.Addr
+	return record.Peer
 }
 
 func (t *hostTable) noteCallBack(num group.HostNum, at rpc.Peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if h := t.hosts[num]; h != nil && h.record.Peer.ID == at.ID {
-		h.calledAddr, h.calledAt = at.Addr, time.Now()
+		h.called, h.calledAt = at, time.Now()
 	}
 }
 
@@ -91,7 +91,7 @@ func (t *hostTable) note(record catalog.Host) {
 		h.keeper = identity.ID{}
 	}
 	if record.Peer != h.record.Peer {
-		h.calledAddr = ""
+		h.called = rpc.Peer{}
 	}
 	h.record, t.changed = record, true
 }
@@ -244,7 +244,8 @@ func (s *Service) founded(v *view.View) time.Time {
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
 func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
-	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt, ReadersAddr: h.readersAddr()}
+	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt, ReadersPeer: h.readersPeer()}
+	state.NeedsIPv4 = s.needsIPv4(h.record)
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow

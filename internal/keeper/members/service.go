@@ -41,6 +41,8 @@ type Service struct {
 	askedAt  atomic.Int64 // nanoseconds from the start; see [Service.UnaskedFor]
 
 	complaints savedComplaints
+
+	keepersHaveIPv4 atomic.Pointer[bool] // nil until that is known; see [Service.needsIPv4]
 }
 
 // Deps are the services that this one calls.
@@ -76,6 +78,7 @@ func (s *Service) Note(record catalog.Host) { s.table.note(record) }
 
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
 func (s *Service) Tick(v *view.View) {
+	s.checkKeepersForIPv4(v)
 	if s.complaints.taken {
 		s.saveComplaints(v)
 	}

@@ -88,6 +88,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.audit.ReportComplaints(v, &r)
 	s.reportBans(v, &r)
 	s.reportGone(v, &r)
+	reportIPv6Only(v, &r)
 	s.countWriteOffs(&r)
 	s.reportTrash(v, &r)
 	s.reportWithheld(v, &r)

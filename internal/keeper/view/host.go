@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -88,8 +87,10 @@ type Host struct {
 	Stale      bool          // no ping has been answered for a grace, whatever Status says
 	Dated      time.Duration // if it is ours, the first count that had this status
 
-	// ReadersAddr is where it last answered, which the catalog may have been unable to record.
-	ReadersAddr string
+	// ReadersPeer is where it last answered, which the catalog may have been unable to record.
+	ReadersPeer rpc.Peer
+	// NeedsIPv4 means that it counts as leaving because it answers only over IPv6.
+	NeedsIPv4 bool
 }
 
 // Date notes whether there is news of the host since the last count.
@@ -177,8 +178,8 @@ func (h *Host) Source(record catalog.Host) api.Source {
 		(record.Standing == api.Good || record.Standing == api.Leaving)
 	silent := h.Status.Standing == api.Silent || record.Standing == api.Gone || record.Standing == api.Banned
 	peer := record.Peer
-	if peer == h.Record.Peer {
-		peer.Addr = cmp.Or(h.ReadersAddr, peer.Addr)
+	if peer == h.Record.Peer && h.ReadersPeer.Addr != "" {
+		peer = h.ReadersPeer
 	}
 	return api.Source{Peer: peer, Doubtful: !sound, Silent: silent}
 }
