@@ -21,7 +21,8 @@ import (
 
 // A keeper's word does not acknowledge a store. The client challenges the n hosts
 // itself, against roots that it worked out from the file, so that a keeper with a
-// bug or a stolen key cannot make it delete its only copy.
+// bug or a stolen key cannot make it delete its only copy. For the same reason it checks
+// the voucher of each host in an invited seat: a keeper's key can make hosts, but not invite them.
 // journal/the-client-checks.md has the measurements.
 
 // copiesAtOnce is how many groups' hosts one batch of duplicates challenges together.
@@ -30,7 +31,10 @@ const copiesAtOnce = 4
 // maxConfirmRounds bounds how long hosts that answer slowly on purpose can hold up a challenge.
 const maxConfirmRounds = 3
 
-var errWrongProof = errors.New("its proof was wrong")
+var (
+	errWrongProof = errors.New("its proof was wrong")
+	errGuest      = errors.New("it is a guest, and only an invited host counts in that seat")
+)
 
 // confirm challenges a copy's hosts, and returns the errors of those that failed,
 // by index. The caller has checked that the places have its own files' entries.
@@ -88,6 +92,9 @@ func (c *Client) confirmHost(ctx context.Context, host rpc.Peer, q api.Confirmat
 		if i >= len(answer.Proofs) || slot.Check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, answer.Proofs[i]) != nil {
 			c.complain(api.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: p.Offset, Finding: api.Wrong})
 			return errWrongProof
+		}
+		if !c.trust().MaySit(p.Entry.Code, q.Shelf.Index, host.ID, answer.Voucher) {
+			return errGuest
 		}
 	}
 	return nil

@@ -111,6 +111,7 @@ type handover struct {
 	api.Drop
 	signed identity.Signed[api.Drop]
 	client *rpc.Client
+	trust  *identity.Trust
 	waived group.List // slots that the network's key has purged, and nobody need prove
 	nonce  uint64     // that the purge quotes
 }
@@ -130,7 +131,7 @@ func (h *Host) openDrop(signed identity.Signed[api.Drop]) (handover, error) {
 	} else if drop.Successor != nil && drop.Successor.ID == h.cfg.Self.ID() {
 		return handover{}, rpc.Errorf(rpc.Denied, "a host cannot be its own successor")
 	}
-	return handover{Drop: drop, signed: signed, client: h.client}, h.checkOurs(drop.Label)
+	return handover{Drop: drop, signed: signed, client: h.client, trust: h.cfg.Self.Trust()}, h.checkOurs(drop.Label)
 }
 
 // checkSigner refuses a drop whose signer has been removed or revoked since it arrived. A thief could keep
@@ -256,12 +257,25 @@ func checkAnswer(answer api.Answer, index int, seed slot.Seed, places group.List
 	return lacking, nil
 }
 
+// checkInvited refuses a guest as the successor for slots of an invited seat. The code comes from the slots,
+// since a keeper writes the label.
+func (ho handover) checkInvited(owed group.List) error {
+	for _, p := range owed {
+		if !ho.trust.MaySit(p.Entry.Code, ho.Label.Shelf.Index, ho.Successor.ID, ho.Voucher) {
+			return rpc.Errorf(rpc.Denied, "successor %v is a guest, and seat %d is for an invited host", ho.Successor, ho.Label.Shelf.Index)
+		}
+	}
+	return nil
+}
+
 // inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
 // [lackingError] if the successor lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
 	owed := kept.Without(ho.waived)
 	if ho.Successor == nil && len(owed) > 0 {
 		return lackingError(owed)
+	} else if err := ho.checkInvited(owed); err != nil {
+		return err
 	}
 	var lacking lackingError
 	for places := range slices.Chunk(owed, api.MaxChallenge) {

@@ -28,6 +28,7 @@ import (
 type theft struct {
 	members int  // in the signed set
 	member  bool // the key is the first of them
+	closed  bool // the network is, though the thief's keeper goes by an older set that is open
 }
 
 // store returns an error if a file is acknowledged, and is lost once the thief has left. The operator's
@@ -48,7 +49,7 @@ func (theft theft) store(t *testing.T) (lost error) {
 	if theft.member {
 		slices.Reverse(keepers)
 	}
-	set := identity.SignSet(s.network.Admin, identity.Set{Number: 2, Keepers: keepers, Members: theft.members, Code: s.code, Deadline: s.deadline})
+	set := identity.SignSet(s.network.Admin, identity.Set{Number: 2, Keepers: keepers, Members: theft.members, Closed: theft.closed, Code: s.code, Deadline: s.deadline})
 	path := filepath.Join(t.TempDir(), "client.toml")
 	invitation := config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer(), thief.keeper.peer()}, Set: set}
 	s.must(config.Client{Self: s.operator, Invitation: invitation}.Save(path))
@@ -83,6 +84,15 @@ func TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged(t *testing.T)
 	}
 }
 
+func TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnGuests(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		if lost := (theft{members: 1, member: true, closed: true}).store(t); lost != nil {
+			t.Fatal(lost)
+		}
+	})
+}
+
+// In an open network it can.
 func TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnItsOwnHosts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B54", theft{members: 1, member: true}.store(t)) })
 }
