@@ -28,8 +28,10 @@ type stored struct {
 	spare   []*node // the other hosts
 }
 
-func newStored(t *testing.T) stored {
-	s := stored{swarm: newSwarm(t)}
+func newStored(t *testing.T) stored { return storeIn(newSwarm(t)) }
+
+func storeIn(empty *swarm) stored {
+	s := stored{swarm: empty}
 	s.f = s.put(ownGroup)
 	s.holders = s.awaitWhole(s.f)
 	s.most, s.spare = s.holders[:s.code.N-s.code.K], s.hostsBut(s.holders...)

@@ -38,12 +38,11 @@ func TestAHostsMachineIsWhereItIsReached(t *testing.T) {
 	})
 }
 
-// addBoasters adds twice as many hosts as there are, each with a huge disk, and an address and a region of its own.
+// addBoasters adds twice as many guests as there are hosts, each with a huge disk, and an address and a region of its own.
 func (s *swarm) addBoasters() []*node {
 	honest := len(s.hosts)
 	for i := range 2 * honest {
-		s.addHost()
-		h := s.hosts[honest+i]
+		h := s.addGuest()
 		h.stop()
 		h.region = string(rune('a' + i))
 		h.memory.files.SetCapacity(1 << 50)
@@ -86,7 +85,7 @@ func twiceAsManyNewKeys(t *testing.T, honestMachines int) {
 	}
 }
 
-// The boasters come so soon after the first store that they are founders, and the limit on newcomers is no help.
+// The boasters come on the network's first day, when the limit on newcomers is no help.
 func TestSpreadingMovesNoGoodShelfToANewcomer(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.Deadline(3*time.Second))

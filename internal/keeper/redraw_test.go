@@ -21,12 +21,20 @@ import (
 // seatOwnHosts has a key copy the file's shelves to n hosts of its own, and write their seats to etcd. The honest
 // keeper then signs for those hosts, and has the honest shelves handed over to them.
 func (s stored) seatOwnHosts(thief *identity.Self) (own []*node) {
+	own = s.writeOwnSeats(thief)
+	s.awaitTrash(1, s.holders...)
+	return own
+}
+
+// writeOwnSeats is the thief's part of [stored.seatOwnHosts].
+func (s stored) writeOwnSeats(thief *identity.Self) (own []*node) {
 	id := s.shelfOf(s.f, 0).Group
 	for i, h := range s.holders {
 		s.awaitSealed(h, group.ShelfID{Group: id, Index: i})
 	}
-	s.addHosts(s.code.N)
-	own = s.hosts[len(s.hosts)-s.code.N:]
+	for range s.code.N {
+		own = append(own, s.addGuest())
+	}
 	time.Sleep(s.deadline.Grace())
 
 	rec, nums := group.Record{}, map[identity.ID]group.HostNum{}
@@ -56,7 +64,6 @@ func (s stored) seatOwnHosts(thief *identity.Self) (own []*node) {
 	s.keeper.etcd.SetRunning(true)
 	s.putRecord(rec)
 	s.start(s.keeper)
-	s.awaitTrash(1, s.holders...)
 	return own
 }
 

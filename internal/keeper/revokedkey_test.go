@@ -96,16 +96,32 @@ func TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard(t *testing.T)
 	}
 }
 
-// Nothing tells such shelves from those that a thief labels after the revocation, so their files are not listed.
+func TestAFileThatOnlyARevokedKeySignedForIsRepairedIfItsHostsAreInvited(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newClosedSwarm(t))
+		s.revokeWhileAway()
+		s.awaitWhole(s.f)
+		stop(s.holders[0])
+		s.awaitWhole(s.f, s.holders[0])
+		s.wantReadNow(s.f)
+	})
+}
+
+// revokeWhileAway revokes the only key that signed for the file, while no keeper knows of its hosts. They then come back.
+func (s stored) revokeWhileAway() {
+	key := s.awayFromRemoval(s.holders, false)
+	s.must(s.checkRevocable(key))
+	s.revoke(key)
+	for _, h := range s.holders {
+		s.start(h)
+	}
+}
+
+// Nothing tells a guest's shelves from those that a thief labels after the revocation, so their files are not listed.
 func TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		key := s.awayFromRemoval(s.holders, false)
-		s.must(s.checkRevocable(key))
-		s.revoke(key)
-		for _, h := range s.holders {
-			s.start(h)
-		}
+		s.revokeWhileAway()
 		s.awaitWarning(s.f.cid.String())
 		s.awaitFile(s.f)
 

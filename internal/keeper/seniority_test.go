@@ -22,14 +22,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// newFoundedSwarm returns a swarm whose hosts each have an address, and that has had a file for a deadline.
-func newFoundedSwarm(t *testing.T) *swarm {
+// newDayOldSwarm returns a swarm whose hosts each have an address, and that has had a file for a day.
+func newDayOldSwarm(t *testing.T) *swarm {
 	s := newSwarmWith(t, settings.Deadline(3*time.Second))
 	for i, h := range s.hosts {
 		s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
 	}
 	s.put(ownGroup)
-	time.Sleep(time.Duration(s.deadline))
+	time.Sleep(s.deadline.Day())
 	return s
 }
 
@@ -44,24 +44,30 @@ func (s *swarm) fileTaken(files int, strangers []*node) error {
 	return nil
 }
 
-func TestKeysThatComeBeforeTheFirstStoreTakeNoFile(t *testing.T) {
+func TestNewKeysTakeNoFileOnAnOpenNetworksFirstDay(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		knownbug.Shows(t, "B44", s.fileTaken(40, s.addBoasters()))
 	})
 }
 
-func TestNewKeysTakeNoFileOnANetworksFirstDay(t *testing.T) {
+func TestANewlyLeakedInvitationTakesNoFileOfADayOldSwarm(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newFoundedSwarm(t)
-		s.must(s.fileTaken(8, s.addBoasters()))
+		s := newClosedSwarm(t)
+		s.put(ownGroup)
+		time.Sleep(s.deadline.Day())
+		for i := range 14 {
+			s.moveTo(s.addInvited(firstInvitation), netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+		}
+		s.awaitGoodHosts()
+		s.must(s.fileTaken(8, s.hosts[7:]))
 	})
 }
 
 // At first only one honest host is there beside the strangers, to say that it is not a new network's.
 func TestNewKeysTakeNoFileAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newFoundedSwarm(t)
+		s := newDayOldSwarm(t)
 		honest := slices.Clone(s.hosts)
 		for !slices.Contains(s.awaitWhole(s.put(ownGroup)), honest[0]) {
 		}
@@ -83,7 +89,7 @@ func TestNewKeysTakeNoFileAfterALostCatalog(t *testing.T) {
 
 func TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newFoundedSwarm(t)
+		s := newDayOldSwarm(t)
 		for i := range s.code.N {
 			s.addHost()
 			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
@@ -110,7 +116,7 @@ func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
 			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
 		}
 		s.put(ownGroup)
-		time.Sleep(2 * s.deadline.Grace())
+		time.Sleep(s.deadline.Day())
 		for i, h := range slices.Clone(s.hosts[:4]) {
 			s.addHost()
 			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
@@ -124,67 +130,26 @@ func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
 	})
 }
 
-// storeAfterLosingTheOlderHosts replaces all hosts but k−1 with new ones, and stores a file two deadlines later.
-func storeAfterLosingTheOlderHosts(t *testing.T, meanwhile func(*swarm)) error {
-	s := newFoundedSwarm(t)
-	older := s.awaitWhole(s.put(ownGroup))
-	stop(slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return h == older[0] })...)
-	for i := range s.code.N {
-		s.addHost()
-		s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
-	}
-	time.Sleep(2 * time.Duration(s.deadline))
-	meanwhile(s)
-	_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
-	return err
-}
-
-func TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone(t *testing.T) {
+// All the older hosts but k−1 are replaced with new ones.
+func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		err := storeAfterLosingTheOlderHosts(t, func(s *swarm) {
-			s.awaitWarning("If the older hosts are gone for good")
-			s.endWait()
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-	})
-}
-
-func TestStoresWaitAgainForHostsThatWereGivenUpAndCameBack(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newFoundedSwarm(t)
-		survivor := s.awaitWhole(s.put(ownGroup))[0]
-		away := slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return h == survivor })
-		stop(away...)
-		time.Sleep(time.Duration(s.deadline))
-		s.endWait()
-		for _, h := range away {
-			s.start(h)
-		}
-		s.awaitGoodHosts()
-		time.Sleep(time.Duration(s.deadline))
-
-		stop(away...)
+		s := newDayOldSwarm(t)
+		stop(s.hostsBut(s.awaitWhole(s.put(ownGroup))[0])...)
 		for i := range s.code.N {
-			s.addHost()
-			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+			s.moveTo(s.addGuest(), netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
 		}
 		time.Sleep(2 * time.Duration(s.deadline))
-		if _, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup); client.CodeOf(err) != client.Busy {
-			t.Fatalf("a store that only new keys could take: %v", err)
-		}
+		_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+		s.must(err)
 	})
 }
 
-func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B262", storeAfterLosingTheOlderHosts(t, func(*swarm) {})) })
-}
-
-// A group's name has the date on which it was opened, and the oldest date says which hosts are founders.
-func TestAGroupWithAFalseDateMakesNoFounderANewcomer(t *testing.T) {
+// A group's name has the date on which it was opened, which a stolen key can choose.
+func TestAGroupWithAFalseDateStopsNoStore(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newFoundedSwarm(t)
+		s := newSwarmWith(t, settings.Deadline(3*time.Second))
+		s.put(ownGroup)
+		time.Sleep(time.Duration(s.deadline))
 		away := s.awaitWhole(s.put(ownGroup))[:s.code.K] // enough to be waited for
 		time.Sleep(time.Duration(s.deadline))
 		h, id := s.hostsBut(away...)[0], group.NewID()
@@ -198,9 +163,6 @@ func TestAGroupWithAFalseDateMakesNoFounderANewcomer(t *testing.T) {
 		s.loseCatalog()
 		time.Sleep(2 * time.Duration(s.deadline))
 		_, err = s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
-		knownbug.Shows(t, "B754", err)
-
-		s.endWait()
-		s.put(1000)
+		s.must(err)
 	})
 }

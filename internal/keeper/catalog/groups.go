@@ -8,7 +8,6 @@ import (
 	"iter"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -22,11 +21,6 @@ func (c *Catalog) Group(id group.ID) (*group.Record, bool) {
 
 func (c *Catalog) group(id group.ID) versioned[*group.Record] {
 	return read(c, func(s *state) versioned[*group.Record] { return s.group(id) })
-}
-
-// FirstStore returns the second in which the oldest group was made, or the zero time if there is none.
-func (c *Catalog) FirstStore() time.Time {
-	return read(c, func(s *state) time.Time { return s.firstStore })
 }
 
 // LargestShelf returns the bytes of the largest shelf that any sealed group has had since the catalog was loaded.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -29,7 +28,6 @@ type state struct {
 	shelves      map[group.HostNum][]uint32
 	extraSources map[group.HostNum]int // holes that a host might yet fill, should it come back
 	totals       Totals                // all but the files of open groups
-	firstStore   time.Time             // when the oldest group was made
 	largestShelf int64                 // in bytes, of any group since the catalog was loaded
 	entries      entries
 	unlisted     unlistedFiles
@@ -230,9 +228,6 @@ func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
 		at = uint32(len(s.groups))
 		s.position[rec.ID] = at
 		s.groups = append(s.groups, versioned[*group.Record]{value: &noRecord})
-		if made := rec.ID.Made(); at == 0 || made.Before(s.firstStore) {
-			s.firstStore = made
-		}
 	}
 	old := s.groups[at].value
 	s.groups[at] = v

@@ -19,7 +19,7 @@ import (
 // ErrUnsound means that a shelf's label is forged, impossible or another's, or was signed by a revoked key.
 var ErrUnsound = errors.New("the shelf is not one that a keeper ordered")
 
-// ErrRevoked is the [ErrUnsound] of a label that is sound but for its signer's revocation. The label and the
+// ErrRevoked is the [ErrUnsound] of a guest's label that is sound but for its signer's revocation. The label and the
 // host's word on its slots come with it, and the seal does not.
 var ErrRevoked = fmt.Errorf("%w: its signer has been revoked", ErrUnsound)
 
@@ -58,7 +58,9 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	// Otherwise a stolen key's label could give a group's true list a record with too few seats.
 	otherCode := func(p group.Place) bool { return p.Entry.Code != d.Label.Code }
 	d.Places, d.Unlisted = slices.DeleteFunc(d.Places, otherCode), slices.DeleteFunc(d.Unlisted, otherCode)
-	if revoked {
+	// An honest host refuses a revoked key, so it had the label before, and the label counts as a removed key's does.
+	// A guest may be the thief's own, and could have junk listed for ever.
+	if record, _ := s.Catalog.HostByID(host.ID); revoked && (!trust.Invited(host.ID, record.Voucher) || trust.Revoked(host.ID)) {
 		return d, ErrRevoked
 	} else if reply.Seal != nil && len(d.Places) > 0 {
 		seal, removed, err := reply.Seal.OpenPast(trust)

@@ -57,12 +57,12 @@ func (s *Service) Doubt(ctx context.Context, held Holding) error {
 	return s.Amend(ctx, held, func(rec *group.Record) { seats.AddHoles(rec, held.Shelf.Index, nil, time.Now().UnixMilli()) })
 }
 
-// HasWholeCopy reports whether some group lists a file, and all its seats hold it.
+// HasWholeCopy reports whether some group lists a file, and all its seats hold it, none with a stand-in.
 func (s *Service) HasWholeCopy(e slot.Entry) bool {
 	v := s.View()
 	return slices.ContainsFunc(s.Catalog.Find(e.CID), func(f catalog.Found) bool {
 		rec, ok := s.Catalog.Group(f.Group)
-		if !ok || f.Place.Entry != e {
+		if !ok || f.Place.Entry != e || v.HasStandIn(rec) {
 			return false
 		}
 		for index := range rec.Seats {

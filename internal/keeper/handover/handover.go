@@ -152,7 +152,9 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 		return seats.OwesAny(rec, index) && index >= 0 && index < len(rec.Seats)
 	}
 	if hasSeat(rec) {
-		if err := s.checkSecondShelves(ctx, rec, index, new(group.Indexes)); err != nil {
+		if err := s.checkInvited(rec, index); err != nil {
+			return api.Drop{}, err
+		} else if err := s.checkSecondShelves(ctx, rec, index, new(group.Indexes)); err != nil {
 			return api.Drop{}, err
 		} else if err := s.confirmSeat(ctx, rec, index, stray.order()); err != nil {
 			return api.Drop{}, err
@@ -171,8 +173,18 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 	successor, ok := s.Catalog.Host(seat.Host)
 	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) || rec.Redraw.Due.Has(index) {
 		return api.Drop{}, fmt.Errorf("shelf %v may still be needed", stray.Label.Shelf)
+	} else if err := s.checkInvited(rec, index); err != nil { // The seat may have changed hands.
+		return api.Drop{}, err
 	}
 	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}, nil
+}
+
+// checkInvited fails if a guest stands in for an invited host in a seat. The stray's host would refuse it too.
+func (s *Service) checkInvited(rec *group.Record, index int) error {
+	if holder, _ := s.Catalog.Host(rec.Seats[index].Host); !s.Self.Trust().MaySit(rec.Code, index, holder.Peer.ID, holder.Voucher) {
+		return errors.New("its seat is for an invited host, and only a guest holds it")
+	}
+	return nil
 }
 
 // checkSecondShelves fails if a seat's holder also has a stray of the group, whose own seat is not proved.

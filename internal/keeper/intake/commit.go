@@ -70,6 +70,9 @@ func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Reco
 	if s.CheckSet() != nil { // The keeper is about to leave etcd, and this catalog may be a second one.
 		return s.Unavailable()
 	}
+	if s.View().HasStandIn(proved) { // An invitation has been revoked since the ticket.
+		return errGroupChanged
+	}
 	for rec := proved; ; {
 		err := s.Catalog.Commit(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {

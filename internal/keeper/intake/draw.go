@@ -116,6 +116,8 @@ type constraints struct {
 	// insist means that the operator would rather have a copy that nobody else
 	// counts on than a host that it avoids.
 	insist bool
+	// invited means that one seat is being filled, and it is not for a guest.
+	invited bool
 }
 
 func (w constraints) avoids(h *view.Host) bool { return slices.Contains(w.avoid, h.Record.Peer.ID) }
@@ -150,7 +152,7 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 	fill := func(worst grade, limits ...placement.Limits) []placement.Host {
 		for _, l := range limits {
 			if hosts, ok := v.Pool.Choose(key, l, seated, count, func(h placement.Host) bool {
-				return s.gradeOf(v.Host(h.Num), w) <= worst && !slices.Contains(except, h.Num)
+				return s.gradeOf(v.Host(h.Num), w) <= worst && !(h.Guest && w.invited) && !slices.Contains(except, h.Num)
 			}); ok {
 				return hosts
 			}

@@ -77,7 +77,7 @@ func (s *Service) SeemsWhole(c catalog.Found) bool {
 
 func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
 	v := s.View()
-	return seats.HoldAll(rec, place.Offset, func(num group.HostNum) seats.Holder {
+	return !v.HasStandIn(rec) && seats.HoldAll(rec, place.Offset, func(num group.HostNum) seats.Holder {
 		if holder := v.Holder(num); holder.Presence != seats.Leaving {
 			return holder
 		}

@@ -3,7 +3,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +37,7 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 	defer cancel()
 	code, v := s.Settings.Code, s.View()
 	w := constraints{room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
-	if v.Pool.Len() >= code.N { // else that is the better thing to say
+	if v.Pool.HasEnough(code) { // else that is the better thing to say
 		if err := s.admitTicket(v, t); err != nil {
 			return nil, err
 		}
@@ -149,23 +148,6 @@ func (s *Service) newGroup(v *view.View, key placement.Key) *openGroup {
 	}
 }
 
-// TooFewHosts returns the refusal of a store for which no group can be opened.
-func (s *Service) TooFewHosts(v *view.View) error {
-	if have, n := len(v.Shape()), s.Settings.Code.N; have < n {
-		return rpc.Errorf(rpc.Busy, "a store needs %d hosts and the swarm has %d; add hosts", n, have)
-	}
-	why, lax := "too few hosts are answering and have room and link to spare", *v
-	if lax.Limits.Newcomers = s.Settings.Code.N; s.EnoughHosts(&lax) && !s.EnoughHosts(v) {
-		why += fmt.Sprintf(": new hosts may all have one owner, so together they take at most %d slots of a file until they have been here for %v", v.Limits.Newcomers, s.Deadline.Day())
-		if v.Generation.WentBack && v.Phase != view.Complete {
-			why += ", and a catalog that was lost takes every host for new until it has shown its shelves"
-		} else if older := slices.DeleteFunc(v.Shape(), func(h placement.Host) bool { return h.Newcomer }); len(older) < s.Settings.Code.K {
-			why += ". If the older hosts are gone for good, and the new ones are to be trusted, the admin can say so with `holdfast end-wait`"
-		}
-	}
-	return s.busy(why)
-}
-
 // ShelfSize returns the size at which a new group will be full.
 func (s *Service) ShelfSize(v *view.View) int64 {
 	if size := s.Settings.ShelfSize; size > 0 {
@@ -204,7 +186,7 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 	}
 	rec, ok := s.Catalog.Group(g.id)
 	if !ok || rec.Stage != group.Open || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
-		rec.ChosenBy != nil && !w.insist || s.worstSeat(v, rec, w) > worst {
+		rec.ChosenBy != nil && !w.insist || s.worstSeat(v, rec, w) > worst || v.HasStandIn(rec) {
 		return nil
 	}
 	return rec
@@ -215,7 +197,7 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 // not account for.
 func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constraints, hosts []placement.Host, g *openGroup) (*group.Record, error) {
 	if hosts == nil {
-		return nil, s.TooFewHosts(v)
+		return nil, s.TooFewHosts(v, w.room)
 	}
 	rec := &group.Record{ID: g.id, Code: s.Settings.Code, Owner: g.session}
 	for _, h := range hosts {
@@ -279,9 +261,10 @@ func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraint
 		for _, seat := range rec.Seats {
 			except = append(except, seat.Host)
 		}
+		w.invited = i < placement.InvitedSeats(rec.Code)
 		hosts, _ := s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
 		if hosts == nil {
-			return s.TooFewHosts(v)
+			return s.TooFewHosts(v, w.room)
 		}
 		rec.Seats[i] = group.Seat{Host: hosts[0].Num, Since: rec.Version}
 	}

@@ -30,7 +30,7 @@ func (s *Service) witness(ctx context.Context, _ rpc.Caller, c api.Copy) (rpc.No
 
 func (s *Service) hasCopy(c api.Copy) bool {
 	rec, ok := s.Catalog.Group(c.Group)
-	if !ok || !slices.EqualFunc(s.PeersOf(rec), c.Hosts, func(a, b rpc.Peer) bool { return a.ID == b.ID }) {
+	if !ok || s.View().HasStandIn(rec) || !slices.EqualFunc(s.PeersOf(rec), c.Hosts, func(a, b rpc.Peer) bool { return a.ID == b.ID }) {
 		return false
 	}
 	for _, p := range c.Places {

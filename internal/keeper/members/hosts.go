@@ -32,11 +32,12 @@ type hostTable struct {
 
 // host is one row of the host table, whose lock guards it.
 type host struct {
-	record   catalog.Host
-	keeper   identity.ID
-	status   view.Status // from our own pings, or from its keeper's gossip
-	statusAt time.Time   // when the ping that brought it was sent
-	monitor  *Monitor    // set while the host is this keeper's
+	record     catalog.Host
+	invitation identity.InvitationID // zero for a guest; it may have been revoked since
+	keeper     identity.ID
+	status     view.Status // from our own pings, or from its keeper's gossip
+	statusAt   time.Time   // when the ping that brought it was sent
+	monitor    *Monitor    // set while the host is this keeper's
 
 	called   rpc.Peer // where it last answered a call back; zero once its record's address has changed
 	calledAt time.Time
@@ -76,7 +77,7 @@ func (t *hostTable) init(d settings.Deadline, now time.Duration) {
 }
 
 // note takes in a host's record from the catalog.
-func (t *hostTable) note(record catalog.Host) {
+func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.hosts[record.Num]
@@ -93,7 +94,7 @@ func (t *hostTable) note(record catalog.Host) {
 	if record.Peer != h.record.Peer {
 		h.called = rpc.Peer{}
 	}
-	h.record, t.changed = record, true
+	h.record, h.invitation, t.changed = record, invitation, true
 }
 
 // A view's count of hosts is reused for countCost for each host in the swarm. Counting a host
@@ -120,7 +121,7 @@ func (s *Service) Look() *view.View {
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
 	stale := now.Real-last.Counted >= s.load.UpkeepInterval(min(time.Duration(len(last.Hosts))*countCost, s.Deadline.IdleTick()))
 	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) ||
-		!slices.Equal(v.Generation.Witnesses, last.Generation.Witnesses) {
+		!slices.Equal(v.Generation.Witnesses, last.Generation.Witnesses) || s.Self.Trust().Set().Number != last.SetNumber {
 		s.Count(&v)
 	}
 	v.Holdings = s.holdings(&v)
@@ -157,7 +158,7 @@ func (s *Service) Count(v *view.View) {
 	// Newcomers come of age without any record changing.
 	changed := s.shareOut(v)
 	v.Guarded = v.HasOlderHolders(s.Settings.Code.K)
-	if changed || v.Guarded != last.Guarded || now.Real-v.Limited > s.Deadline.Grace() {
+	if changed || v.Guarded != last.Guarded || v.SetNumber != last.SetNumber || now.Real-v.Limited > s.Deadline.Grace() {
 		v.Limits, v.Limited = v.Tightest(s.Settings.Code), now.Real
 		if v.Limits.PerMachine != last.Limits.PerMachine {
 			v.Shaped = now.Real
@@ -193,7 +194,8 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	if through, known := s.Catalog.Proved(); known {
 		proved -= max(0, time.Since(through))
 	}
-	founded := s.founded(v)
+	set := s.Self.Trust().Set()
+	v.Closed, v.SetNumber = set.Closed, set.Number
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
@@ -224,26 +226,15 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)
 		}
-		v.Add(s.stateOf(h, founded, wall))
+		v.Add(s.stateOf(h, set, wall))
 	}
 	slices.SortFunc(t.monitors, func(a, b *Monitor) int { return cmp.Compare(a.num, b.num) })
 	return changed
 }
 
-// founded returns the time by which a host must have joined to be a founder: a grace after the first store.
-// Without founders a network's first day would have no older hosts. Hosts that join a catalog that was lost get
-// no such grace, as the oldest group that it knows of yet may be a recent one.
-func (s *Service) founded(v *view.View) time.Time {
-	first := s.Catalog.FirstStore().Add(time.Second) // which is rounded down
-	if v.Generation.WentBack {
-		return first
-	}
-	return first.Add(s.Deadline.Grace())
-}
-
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
-func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
+func (s *Service) stateOf(h *host, set identity.Set, now time.Time) view.Host {
 	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt, ReadersPeer: h.readersPeer()}
 	state.NeedsIPv4 = s.needsIPv4(h.record)
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
@@ -251,11 +242,14 @@ func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
 		state.Status.Standing = api.Slow
 	}
 	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
-	joined := time.UnixMilli(h.record.JoinedMS)
-	young, late := now.Sub(joined) < s.Deadline.Day(), joined.After(founded)
 	state.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: young && late, Founder: young && !late,
+		Newcomer: now.Sub(time.UnixMilli(h.record.JoinedMS)) < s.Deadline.Day(),
+	}
+	if set.Closed && set.Honours(h.invitation) {
+		state.Invitation = h.invitation
+	} else {
+		state.Guest = set.Closed
 	}
 	state.Shelves = s.Catalog.ShelfCount(state.Num)
 	return state

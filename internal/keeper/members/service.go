@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
@@ -74,7 +75,13 @@ func (s *Service) Register(server *rpc.Server) {
 }
 
 // Note takes in a host's record whenever the catalog loads or changes it.
-func (s *Service) Note(record catalog.Host) { s.table.note(record) }
+func (s *Service) Note(record catalog.Host) {
+	var invitation identity.InvitationID
+	if s.Self.Trust().Invited(record.Peer.ID, record.Voucher) {
+		invitation = record.Voucher.Peek().ID()
+	}
+	s.table.note(record, invitation)
+}
 
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
 func (s *Service) Tick(v *view.View) {

@@ -34,8 +34,6 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
 			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), w.history)
-		} else if record.GivenUp && w.history.Met() && !w.history.Silent(now) {
-			s.changeHost(record, func(h *catalog.Host) { h.GivenUp = false }, "a host that was given up is back")
 		} else {
 			s.saveDowntime(record, w.history, now)
 		}

@@ -20,12 +20,17 @@ func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host)
 		if len(order) < count {
 			break
 		}
-		for _, r := range order {
-			if h := p.hosts[r.at]; l.Admits(all, h) {
-				if all = append(all, h); len(all) == len(seated)+count {
-					return all[len(seated):], true
+		// Invited seats are filled first, so that no guest uses up a region or a machine that they need.
+		fill := func(seats int, guests bool) bool {
+			for i := 0; i < len(order) && len(all) < seats; i++ {
+				if h := p.hosts[order[i].at]; (guests || !h.Guest) && l.Admits(all, h) {
+					all = append(all, h)
 				}
 			}
+			return len(all) >= seats
+		}
+		if seats := len(seated) + count; fill(min(l.InvitedSeats, seats), false) && fill(seats, true) {
+			return all[len(seated):], true
 		}
 	}
 	return nil, false

@@ -1,6 +1,6 @@
 // Package placement chooses the hosts of a group: at random, weighted by what
-// each can hold and serve, and spread so that one machine, one region or a
-// rush of newcomers cannot take a file with it. It does no I/O.
+// each can hold and serve, and spread so that one machine, one region, one
+// invitation, the guests or a rush of newcomers cannot take a file with it. It does no I/O.
 package placement
 
 import (
@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // Host is what placement knows of a host.
@@ -17,10 +18,13 @@ type Host struct {
 	Num      group.HostNum
 	Machine  string  // the address, or public subnet, at which it was reached
 	Region   string  // its own word
-	Newcomer bool    // it is in its first day, and is no founder
-	Founder  bool    // it is in its first day, but was there when the swarm began to store
+	Newcomer bool    // it is in its first day
 	Full     bool    // it has no room for a new shelf
 	Weight   float64 // see [Weigh]
+
+	// A host of a closed network has one of these. In an open network it has neither, as invitations decide nothing there.
+	Invitation identity.InvitationID
+	Guest      bool
 }
 
 // Limits is the most slots of one group that may share a fate. A host never
@@ -30,6 +34,13 @@ type Limits struct {
 	// Extra is the seats beyond PerRegion that each large region may have. It is
 	// never changed once made.
 	Extra map[string]int
+
+	// InvitedSeats is how many of a new group's first seats are drawn without guests. It is never loosened.
+	InvitedSeats int
+	// PerInvitation is the most seats for the hosts of one invitation, or zero for any number.
+	PerInvitation int
+	// CountGuests means that the guests' seats count towards that limit, for every invitation.
+	CountGuests bool
 }
 
 // LargestRegion returns the most seats that any one region may have.
@@ -56,6 +67,9 @@ func OneOwner(code erasure.Code) int { return max(1, (code.N-code.K)/2) }
 //
 // The limit on newcomers comes first, as they may all have one owner. And if the older hosts
 // could fill a group alone, newcomers' addresses and labels have no say in the other limits.
+//
+// Guests tighten no limit, or their addresses and labels could shut the invited hosts out. They loosen
+// one only if the invited hosts cannot fill a group without them.
 func Tightest(code erasure.Code, hosts []Host) Limits { return tightest(code, hosts, 0) }
 
 // Guarded is [Tightest], but newcomers never have more seats than a file can spare, even if
@@ -67,7 +81,9 @@ func Guarded(code erasure.Code, hosts []Host) Limits {
 }
 
 // tightest leaves some seats at least to the older hosts, if they are so many.
-func tightest(code erasure.Code, hosts []Host, least int) Limits {
+func tightest(code erasure.Code, all []Host, least int) Limits {
+	hosts := WithoutGuests(all)
+	anyGuests := len(hosts) < len(all)
 	older := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Newcomer })
 	// Old keys on one machine must not be owed most of a group either.
 	spare, keys, withRoom, atMost := code.N-code.K, 0, 0, 0
@@ -77,50 +93,89 @@ func tightest(code erasure.Code, hosts []Host, least int) Limits {
 	// A third of the older hosts may be silent or busy, and a store still find enough. But the k seats
 	// that keep a file are owed to as few as n, and on few machines, up to n−k for each.
 	owed := max(withRoom*2/3, min(code.K, atMost, max(keys*2/3, keys-spare)))
-	if len(older) >= least {
-		owed = max(owed, least)
+	if owed = max(owed, least); len(older) < code.K {
+		owed = 0 // So few could keep no file, and stores must not depend on them.
 	}
 	ideal, unfilled := Ideal(code), code.N-owed
 	newcomers := max(ideal.Newcomers, min(newcomersShare(hosts, code.N), OneOwner(code)), unfilled)
 	if withRoom >= code.N {
 		hosts = older
 	}
-	l := Limits{PerMachine: leastPerMachine(hosts, code.N), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
-	if len(hosts) < code.N {
+	// Too few invited hosts for a whole group need room for all that they are.
+	seats := code.N
+	if len(hosts) < code.N && len(all) >= code.N {
+		seats = len(hosts)
+	}
+	l := Limits{PerMachine: leastPerMachine(hosts, seats), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
+	l, _ = l.loosenToFill(code, hosts, seats)
+	if l.PerInvitation = perInvitation(code, all); anyGuests {
+		l.InvitedSeats = InvitedSeats(code)
+	}
+	if seats == code.N && l.PerInvitation == 0 {
 		return l
 	}
+	// Those hosts may need others beside them. The fewer are counted on, the fewer have a say.
+	for _, hosts := range [][]Host{hosts, WithoutGuests(all), all} {
+		if looser, ok := l.loosenToFill(code, hosts, code.N); ok {
+			return looser
+		}
+	}
+	return l
+}
+
+// loosenToFill loosens the limits on machines and regions until some hosts can fill so many seats.
+// If no loosening is enough, it returns the limits as they were, and false.
+func (l Limits) loosenToFill(code erasure.Code, hosts []Host, seats int) (Limits, bool) {
 	// Each limit can be met alone. Whether they can be met together is a flow
 	// problem, and what matters is only whether our own draws find a way.
 	pool, rng := NewPool(evenly(hosts)), rand.New(rand.NewPCG(0, 0))
 	fills := func(l Limits) bool {
-		_, ok := pool.Fill(rng, l, nil, code.N, nil)
+		_, ok := pool.Fill(rng, l, nil, seats, nil)
 		return ok
 	}
-	safe := max(l.PerMachine, spare)
-	for !fills(l) {
+	if len(hosts) < seats {
+		return l, false
+	} else if fills(l) {
+		return l, true
+	}
+	loosest := l
+	if loosest.PerMachine, loosest.PerRegion = code.N, code.N; !fills(loosest) {
+		return l, false
+	}
+	safe := max(l.PerMachine, code.N-code.K)
+	for l = l.Loosen(); !fills(l) && min(l.PerMachine, l.PerRegion) < code.N; {
 		l = l.Loosen()
 	}
 	// It may have been only the regions that needed that, and a machine with over n−k seats can take a file with it.
-	if l.PerMachine > safe {
-		if tighter := (Limits{safe, l.PerRegion, l.Newcomers, l.Extra}); fills(tighter) {
-			return tighter
+	if tighter := l; l.PerMachine > safe {
+		if tighter.PerMachine = safe; fills(tighter) {
+			return tighter, true
 		}
 	}
-	return l
+	return l, true
 }
 
 // StrictFirst returns the limits to try for a new group, in order. The limit on newcomers allows for older hosts
 // that are silent or busy. While they are not, newcomers need no more than one owner's seats.
 func (l Limits) StrictFirst(code erasure.Code) []Limits {
 	if l.Newcomers <= OneOwner(code) || l.Newcomers >= code.N {
-		return []Limits{l}
+		return l.SafestFirst()
 	}
-	return []Limits{{l.PerMachine, l.PerRegion, OneOwner(code), l.Extra}, l}
+	strict := l
+	strict.Newcomers = OneOwner(code)
+	return append(strict.SafestFirst(), l.SafestFirst()...)
 }
 
 // Loosen returns limits that are one step laxer for machines and regions.
 func (l Limits) Loosen() Limits {
-	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers, l.Extra}
+	l.PerMachine, l.PerRegion = l.PerMachine+1, l.PerRegion+1
+	return l
+}
+
+// Anywhere returns the limits without those on machines, regions and newcomers.
+func (l Limits) Anywhere(code erasure.Code) Limits {
+	l.PerMachine, l.PerRegion, l.Newcomers = code.N, code.N, code.N
+	return l
 }
 
 // Admits reports whether h may join the hosts already seated.
@@ -140,7 +195,8 @@ func (l Limits) Admits(seated []Host, h Host) bool {
 			newcomers++
 		}
 	}
-	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers)
+	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers) &&
+		l.admitsInvitation(seated, h)
 }
 
 // extraSeats raises each region's limit to twice its share of n seats, or to all

@@ -3,21 +3,27 @@ package placement
 import (
 	"math/rand/v2"
 	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
 // Pool is a set of hosts to draw from. It never changes, so it can be shared.
 type Pool struct {
-	hosts []Host
-	upTo  []float64 // running total of their weights
+	hosts  []Host
+	upTo   []float64 // running total of their weights
+	guests int
 }
 
 // NewPool returns a pool of those hosts that have any weight.
 func NewPool(hosts []Host) *Pool {
-	p, total := &Pool{make([]Host, 0, len(hosts)), make([]float64, 0, len(hosts))}, 0.0
+	p, total := &Pool{hosts: make([]Host, 0, len(hosts)), upTo: make([]float64, 0, len(hosts))}, 0.0
 	for _, h := range hosts {
 		if h.Weight > 0 {
 			total += h.Weight
 			p.hosts, p.upTo = append(p.hosts, h), append(p.upTo, total)
+			if h.Guest {
+				p.guests++
+			}
 		}
 	}
 	return p
@@ -36,6 +42,11 @@ func (p *Pool) Only(ok func(Host) bool) *Pool {
 
 // Len returns the number of hosts in the pool.
 func (p *Pool) Len() int { return len(p.hosts) }
+
+// HasEnough reports whether the pool has as many hosts as a group needs, and as many invited ones. Limits may still shut some out.
+func (p *Pool) HasEnough(code erasure.Code) bool {
+	return p.Len() >= code.N && p.Len()-p.guests >= InvitedSeats(code)
+}
 
 // Weight returns the sum of its hosts' weights.
 func (p *Pool) Weight() float64 {
@@ -76,12 +87,12 @@ func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool)
 // machines span regions.
 const fillTries = 8
 
-// Fill returns count hosts that may all join those seated.
+// Fill returns count hosts that may all join those seated, in the order of the seats that follow theirs.
 func (p *Pool) Fill(rng *rand.Rand, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
 	for range fillTries {
 		all := slices.Clone(seated)
 		for len(all) < len(seated)+count {
-			h, found := p.Draw(rng, l, all, ok)
+			h, found := p.Draw(rng, l, all, func(h Host) bool { return (!h.Guest || len(all) >= l.InvitedSeats) && (ok == nil || ok(h)) })
 			if !found {
 				break
 			}

@@ -42,5 +42,6 @@
 // The keeper saves nothing about a move. Its successor finds the same needs in the catalog, and takes over
 // the rebuilds for which hosts can show a signed order (orders.go).
 //
-// Moves also spread out the groups that were placed when the swarm was smaller (spread.go).
+// Moves also spread out the groups that were placed when the swarm was smaller, and replace the hosts
+// that stand in where the rules on invitations want others (spread.go).
 package repair

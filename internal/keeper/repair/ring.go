@@ -90,6 +90,9 @@ func (s *Service) undoRing(ctx context.Context, rec *group.Record, ring []int) e
 	for i, from := range ring {
 		index := ring[(i+1)%len(ring)]
 		to, _ := s.Catalog.Host(rec.Seats[from].Host)
+		if !s.View().Host(to.Num).MaySit(rec.Code, index) {
+			return nil // The strays stay, which costs only space.
+		}
 		need := seats.Need{Shelf: group.ShelfID{Group: rec.ID, Index: index}, Holder: rec.Seats[index].Host, Reason: seats.Departing}
 		moves = append(moves, &move{Move: &planner.Move{Need: need, To: to.Num, Limit: time.Duration(s.Deadline)}, to: to, inRing: true})
 	}

@@ -15,52 +15,75 @@ import (
 
 var spreadTask = &task.Kind{Name: "look for misplaced shelves", Limit: 1}
 
-// maxSpreading is how many groups a keeper spreads out at a time.
-const maxSpreading = 64
+const (
+	// maxSpreading is how many groups a keeper spreads out at a time.
+	maxSpreading = 64
+	// maxReplacing is in how many groups a keeper replaces stand-ins at a time. With a scan every
+	// 90 seconds that is four million groups a day, so the hosts' links set the pace.
+	maxReplacing = 4096
+)
 
-// spreader holds the groups to spread out: those that were placed under looser limits than the swarm now
-// allows.
+// spreader holds the groups whose good shelves should move: those that have stand-ins, and those that
+// were placed under looser limits than the swarm now allows.
 type spreader struct {
-	next   time.Duration // the time of the next scan; only Tick uses it
-	groups atomic.Pointer[[]group.ID]
+	next  time.Duration // the time of the next scan; only Tick uses it
+	found atomic.Pointer[badlyPlaced]
 }
 
-// findMisplaced scans this keeper's groups from time to time, outside storms. It waits until the swarm's
-// shape has held for a while, since machines that have only just joined may soon leave.
+// badlyPlaced is the result of one scan.
+type badlyPlaced struct{ withStandIns, crowded []group.ID }
+
+// findMisplaced scans this keeper's groups from time to time. Crowded groups wait until any storm is over, and
+// the swarm's shape has held for a while, since machines that have only just joined may soon leave.
+// Stand-ins do not wait.
 func (s *Service) findMisplaced(v *view.View) {
 	now := s.SteadyTime()
 	if now < s.spreader.next {
 		return
 	}
 	s.spreader.next = now + s.Deadline.Move()
-	if v.Phase == view.Scanning || s.load.InStorm() || now-v.Shaped < s.Deadline.SpreadAfter() {
-		s.spreader.groups.Store(nil)
+	settled := !s.load.InStorm() && now-v.Shaped >= s.Deadline.SpreadAfter()
+	if v.Phase == view.Scanning || !settled && !v.MayHaveStandIns() {
+		s.spreader.found.Store(nil)
 		return
 	}
 	s.Tasks.Start(spreadTask, nil, func(context.Context) error {
-		var found []group.ID
+		var withStandIns, crowded []group.ID
 		for rec := range s.Catalog.Groups() {
-			if !v.Ours(rec.ID) {
-				continue
-			} else if _, misplaced := v.Swarm.Misplaced(rec); misplaced {
-				found = append(found, rec.ID)
+			switch {
+			case !v.Ours(rec.ID):
+			case v.HasStandIn(rec):
+				withStandIns = append(withStandIns, rec.ID)
+			case settled:
+				if _, misplaced := v.Swarm.Misplaced(rec); misplaced {
+					crowded = append(crowded, rec.ID)
+				}
 			}
 		}
-		// Choose at random, so that groups with nowhere to go do not hold up the others.
-		node.Rand.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
-		found = slices.Clone(found[:min(len(found), maxSpreading)])
-		s.spreader.groups.Store(&found)
+		s.spreader.found.Store(&badlyPlaced{sampleOf(withStandIns, maxReplacing), sampleOf(crowded, maxSpreading)})
 		return nil
 	})
 }
 
-// misplaced returns the next move for each of the groups that are being spread out.
+// sampleOf shuffles some work, and returns a copy of the first few items. So those that cannot be done do
+// not hold up the others.
+func sampleOf[S ~[]E, E any](all S, most int) S {
+	node.Rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return slices.Clone(all[:min(len(all), most)])
+}
+
+// misplaced returns the next moves for the groups that the last scan found.
 func (s *Service) misplaced(v *view.View) (needs []seats.Need) {
-	ids := s.spreader.groups.Load()
-	if ids == nil {
+	found := s.spreader.found.Load()
+	if found == nil {
 		return nil
 	}
-	for _, id := range *ids {
+	for _, id := range found.withStandIns {
+		if rec, ok := s.Catalog.Group(id); ok {
+			needs = append(needs, v.Swarm.Replacements(rec, seats.Needs(rec, v.Holder))...)
+		}
+	}
+	for _, id := range found.crowded {
 		if rec, ok := s.Catalog.Group(id); ok {
 			if need, ok := v.Swarm.Misplaced(rec); ok {
 				needs = append(needs, need)

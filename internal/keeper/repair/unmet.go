@@ -127,10 +127,10 @@ func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
 		s.unmet.retry.Set(id)
 		return nil
 	}
-	places := sampleOf(lost)
+	places := sampleOf(lost, lostFilesPerRead)
 	// A seat that is lost lacks every file, so it also waits for those that have k slots again.
 	if slices.ContainsFunc(needs, func(need seats.Need) bool { return need.Reason == seats.Lost && s.awaitsReadableFile(need) }) {
-		places = append(places, sampleOf(without(list, lost))...)
+		places = append(places, sampleOf(without(list, lost), lostFilesPerRead)...)
 	}
 	slices.SortFunc(places, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
 	read, err := s.checkEncodings(ctx, rec, places)
@@ -138,12 +138,6 @@ func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
 		s.unmet.retry.Set(id)
 	}
 	return err
-}
-
-// sampleOf shuffles some files, and returns a copy of the first few.
-func sampleOf(places group.List) group.List {
-	node.Rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
-	return slices.Clone(places[:min(len(places), lostFilesPerRead)])
 }
 
 // without returns the files of a list that are not among some of them.

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -57,16 +58,18 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Needed++
 		}
 	}
-	n := 0 // seats in its widest group
-	for _, rec := range s.Catalog.RecordsOf(h.Num) {
-		n = max(n, rec.Code.N)
-	}
-	if h.Standing == api.Leaving {
-		a.NoSuccessors = len(v.Shape()) < n
-	} else if v.Holder(h.Num).Shed != 0 {
-		a.NoSuccessors = len(v.Shape()) <= n // it is one of them
+	if h.Standing == api.Leaving || v.Holder(h.Num).Shed != 0 {
+		a.NoSuccessors = s.lacksSuccessors(v, h.Num)
 	}
 	return a, nil
+}
+
+// lacksSuccessors reports whether the swarm has too few other hosts, or too few invited ones, to take over one of a host's seats.
+func (s *Service) lacksSuccessors(v *view.View, num group.HostNum) bool {
+	others := slices.DeleteFunc(v.Shape(), func(h placement.Host) bool { return h.Num == num })
+	return slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
+		return len(others) < rec.Code.N || v.Closed && !v.Swarm.HasSuccessor(rec, rec.IndexOf(num))
+	})
 }
 
 // isSuperseded reports whether all that a host keeps on a shelf of an unknown group is on record, and every file

@@ -80,7 +80,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	aboutKeepers := len(r.Warnings)
 	r.Storing = s.intake.EnoughHosts(v)
 	if !r.Storing {
-		r.Warnings = append(r.Warnings, s.intake.TooFewHosts(v).Error())
+		r.Warnings = append(r.Warnings, s.intake.TooFewHosts(v, slot.Align).Error())
 	}
 	s.countLosses(v, &r)
 	s.reportStrays(v, &r)
@@ -118,6 +118,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if len(r.Warnings) > aboutKeepers { // A guess at the cause is no warning by itself.
 		r.Warnings = slices.Insert(r.Warnings, aboutKeepers, suspectLinks(v)...)
 	}
+	s.reportStandIns(v, &r)
 	s.reportPlacement(v, &r)
 	return r
 }

@@ -65,6 +65,8 @@ type Need struct {
 	Extant bool
 	// Unanswered shelves have owed a proof for a grace, and are rebuilt at once though only at risk.
 	Unanswered bool
+	// StandIn means that the shelf departs because the rules on invitations deny its holder the seat.
+	StandIn bool
 }
 
 // Needs returns the work that a group needs.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
@@ -19,14 +20,39 @@ type Capacity struct{ Links, Disks int64 }
 
 // Measure returns the swarm's capacity. It counts silent hosts too: they will be back or gone
 // within the grace, and a brief outage should not stop stores.
+//
+// Guests cannot rebuild the invited hosts' shelves, so they add no more than their part of all shelves.
 func (v *View) Measure(code erasure.Code) Capacity {
+	all := v.capacityOf(code, true)
+	if !v.Closed {
+		return all
+	}
+	seats, ofGuests, _ := v.countSeats(code)
+	invited, times := v.capacityOf(code, false), float64(max(1, seats))/float64(max(1, seats-ofGuests))
+	return Capacity{min(all.Links, int64(times*float64(invited.Links))), min(all.Disks, int64(times*float64(invited.Disks)))}
+}
+
+// countSeats returns how many seats have hosts, how many of them guests hold and may keep, and how many
+// more guests hold than groups have seats for them.
+func (v *View) countSeats(code erasure.Code) (all, ofGuests, surplus int64) {
+	for h := range v.All() {
+		if all += int64(h.Shelves); h.Guest && h.Record.Standing == api.Good {
+			ofGuests += int64(h.Shelves)
+		}
+	}
+	surplus = max(0, ofGuests-all*int64(code.N-placement.InvitedSeats(code))/int64(code.N))
+	return all, ofGuests - surplus, surplus
+}
+
+// capacityOf returns the capacity of the members, with or without the guests.
+func (v *View) capacityOf(code erasure.Code, guests bool) Capacity {
 	var holders, others Capacity // their downloads and disks
 	helpers := make([]planner.Helper, 0, len(v.Hosts))
 	// A host's own figure counts for at most a few typical hosts, since a false one would let in
 	// files that the swarm could not heal.
 	most := 4 * cmp.Or(v.Link, AssumedLink)
 	for h := range v.All() {
-		if h.Record.Standing == api.Good {
+		if h.Record.Standing == api.Good && (guests || !h.Guest) {
 			up := min(most, cmp.Or(h.Status.Up, v.Link, AssumedLink))
 			helpers = append(helpers, planner.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
 			sum := &holders

@@ -113,10 +113,17 @@ func TestNewcomersFillAGroupAloneOnlyIfNoOlderHostsHoldFiles(t *testing.T) {
 
 func TestALostCatalogTakesItsUnheardHostsForOlderHolders(t *testing.T) {
 	v := viewWith(crowd{}, crowd{48, 48, 0, disk, link, true})
-	v.Generation.WentBack, v.Generation.Wait.Tally.Holders = true, group.Holders{{Seats: 1}}
-	for phase, want := range map[Phase]bool{Scanning: true, Waiting: true, Complete: false} {
+	v.Generation.WentBack, v.Generation.Number = true, 2
+	for phase, want := range map[Phase]bool{Scanning: true, Waiting: false, Complete: false} {
 		if v.Phase = phase; v.HasOlderHolders(eightOf24.K) != want {
 			t.Errorf("in phase %d, got %v", phase, !want)
 		}
+	}
+	v.Phase = Scanning
+	for h := range v.All() {
+		h.Status.Scanned = v.Generation.Number
+	}
+	if v.HasOlderHolders(eightOf24.K) {
+		t.Error("hosts that have shown that they are new still count")
 	}
 }

@@ -26,25 +26,30 @@ type Room struct {
 
 // MeasureRoom works out the room that it takes to rebuild the shelves that have to move already, and
 // then those of a storm, or of the fullest host if that is more. Hosts that have yet to answer are left out.
+// The guests' room counts only towards their own shelves, since the other seats are for invited hosts.
 func (v *View) MeasureRoom(code erasure.Code) (r Room) {
-	var seats, held, owed, free, most int64
-	for h := range v.All() {
-		seats += int64(h.Shelves)
-	}
+	seats, guestSeats, standIns := v.countSeats(code)
 	r.Shelf = v.Holdings.Bytes / max(1, seats)
-	members := 0
+	var invited, guests struct{ held, owed, free int64 }
+	members, most := 0, int64(0)
 	for h := range v.All() {
+		sum := &invited
+		if h.Guest {
+			sum = &guests
+		}
 		switch shelves := int64(h.Shelves); {
 		case h.Record.Standing != api.Good:
-			owed += shelves * r.Shelf
+			sum.owed += shelves * r.Shelf
 		case !h.StatusAt.IsZero():
-			members, held, most = members+1, held+shelves*r.Shelf, max(most, shelves)
-			free += min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) // Only whole shelves count.
+			members, sum.held, most = members+1, sum.held+shelves*r.Shelf, max(most, shelves)
+			sum.free += min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) // Only whole shelves count.
 		}
 	}
 	if members > code.N {
 		r.Reserve = roomMargin * max(planner.StormShare, float64(most)/float64(max(1, seats)))
-		r.Short = owed + int64(r.Reserve*float64(held+owed)) - free
+		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
+		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free) +
+			max(0, short(min(guests.held, guestSeats*r.Shelf), guests.owed, guests.free))
 	}
 	return r
 }

@@ -34,6 +34,7 @@ func (v *View) ApparentHolder(num group.HostNum) seats.Holder {
 // NeedOf returns what a seat needs now.
 func (v *View) NeedOf(rec *group.Record, index int, holder func(group.HostNum) seats.Holder) (seats.Need, bool) {
 	needs := seats.Needs(rec, holder)
+	needs = append(needs, v.Swarm.Replacements(rec, needs)...)
 	i := slices.IndexFunc(needs, func(n seats.Need) bool { return n.Shelf.Index == index })
 	if i < 0 {
 		need, ok := v.Swarm.Misplaced(rec)
@@ -49,7 +50,13 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 		return false
 	}
 	holder := rec.Seats[index].Host
-	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
+	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.holderWillDo(rec, index)
+}
+
+// holderWillDo reports whether a seat's holder is in reach, is not gone, and is no guest in an invited seat.
+func (v *View) holderWillDo(rec *group.Record, index int) bool {
+	h := v.Host(rec.Seats[index].Host)
+	return h.Reachable() && v.Holder(h.Num).Presence != seats.Gone && h.MaySit(rec.Code, index)
 }
 
 // CountsOnTrashed is [View.CountsOn] for a shelf that has been handed over, apart from its seat's known
@@ -59,7 +66,7 @@ func (v *View) CountsOnTrashed(num group.HostNum, rec *group.Record, index int) 
 		return false
 	}
 	holder := rec.Seats[index].Host
-	return holder == num || seats.InDoubt(rec, index) || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
+	return holder == num || seats.InDoubt(rec, index) || !v.holderWillDo(rec, index)
 }
 
 // The states of a slot.

@@ -37,24 +37,27 @@ type View struct {
 	Holdings   planner.Holdings
 
 	// The rest may be older, by up to half a beat. Times are steady ones.
-	Counted  time.Duration
-	Hosts    []Host          // by number
-	holders  []seats.Holder  // by number; a storm reads them by the million
-	sources  []api.Source    // by number; so do look-ups
-	Own      []group.HostNum // the hosts that this keeper looks after
-	Limits   placement.Limits
-	Guarded  bool            // see [View.HasOlderHolders]
-	Limited  time.Duration   // when the limits were worked out
-	Shaped   time.Duration   // when that of machines last changed
-	Pool     *placement.Pool // the hosts that are answering and have room
-	Link     int64           // of the host of a typical shelf, in bytes a second; zero if unknown
-	Holders  int             // hosts that are answering, and have shelves
-	Unread   int             // hosts that have trash which they could not show
-	Capacity Capacity
-	Room     Room
-	Reach    judge.Reach // how many seats the keepers miss, all together
-	Heard    time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
-	Swarm    planner.Swarm
+	Counted   time.Duration
+	Hosts     []Host          // by number
+	holders   []seats.Holder  // by number; a storm reads them by the million
+	sources   []api.Source    // by number; so do look-ups
+	Own       []group.HostNum // the hosts that this keeper looks after
+	Limits    placement.Limits
+	Closed    bool            // most seats are for invited hosts
+	SetNumber uint64          // of the signed set by which guests were told from invited hosts
+	Guarded   bool            // see [View.HasOlderHolders]
+	Limited   time.Duration   // when the limits were worked out
+	Shaped    time.Duration   // when that of machines last changed
+	Pool      *placement.Pool // the hosts that are answering and have room
+	Link      int64           // of the host of a typical shelf, in bytes a second; zero if unknown
+	Holders   int             // hosts that are answering, and have shelves
+	Guests    int             // that have shelves
+	Unread    int             // hosts that have trash which they could not show
+	Capacity  Capacity
+	Room      Room
+	Reach     judge.Reach // how many seats the keepers miss, all together
+	Heard     time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
+	Swarm     planner.Swarm
 	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
 	Witnessed time.Time
 	rival     rivalTimer
@@ -64,7 +67,7 @@ type View struct {
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
 func (v *View) Recount(now time.Duration) {
-	v.Counted, v.Hosts, v.holders, v.Own, v.Unread = now, make([]Host, 0, len(v.Hosts)), nil, nil, 0
+	v.Counted, v.Hosts, v.holders, v.Own, v.Unread, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, 0, 0
 }
 
 // Add counts a host.
@@ -75,6 +78,9 @@ func (v *View) Add(h Host) {
 	}
 	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
 	v.Unread += min(1, len(h.Record.UnreadTrash))
+	if h.Guest && h.Shelves > 0 {
+		v.Guests++
+	}
 	if h.Keeper == v.Self {
 		v.Own = append(v.Own, h.Num)
 	}
@@ -113,17 +119,17 @@ func (v *View) Shape() []placement.Host {
 	return hosts
 }
 
-// HasOlderHolders reports whether k hosts that are not newcomers hold files, or may do so and have yet to be heard.
-// Such a swarm has stored without its newcomers, and would rather refuse a store than depend on them.
-// Keys that hold nothing do not count, or a few old ones with no disk could stop all stores. Nor do hosts that the admin has given up.
+// HasOlderHolders reports whether k hosts in good standing that are neither newcomers nor guests hold files, or may do
+// so and have yet to show a lost catalog their shelves. Such a swarm would rather refuse a store than depend on its newcomers.
+// Keys that hold nothing do not count, or a few old ones with no disk could stop all stores.
 func (v *View) HasOlderHolders(k int) bool {
-	g := v.Generation
 	for h := range v.All() {
-		if givenUp := h.Retired() && h.Record.GivenUp; !h.Newcomer && h.Shelves > 0 && !givenUp {
+		older := !h.Newcomer && h.Shelves > 0 || v.CatchingUp() && !v.HasShown(h.Num)
+		if older && !h.Guest && h.Record.Standing == api.Good {
 			k--
 		}
 	}
-	return k <= 0 || v.CatchingUp() || g.WentBack && v.Phase == Waiting && len(g.Wait.Tally.Holders) > 0
+	return k <= 0
 }
 
 // Tightest returns the limits for new groups.
@@ -141,22 +147,32 @@ func (v *View) HeldByEach() int64 { return v.Holdings.Bytes / int64(max(1, v.Hol
 // repair and look-ups read.
 func (v *View) Weigh() {
 	answering, onMachine := make([]*Host, 0, len(v.Hosts)), make(map[string]int, len(v.Hosts))
+	guestsOn := map[string]int{}
 	for h := range v.All() {
-		if h.Answering() {
-			answering = append(answering, h)
+		if !h.Answering() {
+			continue
+		} else if answering = append(answering, h); h.Guest {
+			guestsOn[h.Machine]++
+		} else {
 			onMachine[h.Machine]++
 		}
 	}
-	means := make([]placement.Means, len(answering))
+	// Guests have no say in what is typical, and take no weight from an invited host on their machine.
+	means, invited := make([]placement.Means, len(answering)), make([]placement.Means, 0, len(answering))
 	v.Holders = 0
 	for i, h := range answering {
 		means[i] = placement.Means{
 			Free: h.Status.Free, Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled, Siblings: onMachine[h.Machine] - 1, Newcomer: h.Newcomer,
 		}
+		if h.Guest {
+			means[i].Siblings += guestsOn[h.Machine]
+		} else {
+			invited = append(invited, means[i])
+		}
 		v.Holders += min(1, h.Shelves)
 	}
-	typical := placement.Typical(means)
-	v.Link = placement.Link(means)
+	typical := placement.Typical(invited)
+	v.Link = placement.Link(invited)
 	hosts := make([]placement.Host, len(answering))
 	for i, h := range answering {
 		h.Weight, h.SlowLink = placement.Weigh(means[i], typical), means[i].SlowLink(typical)
@@ -164,7 +180,7 @@ func (v *View) Weigh() {
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Link: cmp.Or(v.Link, AssumedLink)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.sources, v.Rebuilding = make([]api.Source, len(v.Hosts)), map[group.ID]bool{}
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {

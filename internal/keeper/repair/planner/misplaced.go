@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -27,8 +26,5 @@ func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
 	if surplus < 0 {
 		return seats.Need{}, false
 	}
-	return seats.Need{
-		Shelf: group.ShelfID{Group: rec.ID, Index: surplus}, Holder: rec.Seats[surplus].Host, Reason: seats.Misplaced,
-		SinceMS: math.MaxInt64, Bytes: rec.Contents.Span, Margin: rec.Code.N - rec.Code.K, Extant: true, // last in the queue
-	}, true
+	return needToMove(rec, surplus, seats.Misplaced), true
 }

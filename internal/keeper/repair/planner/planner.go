@@ -3,7 +3,8 @@
 //
 // [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
-// shelf. clock.go keeps a slow or lying host from holding a repair up.
+// shelf. clock.go keeps a slow or lying host from holding a repair up. standin.go says when a repair may
+// break the rules on invitations.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -56,6 +57,7 @@ type Move struct {
 	// Limit is how long the host may take, whatever progress it reports.
 	Limit time.Duration
 
+	standsIn bool      // the host is a guest, and the seat is for invited hosts
 	released bool      // the host has finished its part
 	lowRisk  bool      // no acknowledged slot depends on the move
 	due      time.Time // the end of the move's turn
@@ -65,9 +67,9 @@ type Move struct {
 }
 
 // Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,
-// or if a lost holder has come back with only holes to fill.
+// or if a lost holder has come back with only holes to fill. Nor does a guest stand in for a good shelf.
 func (mv *Move) Meets(now seats.Need) bool {
-	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) {
+	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.standsIn && !lacksSlots(now) {
 		return false
 	}
 	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder)

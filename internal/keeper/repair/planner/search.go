@@ -17,6 +17,7 @@ type search struct {
 	extra  bool             // any idle host will do
 	others []*Move          // under way in the group
 	seated []placement.Host // in the group's other seats, or on their way to them
+	tier   tier             // that is being searched
 }
 
 func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, extra bool) *search {
@@ -33,9 +34,23 @@ func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, ex
 	return s
 }
 
-// choose returns the move to make, or nil to wait. It prefers a new host to the holder, and a host that has
-// not been tried to one that has: if only liars are well placed, a worse place is better than none.
+// choose returns the move to make, or nil to wait. It takes a host of a worse tier only if no better one can do the work in time.
 func (s *search) choose() *Move {
+	for i, tier := range s.tiers() {
+		if i > 0 && !s.overdue() && s.worthWaiting() {
+			break
+		}
+		s.tier = tier
+		if mv := s.chooseInTier(); mv != nil {
+			return mv
+		}
+	}
+	return nil
+}
+
+// chooseInTier prefers a new host to the holder, and a host that has not been tried to one that has:
+// if only liars are well placed, a worse place is better than none.
+func (s *search) chooseInTier() *Move {
 	need := s.need
 	// The holder fills its own holes. Another host is asked only after a step, and not if too few slots are left.
 	// Nor for holes in partial files, which other hosts may have added to make the holder fail.
@@ -64,10 +79,16 @@ func (s *search) inPlace() *Move {
 	return &Move{Need: s.need, To: s.need.Holder, Stray: s.strays.blocking(s.need.Holder, s.need.Shelf)}
 }
 
-func (s *search) holderCanRepair() bool {
+// holderMayRepair reports whether the holder could repair its own shelf, once it is free. A stand-in may
+// fill its holes, but has no first claim to rebuild a whole shelf.
+func (s *search) holderMayRepair() bool {
 	holder, reason := s.host(s.need.Holder), s.need.Reason
-	return (reason == seats.Lost || reason == seats.Holed) && holder.answering() && s.mayAsk(holder.Num) &&
-		(s.begun == holder.Num || s.rebuilders[holder.Num].free())
+	return holder.answering() && (reason == seats.Holed || reason == seats.Lost && s.inTier(holder.Host))
+}
+
+func (s *search) holderCanRepair() bool {
+	holder := s.need.Holder
+	return s.holderMayRepair() && s.mayAsk(holder) && (s.begun == holder || s.rebuilders[holder].free())
 }
 
 // mayAsk reports false if a host is rebuilding some shelf of the group, or would get a second extra move.
@@ -80,7 +101,9 @@ func (s *search) rebuildsInGroup(num group.HostNum) bool {
 }
 
 func (s *search) hasRoom(h placement.Host) bool {
-	if s.need.Reason == seats.Misplaced && (h.Newcomer || h.Founder) {
+	if !s.inTier(h) {
+		return false
+	} else if s.need.Reason == seats.Misplaced && h.Newcomer {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
 	free := s.host(h.Num).Free
@@ -108,7 +131,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	}
 	for _, num := range nums {
 		h := s.host(num)
-		short := h.Free < s.need.Bytes && !h.Shedding && s.maySeat(num) && !s.strays.blocks(num, s.need.Shelf)
+		short := h.Free < s.need.Bytes && !h.Shedding && s.inTier(h.Host) && s.maySeat(num) && !s.strays.blocks(num, s.need.Shelf)
 		if short && s.tried(num) == tried && s.mayAsk(num) && h.answering() && (num == s.begun || s.isIdle(h.Host)) {
 			hosts = append(hosts, h.Host)
 		}
@@ -127,7 +150,7 @@ func (s *search) preferred(h placement.Host) bool {
 // loosens the placement limits until it finds one. If the best kind of host exists but is busy, a first move
 // waits, so that load alone does not worsen a group's placement. An extra move takes a worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
-	need, limits := s.need, s.Limits
+	need, limits := s.need, s.tier.limits
 	fits := func(h placement.Host) bool {
 		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
 	}
@@ -157,20 +180,19 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 			continue
 		}
 		// Free keys are always idle. So the limits on machines and newcomers hold while an older host has room.
-		// That it is busy must be more than its own word.
+		// That it is busy must be more than its own word. In a swarm too young to limit newcomers, any host counts.
 		working := func(h placement.Host) bool {
 			b := s.rebuilders[h.Num]
-			return best(h) && !h.Newcomer && b.moves > 0 && b.failures == 0
+			return best(h) && (!h.Newcomer || s.Limits.Newcomers >= n) && b.moves > 0 && b.failures == 0
 		}
 		if s.extra && !tried && s.exists(limits, working) {
 			return nil, true
 		}
-		// Looser limits are no use to a misplaced shelf. Nor loosen them if no host would fit under any limits,
-		// or a few such needs would use up every round.
+		// Do not loosen the limits if no host would fit under any, or a few such needs would use up every round.
 		candidate := func(h placement.Host) bool {
 			return fits(h) && (!s.extra || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
 		}
-		if need.Reason == seats.Misplaced || len(short) == 0 && !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
+		if s.onlyImproves() || len(short) == 0 && !s.exists(limits.Anywhere(s.rec.Code), candidate) {
 			break
 		}
 		if limits = limits.Loosen(); s.mayAddNewcomer(limits, fits) {
@@ -189,7 +211,8 @@ func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Hos
 		return true
 	}
 	worthWaiting := func(h placement.Host) bool { return fits(h) && !s.host(h.Num).BanWaits }
-	return !s.exists(placement.Limits{PerMachine: max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), PerRegion: n}, worthWaiting)
+	limits.PerMachine, limits.PerRegion, limits.Newcomers = max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), n, 0
+	return !s.exists(limits, worthWaiting)
 }
 
 func (s *search) exists(limits placement.Limits, kind func(placement.Host) bool) bool {

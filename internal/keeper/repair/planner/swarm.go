@@ -14,6 +14,7 @@ type Swarm struct {
 	Hosts  []Host          // by host number, with gaps
 	Pool   *placement.Pool // the hosts that are answering
 	Limits placement.Limits
+	Closed bool  // most seats are for invited hosts
 	Link   int64 // of a typical host, in bytes a second
 	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
 	// order.

@@ -1,0 +1,122 @@
+package placement
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// closed returns so many hosts for each invitation, and then the guests. Each has its own machine and no label.
+func closed(guests int, invited ...int) (hosts []Host) {
+	for i, size := range append(invited, guests) {
+		for range size {
+			h := Host{Num: group.HostNum(1 + len(hosts)), Machine: fmt.Sprint(len(hosts)), Weight: 1, Guest: i == len(invited)}
+			if !h.Guest {
+				h.Invitation = identity.InvitationID(1 + i)
+			}
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+// drawGroups draws groups as a store does, and leaves out those that cannot be filled.
+func drawGroups(code erasure.Code, hosts []Host) (groups [][]Host) {
+	pool, limits := NewPool(hosts), Guarded(code, hosts)
+	for key := range byte(drawn) {
+		for _, l := range limits.StrictFirst(code) {
+			if chosen, ok := pool.Choose(Key{key}, l, nil, code.N, func(Host) bool { return true }); ok {
+				groups = append(groups, chosen)
+				break
+			}
+		}
+	}
+	return groups
+}
+
+const drawn = 50
+
+func TestGuestsGetOnlyTheLastSeats(t *testing.T) {
+	groups := drawGroups(code, closed(1000, 16))
+	if len(groups) != drawn {
+		t.Fatalf("%d groups were filled", len(groups))
+	}
+	for _, chosen := range groups {
+		for i, h := range chosen {
+			if h.Guest != (i >= 16) {
+				t.Fatalf("seat %d went to %+v", i, h)
+			}
+		}
+	}
+	if groups := drawGroups(code, closed(1000, 15)); len(groups) > 0 {
+		t.Error("15 invited hosts were enough")
+	}
+}
+
+func TestGuestsTightenNoLimit(t *testing.T) {
+	for _, c := range []struct{ invited, machines, regions int }{{48, 1, 1}, {48, 3, 12}, {24, 24, 6}, {16, 2, 1}, {16, 16, 4}} {
+		for _, sameRegion := range []bool{false, true} {
+			hosts := closed(500, c.invited)
+			for i := range hosts {
+				if hosts[i].Region = fmt.Sprint(i); i < c.invited {
+					hosts[i].Machine, hosts[i].Region = fmt.Sprint(i%c.machines), fmt.Sprint(i%c.regions)
+				} else if sameRegion && i%10 > 0 { // to use up the seats of an invited region
+					hosts[i].Region = "0"
+				}
+			}
+			alone, with := Guarded(code, hosts[:c.invited]), Guarded(code, hosts)
+			if alone.InvitedSeats = 16; c.invited >= code.N && !reflect.DeepEqual(alone, with) {
+				t.Errorf("%+v: the limits went from %+v to %+v", c, alone, with)
+			}
+			if filled := len(drawGroups(code, hosts)); filled != drawn {
+				t.Errorf("%+v: %d groups were filled under %+v", c, filled, with)
+			}
+		}
+	}
+}
+
+func TestWhatOneInvitationGetsOfAGroup(t *testing.T) {
+	thin := erasure.Code{K: 12, N: 16}
+	for name, c := range map[string]struct {
+		code             erasure.Code
+		hosts            []Host
+		most, withGuests int // seats of the first invitation; zero if no group is filled
+	}{
+		"one of two":                          {code, closed(0, 1000, 8), 24, 24},
+		"one of three":                        {code, closed(0, 1000, 4, 4), 16, 16},
+		"and with its own guests":             {code, closed(100, 1000, 4, 4), 16, 16},
+		"beside two tiny ones":                {code, closed(0, 1000, 1, 1), 0, 0},
+		"beside two tiny ones and guests":     {code, closed(6, 1000, 1, 1), 16, 22},
+		"one of three that could never do":    {thin, closed(0, 1000, 4, 4), 16, 16},
+		"one of four, under that thin a code": {thin, closed(0, 1000, 4, 4, 4), 4, 4},
+	} {
+		groups, most, withGuests := drawGroups(c.code, c.hosts), 0, 0
+		for _, chosen := range groups {
+			seats := HostsPerInvitation(chosen)[1]
+			most, withGuests = max(most, seats), max(withGuests, seats+len(chosen)-len(WithoutGuests(chosen)))
+		}
+		if most != c.most || withGuests != c.withGuests || most > 0 && len(groups) != drawn {
+			t.Errorf("%s: %d seats, and %d with the guests', in %d groups", name, most, withGuests, len(groups))
+		}
+	}
+}
+
+func TestNewInvitedHostsAreLimitedOnlyBesideOlderInvitedOnes(t *testing.T) {
+	for older, want := range map[int]int{0: 24, 7: 24, 8: 16, 48: 8} {
+		hosts := closed(100, 500)
+		for i := older; i < 500; i++ {
+			hosts[i].Newcomer = true
+		}
+		limits := Tightest
+		if older >= code.K {
+			limits = Guarded
+		}
+		if got := limits(code, hosts).Newcomers; got != want {
+			t.Errorf("beside %d older hosts and 100 older guests, newcomers may have %d seats, not %d", older, got, want)
+		}
+	}
+}
