@@ -50,18 +50,18 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
 | [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
 | [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors, after a full disk, or when its old machine returned | fixed |
-| [B44](b44-free-keys-take-new-files.md) | new keys on one machine took over n−k slots of new files, and left | **partly fixed** |
+| [B44](b44-free-keys-take-new-files.md) | in an open network with no older hosts, a stranger's keys can take new files | **limit** |
 | [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
 | [B46](b46-keys-stop-stores-and-repair.md) | keys with no disk stopped all stores, all repair, or a recovery | fixed |
 | [B47](b47-strangers-hold-memory.md) | idle connections made a node refuse every large reply, and joins filled a keeper's memory | fixed |
-| [B48](b48-stolen-key.md) | one keeper's key, with no hosts, sent every file to the trash | **partly fixed** |
+| [B48](b48-stolen-key.md) | in an open network, a stolen keeper's key can move files to its own hosts | **limit** |
 | [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | fixed |
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
 | [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **open** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **open** |
-| [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **partly fixed** |
+| [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
 | [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
@@ -111,13 +111,13 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B240](b240-a-broken-path-counts-as-downtime.md) | a path that kept breaking between a keeper and a host cost the host its seats | fixed |
 | [B241](b241-outages-count-as-failed-reads.md) | a host whose link was up for half the time was dismissed for failing its readers | fixed |
 | [B242](b242-a-host-changes-keepers-only-once.md) | a host was passed to another keeper only once in its life | fixed |
-| [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
+| [B250](b250-revoked-while-hosts-were-away.md) | in an open network, files that only a revoked keeper signed for are not repaired | **limit** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
 | [B253](b253-vacant-seats-counted-as-empty.md) | after a lost catalog, `purge --absent` struck out files whose hosts were only off | fixed |
 | [B260](b260-abandoned-slots-in-an-open-group.md) | the slots of a vanished client stayed for hours beside a trickle of stores | fixed |
 | [B261](b261-a-resting-witness-was-unknown.md) | a client with an old config found no witness while a member rested | fixed |
-| [B262](b262-stores-wait-for-hosts-that-are-gone.md) | stores waited a day for older hosts that were gone for good | **partly fixed** |
+| [B262](b262-stores-wait-for-hosts-that-are-gone.md) | stores waited a day for older hosts that were gone for good | fixed |
 | [B270](b270-status-forgets-a-silence-at-a-restart.md) | for ten seconds after a keeper started, `status` showed no trace of a host that had long been silent | fixed |
 | [B271](b271-a-refused-downtime-is-forgotten.md) | a mostly-down host that a full catalog could not record was forgotten when its keeper restarted | fixed |
 | [B272](b272-a-brief-return-hides-an-old-loss.md) | after a wide outage, `status` did not warn of a host that had been mostly down for over a deadline | fixed |
@@ -280,7 +280,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B751](b751-repair-waited-for-hosts-that-had-earned-a-ban.md) | a repair waited for older hosts that had earned a ban, while an honest host was free | fixed |
 | [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | **open** |
 | [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | **open** |
-| [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | **open** |
+| [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | fixed |
 | [B760](b760-dropped-connections-held-up-a-read.md) | after a router forgot a client's connections, a read waited six minutes and failed | fixed |
 | [B761](b761-a-long-list-could-not-be-looked-up-on-a-slow-link.md) | on a slow link, `verify` of a long list said that no keeper could answer | fixed |
 | [B762](b762-a-slow-link-had-duplicates-stored-again.md) | on a slow link, files that the swarm had were stored again | fixed |
@@ -309,3 +309,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
 | [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | **open** |
 | [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | **open** |
+| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |

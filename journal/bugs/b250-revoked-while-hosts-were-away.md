@@ -1,6 +1,14 @@
-# B250: revoking a keeper's key lost the files of hosts that were away
+# B250: in an open network, files that only a revoked keeper signed for are not repaired
 
-Status: partly fixed.
+Status: limit.
+
+## Where it stands
+A revoked keeper's label on an [invited host](../placing-invited-hosts.md) now counts as a removed keeper's does (`groups/describe.go`). An honest host refuses a revoked key, so it had the label before.
+Files that k such hosts prove are listed and repaired (`TestAFileThatOnlyARevokedKeySignedForIsRepairedIfItsHostsAreInvited`).
+
+It remains a limit for guests, and so for an open network of them. A guest may be the thief's own host, and to believe its label would let a revoked key fill the swarm with junk: see "What was tried".
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by a tester of recovery and the trash, who wrote none of that code. On real processes, five of nine hosts were off while the admin took the runbook's steps for a stolen key: remove it, erase the catalog,
@@ -34,10 +42,6 @@ A revoked key keeps the power to have unlisted files recorded, and junk that it 
 `TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
 A second reader checked the tests that now lose the catalog twice. That of a file that was struck out still fails if such a file is never listed again.
 
-## Known issue
-If a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return.
-Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may be `not_found`, and `status` warns of that. Bring every host back before you revoke a keeper's key.
-
 ## Attacked
 By a tester who wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
 With 34,000 small files on four hosts, 14 of a sample of 40 were `not_found` after the hosts' return, since only 8,192 are recorded for a host. That is not fixed: any stranger could use more room, or a refusal to deny, as well.
@@ -45,3 +49,7 @@ The list of hosts was run by its author, and then by another tester, on real pro
 and all keepers killed and started again, once with `--restored`. `revoke` refused throughout, and `purge --absent` named the five and struck out nothing. `revoke` passed within ten seconds of their return, and every file was whole.
 When they stayed away, revoking them and `purge --absent` let it pass, so the steps were never blocked for good. In these runs its refusal spoke of a short group and named no host: only `purge --absent` did.
 With one member of the three on 3a3fd73 the list was lost, as "Cost" says. `purge --absent` then struck out acknowledged files and `revoke` passed while the hosts were away, in two runs of two. In one of them two files were still in no list after their return. Upgrade every keeper before these steps.
+
+## Known issue
+In an open network, if a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return, unless k of them are invited.
+Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may not be found, and `status` warns of that. Bring every host back before you revoke a keeper's key.

@@ -1,6 +1,12 @@
 # B262: stores waited a day for older hosts that were gone for good
 
-Status: partly fixed.
+Status: fixed.
+
+## Where it stands
+Only older hosts in good standing now limit newcomers, so stores go on by themselves, and `end-wait` gives up no host. `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` passes.
+That was held back because a stranger's keys could use an outage, which [invited seats](../placing-invited-hosts.md) now prevent. In an open network that risk is part of [B44](b44-free-keys-take-new-files.md).
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by a tester of the stores, who wrote none of the code, on real processes. At 3 of 9, seven of nine hosts died and seven new ones joined. The file that was lost could not be stored again (P27, P28):
@@ -26,7 +32,3 @@ A host's record has one more field (B393). After `end-wait`, a swarm that has fe
 ## Attacked
 A tester who wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.
 Another found that the word was dated by the wall clock, so if that was ahead, hosts that went later also counted as given up (B393).
-
-## Known issue
-If fewer than k of a swarm's older hosts are left, and files were lost with the rest or the catalog is still waiting for them, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.
-Operators keep their files, and `status` says why. If the older hosts will not be back and you know whose the new ones are, run `holdfast end-wait`.

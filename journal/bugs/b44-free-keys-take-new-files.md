@@ -1,6 +1,14 @@
-# B44: new keys on one machine took over n−k slots of new files, and left
+# B44: in an open network with no older hosts, a stranger's keys can take new files
 
-Status: partly fixed.
+Status: limit.
+
+## Where it stands
+In a closed network [invited seats](../placing-invited-hosts.md) end it: guests get at most (n−k)/2 seats, however many or early they are (`TestGuestsTakeNoFileHoweverManyAndOld`). Founders are deleted.
+
+It remains a limit of an open network, for as long as that has fewer than k day-old hosts with files. Swap the names of the honest hosts and the stranger's, and the keepers have seen just the same,
+so a rule that lets a new network store also lets the stranger in. `TestNewKeysTakeNoFileOnAnOpenNetworksFirstDay` is the expected failure.
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by readers of the code at f0f747d.
@@ -58,6 +66,5 @@ An honest network that had lost nearly all its older hosts could not store for a
 Six parts of the fix were taken out in turn, and a test failed for five. The guard while a lost catalog waits had none, and now has `TestALostCatalogTakesItsUnheardHostsForOlderHolders`.
 
 ## Known issue
-Hosts that join before a network's first store, or within five minutes of it, are not treated as newcomers. A stranger who by then listens on about as many subnets as the honest hosts have
-can get over n−k slots of some files. The same holds if the keepers have lost their folders with their data, until the first host with a shelf has joined again.
-Start a network with hosts that you know, and store a file before you publish its invitation.
+In an open network, new hosts are limited only while k hosts that are a day old hold files. On the network's first day, after nearly all its older hosts have gone, and after a lost catalog until they are back,
+a stranger with about as many subnets as the honest hosts can get over n−k slots of new files. Keep the network closed.

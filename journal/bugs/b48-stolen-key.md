@@ -1,6 +1,14 @@
-# B48: one keeper's key, with no hosts, sent every file to the trash
+# B48: in an open network, a stolen keeper's key can move files to its own hosts
 
-Status: partly fixed.
+Status: limit.
+
+## Where it stands
+In a closed network [invited seats](../placing-invited-hosts.md) end it. A keeper's key cannot make a voucher, so the thief's hosts are guests. No shelf of an invited seat is handed over to them, and honest keepers give
+those seats back to invited hosts with no word from the admin (`TestInvitedSeatsThatAKeyGivesToItsOwnHostsComeBackByThemselves`).
+
+It remains a limit of an open network, or of a thief who has a private invitation too. No record or signature then tells the thief's hosts from others: see "What is left".
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by readers of the code at f0f747d.
@@ -68,5 +76,5 @@ In a swarm with no free host, `untrash` gave a host that had left its shelf back
 The tests failed with the new draw, the suspended word, or the check before a revocation taken out.
 
 ## Known issue
-A stolen keeper's key can give seats to its own hosts, and they can then take files away. Removing the key and running `untrash` moves those seats only while the honest shelves are still in the trash,
-which is for a day to a week. So follow the runbook at once, and if the theft is older, revoke the hosts that took seats for which no keeper logged a move.
+In an open network, or together with a private invitation, a stolen keeper's key can give seats to its own hosts, and they can then take files away. Removing the key and running `untrash` moves those seats only while
+the honest shelves are still in the trash, which is for a day to a week. So follow the runbook at once, and if the theft is older, revoke the hosts that took seats for which no keeper logged a move.

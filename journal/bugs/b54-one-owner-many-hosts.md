@@ -1,6 +1,16 @@
-# B54: one owner of enough hosts can hold more than n−k slots of a file, and leave
+# B54: in an open network, or with an invitation, one owner of enough hosts can take a file
 
-Status: partly fixed.
+Status: limit.
+
+## Where it stands
+In a closed network [invited seats](../placing-invited-hosts.md) end both ways for a stranger. Guests get at most (n−k)/2 seats at any age (`TestGuestsTakeNoFileHoweverManyAndOld`), and a client checks the vouchers itself,
+so a keeper's key cannot have a store acknowledged on its own hosts.
+
+What remains is one owner whom the admin has let in: anyone in an open network, or the holder of an invitation. With three or more invitations in use, one of them gets at most n−k seats
+(`TestNoneOfThreeInvitationsHoldsMoreThanAFileCanSpare`). Otherwise its hosts are limited only for their first day. That has no fix, since until they leave they do all that honest hosts do. It also lies
+outside the promises, which allow for n−k failed or lying hosts in a group.
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by readers of the code at f0f747d.
@@ -66,6 +76,6 @@ A tester of the stores, who wrote none of the code, ran the witness on real proc
 A client with an old config could not store while the only witness rested: see [B261](b261-a-resting-witness-was-unknown.md). The test fails without the witness, for new files and for duplicates. No stolen key was run on real processes.
 
 ## Known issue
-Anyone may volunteer, so an attacker who runs honest-looking hosts on hundreds of rented subnets for months can come to hold more than n−k slots of some files, and then
-delete them; in a small network, about as many subnets as it has and one day are enough. Whoever has a keeper's key and n hosts can have a new store acknowledged on those hosts alone, by writing it to the catalog, or at once if the network has one member. Nothing warns of either. Guard the keepers' keys, and keep a
-second copy elsewhere of anything that an attacker would pay a few thousand dollars to destroy.
+One owner of very many hosts can come to hold more than n−k slots of some files, and then delete them. In an open network that takes hundreds of rented subnets for months, or in a small one about as many subnets as it has,
+and a day; a keeper's key and n hosts will do too. In a closed network it takes a private invitation. With three or more in use it takes two, or one and a keeper's key, provided that any one leaves k invited hosts with room outside it.
+Keep the network closed, and give each operator an invitation of its own.

@@ -1,6 +1,12 @@
 # B754: on a network's first day, a group with a false date makes every host a newcomer
 
-Status: open.
+Status: fixed.
+
+## Where it stands
+Founders and the date of the first store were deleted with the coming of [invited seats](../placing-invited-hosts.md), so placement reads no group's date. A lost catalog limits newcomers on a guess only until
+the hosts that have joined it have shown their shelves. The test is now `TestAGroupWithAFalseDateStopsNoStore`, and passes.
+
+The sections below tell what came before that change.
 
 ## How it showed
 Found by the simulator: seed 103324 at 6c635dc, traced by a developer who wrote none of the code at fault. A stolen key had a host open a shelf of a group whose name was dated half a year back,
@@ -15,7 +21,3 @@ Nothing was built. To count only groups that have files would not stop a key tha
 
 ## Tests
 `TestAGroupWithAFalseDateMakesNoFounderANewcomer` in `internal/keeper` is an expected failure. It also shows that `end-wait` ends it. With a true date the store is taken.
-
-## Known issue
-On a network's first day, whoever has a keeper's key can make all its hosts count as new. If the catalog is then waiting for hosts that are away, stores are refused as `busy`, and `status` says why.
-Bring those hosts back, or run `holdfast end-wait`. For the rest of that day the first hosts have no advantage over strangers, as in B44.

@@ -1,0 +1,16 @@
+# B825: a guest stays in an invited seat while an invited host has a guest's seat of the same group
+
+Status: open. Effect: repair.
+
+## How it showed
+Found by reading the planner, when stand-ins were added. `TestAnInvitedHostInAGuestsSeatTakesOverFromAStandIn` is the expected failure.
+
+## Cause
+Seats are for invited hosts by index, and a stand-in is replaced only by a host that has no seat in the group. In a swarm whose invited hosts all have one, some may sit in the last (n−k)/2.
+The group then has enough invited hosts, but not in the right seats. The same holds if the only free invited hosts are of an invitation that has its n−k seats, and some of those are guests' seats.
+
+## What was tried
+Nothing was built. The invited host could give its seat to a guest, hand its shelf over, and then rebuild the other. That is two rebuilds which leave the file no safer, and one more invited host ends the matter.
+
+## Known issue
+In a closed network with fewer than n invited hosts, `status` may go on warning that guests stand in, though each group has enough invited hosts. Storing a file of such a group again makes a second copy. Add an invited host.
