@@ -40,6 +40,9 @@ type Simulation struct {
 // A seed keeps its plan for good. Anything new that it is to choose must come from [randFor].
 func Draw(seed uint64, named ...Kind) Simulation {
 	s := drawOriginal(seed)
+	if seed%weekEvery != 0 { // A week's swarm has no seat for a guest.
+		s.Shape.Invitations, s.Shape.GuestEvery = drawInvitations(randFor(seed, "invitations"))
+	}
 	for _, kind := range Kinds {
 		if kind.added && !kind.undrawn && seed%weekEvery != 0 && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
 			s.faults = append(s.faults, kind)
@@ -53,6 +56,15 @@ func Draw(seed uint64, named ...Kind) Simulation {
 	})
 	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
 	return s
+}
+
+// drawInvitations leaves a third of the seeds open. Of the others, half have enough invitations
+// for each to be limited, and in most a quarter of the hosts are guests.
+func drawInvitations(rng *rand.Rand) (invitations, guestEvery int) {
+	if invitations = pick(rng, []int{0, 0, 1, 2, 3, 4}); invitations == 0 {
+		return 0, 0
+	}
+	return invitations, pick(rng, []int{0, 4, 4, 4})
 }
 
 // addedEvery gives each added kind to one seed in ten, which is about an original kind's share.

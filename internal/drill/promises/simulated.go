@@ -40,6 +40,9 @@ func (s *simulated) node(sn *sim.Node) *node {
 		n.role, n.folder = record.Host, newMemoryFolder(sn)
 	}
 	n.noEtcd = slices.Index(s.swarm.Keepers, sn) >= s.swarm.Members
+	if len(sn.Vouchers) > 0 {
+		n.invitation = sn.Vouchers[0].Peek().Name
+	}
 	return n
 }
 

@@ -86,6 +86,8 @@ type node struct {
 	noEtcd bool
 	folder ledger.Folder
 
+	invitation string // see [record.Node]
+
 	name string // in the record
 	disk *ledger.Disk
 }

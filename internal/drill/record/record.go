@@ -73,6 +73,8 @@ type Node struct {
 	Dir     string `json:",omitempty"`
 	NoEtcd  bool   `json:",omitempty"` // a keeper that is only a client of the others' etcd
 	Joined  Time   `json:",omitempty"` // if that was after the start
+	// Invitation is that of an invited host in a closed network. If any host has one, the others are guests.
+	Invitation string `json:",omitempty"`
 }
 
 // Outcome is how a request ended. The zero Outcome is success.

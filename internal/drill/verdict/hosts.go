@@ -58,7 +58,7 @@ func checkNotRobbed(h *history, f *Finding) {
 	for p, seats := range h.seatsOf() {
 		for i, holdings := range p.holdings {
 			holder := -1
-			for _, s := range seats {
+			for at, s := range seats {
 				// A report that names an older holder is from a keeper that is behind, unless
 				// a lost catalog had to choose between the two, a copy of the keepers had seated that one, or a ring was undone.
 				next := newestOn(holdings, s.Hosts[i], s.To)
@@ -71,7 +71,8 @@ func checkNotRobbed(h *history, f *Finding) {
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
-					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) {
+					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
+						!h.stoodIn(c.host, i, seats[at-1], s) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}

@@ -282,3 +282,11 @@ func (s *story) lostInTurn(second float64) {
 	s.fault("a", 20, forGood, down)
 	s.fault("b", second, forGood, down)
 }
+
+// invited gives the first hosts these invitations, in order. The others are guests.
+func (s *story) invited(invitations ...string) *story {
+	for i, invitation := range invitations {
+		s.Nodes[i].Invitation = invitation
+	}
+	return s
+}

@@ -596,6 +596,10 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"a guest gives an invited seat back", "", func(s *story) { s.invited("", "1", "1", "1").moved(24.5) }},
+	{"so does one of three invitations with too many seats", "", func(s *story) { s.invited("1", "1", "2", "3").moved(24.5) }},
+	{"but not one within its limit", "not-robbed", func(s *story) { s.invited("1", "2", "3", "1").moved(24.5) }},
+	{"nor one of two", "not-robbed", func(s *story) { s.invited("1", "1", "2", "2").moved(24.5) }},
 	{"a lying keeper says not_found", "", func(s *story) { s.fetch(20, failed(record.NotFound)).Via = record.ViaLiar }},
 	{"but may not get wrong bytes past its client", "true-bytes", func(s *story) {
 		f := s.fetch(20, ok)

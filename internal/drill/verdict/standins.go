@@ -1,0 +1,26 @@
+package verdict
+
+import "github.com/ferrowood/holdfast/internal/drill/record"
+
+// stoodIn reports whether a closed network's rules denied a host its seat, so that keepers had to move a good shelf:
+// it is a guest and the seat is an invited one, or three invitations are in use and its own had over n−k seats.
+// before and after are the reports between which it lost the seat.
+func (h *history) stoodIn(host string, index int, before, after record.Seats) bool {
+	invitationOf, inUse := map[string]string{}, map[string]bool{}
+	for _, node := range h.Nodes {
+		if node.Invitation != "" {
+			invitationOf[node.Name], inUse[node.Invitation] = node.Invitation, true
+		}
+	}
+	own, spare := invitationOf[host], h.run.N-h.run.K
+	if own == "" {
+		return len(inUse) > 0 && index < h.run.N-spare/2
+	}
+	seats := 0
+	for i := range after.Hosts {
+		if i == index || invitationOf[before.Hosts[i]] == own || invitationOf[after.Hosts[i]] == own {
+			seats++
+		}
+	}
+	return len(inUse) >= 3 && seats > spare
+}
