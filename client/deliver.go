@@ -148,6 +148,8 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 			err = d.accept(ctx, d.keeper, sent, true)
 		}
 		return nil, err
+	} else if reply.Mismatch != nil {
+		return d.explainMismatch(ctx, *reply.Mismatch)
 	}
 	failed := map[int]error{}
 	for _, i := range reply.Failed {

@@ -84,8 +84,8 @@ func encodeFile(ctx context.Context, code erasure.Code, file io.ReaderAt, size i
 	return encodeWith(ctx, slot.Encode, code, file, size)
 }
 
-// encodeWith checks what the encoder makes. Hosts check each slot against the root, but nobody else checks
-// that the slots give the file. A machine with bad memory would be acknowledged for a file that cannot be read.
+// encodeWith checks what the encoder makes. The keeper checks that the slots agree with each other, but nobody
+// else checks that they give this file. A machine with bad memory could be acknowledged for other bytes.
 func encodeWith(ctx context.Context, encode encoder, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
 	c := &encodedFile{entry: slot.Entry{Size: size, Code: code}, file: file}
 	if isSmall(c.entry) {
@@ -132,9 +132,22 @@ func (c *encodedFile) bodiesAreContent() bool {
 
 var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so it is not stored: keep it, and test this machine's memory")
 
-// replay encodes a large file again, and checks that it is the same file.
+// replay emits the blocks that hosts are sent, stripe by stripe. It encodes a large file again, and checks that it is the same file.
 func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
-	return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), emit))
+	if c.bodies == nil {
+		return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), emit))
+	}
+	layout, blocks := c.entry.Layout(), make([][]byte, len(c.bodies))
+	for stripe := range layout.Stripes() {
+		_, _, at, size := layout.Stripe(stripe)
+		for i, body := range c.bodies {
+			blocks[i] = body[at:][:size]
+		}
+		if err := emit(blocks); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *encodedFile) reader(ctx context.Context) io.Reader {

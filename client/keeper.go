@@ -17,7 +17,11 @@ var errSilent = errors.New("it has gone silent")
 // hosts or on another client. A timeout could not tell that from a dead keeper,
 // so the keeper is sent a Hello now and then, and given up when that goes unanswered.
 func callKeeper[Req, Reply any](ctx context.Context, s *store, keeper rpc.Peer, call rpc.Call[Req, Reply], req Req) (Reply, error) {
-	held, cancel := context.WithTimeout(ctx, s.timing.call)
+	within := s.timing.call
+	for _, file := range s.files {
+		within += api.FingerprintTime(file.entry.Layout().Span())
+	}
+	held, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	held, giveUp := context.WithCancelCause(held)
 	defer giveUp(nil)

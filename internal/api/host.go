@@ -263,6 +263,8 @@ type Challenge struct {
 	Abridged bool `cbor:"5,keyasint,omitempty"`
 	// Strict asks the host to admit only what is certain: an error of its disk, which may pass, fails the call.
 	Strict bool `cbor:"6,keyasint,omitempty"`
+	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. Only a keeper is given that.
+	Fingerprint slot.Seed `cbor:"7,keyasint,omitzero"`
 }
 
 // MaxChallenge is the most slots in a challenge.
@@ -274,6 +276,8 @@ type Answer struct {
 	List   []byte   `cbor:"2,keyasint,omitempty"`
 	// Voucher is the host's, and is given only in answer to [Confirm].
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
+	// Fingerprint is a [slot.Fingerprinter]'s sum, if that was asked for and no slot is lost.
+	Fingerprint []byte `cbor:"3,keyasint,omitempty"`
 }
 
 // Ticket lets one operator put the slots of some files in their places.

@@ -34,7 +34,7 @@ var (
 	// Replace swaps one host of a file that has a group of its own. It is
 	// [ErrHostSound] unless the keeper too finds fault with it, or the client insists.
 	Replace = rpc.Call[ReplaceRequest, rpc.Peer]{Path: "/v1/replace", From: identity.Operator, Class: rpc.Control}
-	// Commit has all n slots proved and the entry committed.
+	// Commit has all n slots proved, their encoding checked, and the entry committed.
 	Commit = rpc.Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: rpc.Control}
 	// Witness succeeds if this keeper's catalog has those files at those places, on those hosts. Otherwise it
 	// is Unavailable. See [AskWitness].
@@ -177,11 +177,19 @@ type ReplaceRequest struct {
 // ErrHostSound matches the refusal to replace a host that passes the keeper's own test.
 var ErrHostSound = &rpc.Error{Code: rpc.Conflict, Message: "that host takes slots from the keeper; send it the slot again", Cause: "host_sound"}
 
-// CommitReply says that a store is committed, unless some first proofs failed. Then the
-// ticket still stands, and the client may replace those hosts or abandon it.
+// CommitReply says that a store is committed, unless some first proofs failed or the fingerprints
+// disagree. Then the ticket still stands, and the client may replace hosts or abandon it.
 type CommitReply struct {
-	Stored bool  `cbor:"1,keyasint"`
-	Failed []int `cbor:"2,keyasint,omitempty"` // indexes
+	Stored   bool      `cbor:"1,keyasint"`
+	Failed   []int     `cbor:"2,keyasint,omitempty"` // indexes
+	Mismatch *Mismatch `cbor:"3,keyasint,omitempty"`
+}
+
+// Mismatch has fingerprints of a ticket's slots that are no codeword. Either a file was wrongly
+// encoded or a host has lied, and only the client can tell which.
+type Mismatch struct {
+	Seed         slot.Seed `cbor:"1,keyasint"`
+	Fingerprints [][]byte  `cbor:"2,keyasint"` // by index
 }
 
 // AbandonRequest gives a ticket back.

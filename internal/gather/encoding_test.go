@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -178,7 +176,8 @@ func TestUnderASmallCodeAFileWithJustKRightSlotsIsReadAndKeepsThem(t *testing.T)
 	})
 }
 
-func TestAFileWithJustKRightSlotsIsNotFoundAllWrong(t *testing.T) {
+// No such file is acknowledged (B16), but one may be listed. Its right slots cannot be told from the rest (B840).
+func TestNoWrongSlotPassesInAFileWithJustKRightOnes(t *testing.T) {
 	simulate(t, nil, func(t *testing.T, s *swarm) {
 		var wrong []int
 		for i := range s.code.N {
@@ -188,10 +187,12 @@ func TestAFileWithJustKRightSlotsIsNotFoundAllWrong(t *testing.T) {
 		}
 		s.store(30*kib, spoil(wrong...))
 		got, err := s.CheckEncodings(t.Context(), EncodingCheck{Places: s.places, Sources: s.sources(), Rate: 100 * mbit, Grace: time.Minute})
-		if must(t, err); got[0].Count() > len(wrong) {
-			err = fmt.Errorf("%d slots were found wrong, and %d are", got[0].Count(), len(wrong))
+		must(t, err)
+		for _, index := range wrong {
+			if !got[0].Has(index) {
+				t.Errorf("wrong slot %d has passed", index)
+			}
 		}
-		knownbug.Shows(t, "B16", err)
 	})
 }
 

@@ -5,7 +5,7 @@
 // shelf is the disk, rebuild runs rebuilds, link shares out the network link, nat finds the host's address,
 // and traffic counts its bytes.
 //
-//	store     upload.go, confirm.go, orders.go
+//	store     upload.go, confirm.go, fingerprint.go, orders.go
 //	prove     prove.go, verify.go, check.go, scrub.go
 //	read      read.go
 //	repair    rebuild.go
@@ -113,6 +113,8 @@ type Host struct {
 	pinged     chan struct{}
 	marksRead  chan struct{} // closed once state has taken in the marks on the shelves
 
+	fingerprints limiter
+
 	damageLoaded atomic.Bool // the shelves that were damaged before the start have been checked again
 }
 
@@ -140,8 +142,9 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
-		complaints: make(chan api.Complaint, maxComplaints),
-		rejoin:     make(chan struct{}, 1),
+		complaints:   make(chan api.Complaint, maxComplaints),
+		rejoin:       make(chan struct{}, 1),
+		fingerprints: make(limiter, fingerprintsAtOnce),
 	}
 	h.vouchers.set(cfg.Vouchers)
 	store, err := shelf.Open(fsys, shelf.Options{

@@ -67,6 +67,11 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 		}
 		answer.List = group.ProveList(list, c.Seed)
 	}
+	if c.Fingerprint != (slot.Seed{}) && from.Role == identity.Keeper {
+		if answer.Fingerprint, err = h.fingerprint(ctx, sh, c); err != nil && !shelf.IsLoss(err) {
+			return api.Answer{}, refusal(err)
+		}
+	}
 	return answer, nil
 }
 

@@ -16,6 +16,7 @@ func TestALostCatalogGivesNoSeatBackToAHostThatLostIt(t *testing.T) {
 		const index = 3
 		s := newSwarm(t)
 		miscoded, f := s.putMiscoded(load.NewFile(1, 5000), index), s.put(5000)
+		s.awaitWhole(miscoded)
 		if s.shelfOf(miscoded, index) != s.shelfOf(f, index) {
 			t.Fatal("the files are in different groups")
 		}

@@ -33,7 +33,7 @@ func (s *swarm) forge(forger *identity.Self, f file, times int) {
 	c := rogue.NewOver(rpctest.Dial(s.T), forger, []rpc.Peer{s.keeper.peer()})
 	defer c.Close()
 	for range times {
-		forged := encoded.Falsify(0)
+		forged := encoded.Counterfeit()
 		s.await("a false entry to be acknowledged", func() bool {
 			ticket, err := c.Offer(s.Context(), forged)
 			return err == nil && c.Send(s.Context(), ticket, forged, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -29,18 +30,14 @@ func (s *swarm) spareHosts(holders []*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(holders, h) })
 }
 
-// putMiscoded stores a file whose slots are noise from the given index on.
+// putMiscoded sends a file whose slots are noise from the given index on. The commit is refused, but
+// the hosts keep what they have proved, so the file is listed once its group is sealed.
 func (s *swarm) putMiscoded(content load.File, from int) file {
 	s.Helper()
-	encoded, err := rogue.Pack(s.code, content)
-	s.must(err)
-	encoded = encoded.Falsify(from)
-	c := rogue.NewOver(rpctest.Dial(s.T), s.afresh(s.operator), []rpc.Peer{s.keeper.peer()})
-	defer c.Close()
-	s.await("the miscoded file to be acknowledged", func() bool {
-		ticket, err := c.Offer(s.Context(), encoded)
-		return err == nil && c.Send(s.Context(), ticket, encoded, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil
-	})
+	encoded := s.pack(content).Falsify(from)
+	if err := s.putUnchecked(encoded); !errors.Is(err, rogue.ErrMismatch) {
+		s.Fatalf("the commit of a miscoded file: %v", err)
+	}
 	return file{cid: encoded.CID}
 }
 
@@ -144,7 +141,7 @@ func TestADeadCopyIsRebuiltOnlyFromOneOfTheSameRoot(t *testing.T) {
 		s.awaitStatus("the file to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 3 })
 		left := s.shelvesOn(holders[0])
 
-		s.putMiscoded(content, 0)
+		s.must(s.putUnchecked(s.pack(content).Counterfeit()))
 		time.Sleep(quorumtest.Deadline.Grace()) // in which the keeper looks twice
 		if r := s.awaitStatus("a status", anyReport); r.SlotsLost != 3 {
 			t.Fatalf("with only a false copy under its ID, %d of the file's slots count as lost", r.SlotsLost)

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
@@ -122,7 +121,7 @@ func (s *strike) recordAttempt(a attempt, manner record.Manner, began record.Tim
 	s.Record.Write(record.Record{Stores: []record.Store{{
 		Span: record.Since(began), Outcome: operator.Outcome(a.ctx, err), Manner: manner,
 		CID: p.CID.String(), Acked: p.CID.String(), Root: record.Name(p.Root[:]), Size: p.Size,
-		Copy: operator.CopyOf(a.ticket.Copy()),
+		Copy: operator.CopyOf(a.ticket.Copy()), Miscoded: p.Miscoded,
 	}}})
 	return err
 }
@@ -158,15 +157,14 @@ func clientHollow(s *strike) error {
 	return s.goRogue(record.Hollow, s.pack(s.newFile()), func(a attempt) error { return a.finish(a.slots() - 1) }, always)
 }
 
-// The first false slot of each kind of forgery.
-func falseFile(erasure.Code) int        { return 0 }
-func wrongParity(code erasure.Code) int { return code.K }
+// wrongParity leaves a file just k right slots.
+func wrongParity(p rogue.Encoded) rogue.Encoded { return p.Falsify(p.Code.K) }
 
 // clientForge stores a forgery before the true file, and another after one.
-func clientForge(first func(erasure.Code) int) func(*strike) error {
+func clientForge(falsify func(rogue.Encoded) rogue.Encoded) func(*strike) error {
 	return func(s *strike) error {
 		forge := func(file load.File) error {
-			err := s.forgeAndCommit(s.pack(file).Falsify(first(s.clients.Settings().Code)))
+			err := s.forgeAndCommit(falsify(s.pack(file)))
 			s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 )
 
@@ -110,7 +112,7 @@ var Kinds = []Kind{
 	{Name: "client-vanish", Text: "a client sends some slots and is never heard from again", inject: clientVanish, lasts: 2},
 	{Name: "client-crowd", Text: "a dozen clients store the same files at once", inject: clientCrowd, lasts: 2},
 	{Name: "client-hollow", Text: "a client withholds a slot and asks for the commit", inject: clientHollow, lasts: 0.5},
-	{Name: "client-false-file", Text: "noise is stored under a real file's content ID", inject: clientForge(falseFile), lasts: 1},
+	{Name: "client-false-file", Text: "noise is stored under a real file's content ID", inject: clientForge(rogue.Encoded.Counterfeit), lasts: 1},
 	{Name: "client-wrong-parity", Text: "a file is stored with noise for parity", inject: clientForge(wrongParity), lasts: 1},
 	{Name: "client-replay", Text: "a ticket is used by another key, at another host, and again", inject: clientReplay, lasts: 0.5},
 	{Name: "client-lost-file", Text: "a file is destroyed, and stored again", inject: lostFile, lasts: 1},

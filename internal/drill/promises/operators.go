@@ -22,9 +22,11 @@ import (
 // A hostile operator's stores are all recorded as forged, so nothing is promised of
 // them. What the judge watches is everybody else's files.
 
-// forgeAndCommit stores a false file in full.
+// forgeAndCommit stores a false file in full. A miscoded one must be refused. Its hosts have proved their
+// slots by then and keep them, so it joins its group's list all the same, and repair must cope with it.
 func (s *strike) forgeAndCommit(p rogue.Encoded) error {
-	return s.goRogue(record.Forged, p, func(a attempt) error { return a.finish(a.slots()) }, acked)
+	answered := func(err error) bool { return err == nil || p.Miscoded && errors.Is(err, rogue.ErrMismatch) }
+	return s.goRogue(record.Forged, p, func(a attempt) error { return a.finish(a.slots()) }, answered)
 }
 
 // operatorOverlap gives tickets back, so that their places go to others, and uses

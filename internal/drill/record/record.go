@@ -124,6 +124,8 @@ type Store struct {
 	Size   int64
 	Acked  string `json:",omitempty"` // the content ID that came back
 	Copy   Copy   `json:",omitzero"`  // that the acknowledgement was for
+	// Miscoded means that the slots of a forged store are the encoding of no file.
+	Miscoded bool `json:",omitempty"`
 }
 
 // Copy is where a client was told that its file lies. It is a claim, which the sweeps must bear out.

@@ -14,11 +14,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
-// Encoded is a file cut into slots, truly or not. Its slots always match its
-// root, so no host or keeper can tell which.
+// Encoded is a file cut into slots, truly or not. Its slots always match its root.
 type Encoded struct {
 	slot.Head
-	bodies [][]byte
+	Miscoded bool // its slots are the encoding of no file, so no keeper may say that it is stored
+	bodies   [][]byte
 }
 
 // Pack encodes a file as an honest client would.
@@ -35,20 +35,30 @@ func PackFrom(code erasure.Code, r io.Reader, size int64) (Encoded, error) {
 		}
 		return nil
 	})
-	return Encoded{head, bodies}, err
+	return Encoded{Head: head, bodies: bodies}, err
 }
 
 // Falsify returns an encoded file with the same content ID, and noise in the slots
-// from first on: all of them for a false file, or from k for wrong parity.
+// from first on.
 func (p Encoded) Falsify(first int) Encoded {
 	p.bodies, p.Roots = slices.Clone(p.bodies), slices.Clone(p.Roots)
 	for i := first; i < len(p.bodies); i++ {
 		p.bodies[i] = make([]byte, len(p.bodies[i]))
 		rand.Read(p.bodies[i])
 		p.Roots[i] = merkle.Sum(p.bodies[i])
+		p.Miscoded = p.Size > 0
 	}
 	p.Root = p.root()
 	return p
+}
+
+// Counterfeit returns rightly encoded noise under p's content ID. Only a reader can tell.
+func (p Encoded) Counterfeit() Encoded {
+	noise, err := PackFrom(p.Code, rand.Reader, p.Size)
+	if err != nil {
+		panic(err) // The code and the size have served once already.
+	}
+	return noise.Impersonate(p.Head)
 }
 
 // Impersonate returns p under the content ID and tree of another file of its

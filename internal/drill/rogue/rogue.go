@@ -120,10 +120,15 @@ func (c *Client) Send(ctx context.Context, t Ticket, p Encoded, count int) error
 	return errors.Join(errs...)
 }
 
+// ErrMismatch is a commit's refusal of slots whose fingerprints disagree.
+var ErrMismatch = rpc.Errorf(rpc.Conflict, "the slots' fingerprints disagree")
+
 // Commit returns nil if the store was acknowledged.
 func (c *Client) Commit(ctx context.Context, t Ticket) error {
 	reply, err := api.Commit.Do(ctx, c.Client, t.Keeper, t.ID)
-	if err == nil && !reply.Stored {
+	if err == nil && reply.Mismatch != nil {
+		return ErrMismatch
+	} else if err == nil && !reply.Stored {
 		return rpc.Errorf(rpc.Conflict, "slots %v failed their first proofs", reply.Failed)
 	}
 	return err

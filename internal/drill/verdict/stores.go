@@ -14,6 +14,14 @@ func checkPlaced(h *history, f *Finding) {
 			f.violate(a.Span, "%s was acknowledged as %s", a.CID, a.Acked)
 		}
 	}
+	for _, s := range h.Stores {
+		if !s.Miscoded {
+			continue
+		}
+		if f.Checked++; s.OK() {
+			f.violate(s.Span, "%s was acknowledged, though its slots were wrongly encoded", s.CID)
+		}
+	}
 }
 
 func (h *history) wantPlaced(a ack, f *Finding) {

@@ -59,6 +59,7 @@ var cases = []struct {
 	{"of two whole copies, slots of the one that was not acknowledged are freed", "", func(s *story) { s.twoCopies(0, "x", "other") }},
 	{"or of the one that was, though it is the older", "kept trash", func(s *story) { s.twoCopies(0, "a", "g") }},
 	{"or the newer", "kept trash", func(s *story) { s.twoCopies(1, "x", "other") }},
+	{"a wrongly encoded file is acknowledged", "placed", func(s *story) { s.store("other", record.Forged, 20, ok).Miscoded = true }},
 	{"acknowledged on a copy that no disk has, beside a whole one", "placed", func(s *story) { s.store("file", "", 20, ok).Copy.Offset = 4096 }},
 	{"or on a host that lacks its slot, though another has it", "placed", func(s *story) {
 		s.store("file", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}

@@ -70,6 +70,9 @@ type Record struct {
 	Struck bool `cbor:"21,keyasint,omitempty"`
 	// Redraw has the seats that are to have new hosts, because the admin suspects a stolen key.
 	Redraw Redraw `cbor:"22,keyasint,omitzero"`
+	// Checked means that every file of the group came by a commit that checked its encoding. That is not
+	// so once the list has grown in another way, nor of a group that was recovered or that an earlier version opened.
+	Checked bool `cbor:"30,keyasint,omitempty"`
 }
 
 // Redraw is what one order to untrash has asked of a group's seats.

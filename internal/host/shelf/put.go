@@ -51,6 +51,10 @@ func (w *writer) receive(upload io.Reader) error {
 	if err != nil {
 		return err
 	}
+	// The root covers the file's tree, but does not show that it leads to the content ID. No reader would take one that does not.
+	if _, err := slot.NewVerifier(head.CID, head.Size, head.Tree); err != nil {
+		return err
+	}
 	if !w.empty {
 		_, _ = io.CopyN(io.Discard, upload, head.Layout().Body()) // If more is wanted, that will fail too.
 		return nil

@@ -62,7 +62,7 @@ func (c *Catalog) Extend(ctx context.Context, id group.ID, plan func(*group.Reco
 		} else {
 			t.putEntries(id, added)
 		}
-		rec.Stage, rec.Owner, rec.Contents = group.Sealed, 0, longer.Contents()
+		rec.Stage, rec.Owner, rec.Contents, rec.Checked = group.Sealed, 0, longer.Contents(), false
 		return nil
 	})
 	return added, err
@@ -108,7 +108,7 @@ func (c *Catalog) ReplaceList(ctx context.Context, id group.ID, lost group.Conte
 		if old.Stage != group.Indexed || old.Contents != lost || len(list) < lost.Files || list.Validate() != nil || slices.ContainsFunc(list, foreign) {
 			return fmt.Errorf("that list cannot replace the one of group %v: %w", id, ErrConflict)
 		}
-		rec.Contents = list.Contents()
+		rec.Contents, rec.Checked = list.Contents(), false
 		return nil
 	})
 	if err != nil {

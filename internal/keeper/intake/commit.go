@@ -9,10 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
-	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -23,7 +21,7 @@ func (s *Service) renew(_ context.Context, from rpc.Caller, id api.TicketID) (rp
 	return rpc.None{}, err
 }
 
-// commit draws cells only now that the client says that it has sent everything,
+// commit draws cells, and the factors of the fingerprints, only now that the client says that it has sent everything,
 // and reports as stored only what the catalog has taken.
 func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) (api.CommitReply, error) {
 	t, err := s.table.renew(from.ID, id, s.Deadline.CommitLease())
@@ -41,9 +39,9 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	}
 	places := t.places
 	s.table.beginCommit(t)
-	if failed := s.ProveFiles(ctx, proved, places); failed != nil {
+	if failed, mismatch := s.proveFiles(ctx, proved, places, true); failed != nil || mismatch != nil {
 		_, err := s.table.renew(from.ID, id, s.Deadline.CallTimeout())
-		return api.CommitReply{Failed: failed}, err
+		return api.CommitReply{Failed: failed, Mismatch: mismatch}, err
 	}
 
 	defer s.table.release(t)
@@ -146,33 +144,4 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 		return rpc.Peer{}, err
 	}
 	return s.PeersOf(rec)[req.Index], nil
-}
-
-// ProveFiles has all n slots of some files proved now, and returns the indexes of
-// those that were not. A missing proof counts against no host: for a new file the
-// client may have sent nothing, and for an old one its own keeper will see.
-func (s *Service) ProveFiles(ctx context.Context, rec *group.Record, places group.List) (failed []int) {
-	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
-	defer cancel()
-	passed := make([]bool, len(rec.Seats))
-	task.Each(len(rec.Seats), func(i int) {
-		if h, ok := s.Catalog.Host(rec.Seats[i].Host); ok {
-			a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
-			passed[i] = err == nil && a.Slots == judge.Passed
-			if err == nil && a.Slots == judge.Lied {
-				s.noteWrongProof(rec, h, places)
-			}
-		}
-	})
-	for i, ok := range passed {
-		if !ok {
-			failed = append(failed, i)
-		}
-	}
-	if failed == nil {
-		for _, place := range places {
-			s.firstProofs.Set(api.TicketID{Group: rec.ID, Offset: place.Offset})
-		}
-	}
-	return failed
 }

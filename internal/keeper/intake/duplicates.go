@@ -86,11 +86,17 @@ func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
 }
 
 // wholeCopy returns where some files of a group are, if they seem whole and, if
-// asked, prove it.
+// asked, prove it. A listed file need not have been committed: hosts keep the slots of a store that
+// was refused, and those join the list. So its encoding is checked too, unless that has been done.
 func (s *Service) wholeCopy(ctx context.Context, id group.ID, places group.List, prove bool) (api.Copy, bool) {
 	rec, ok := s.Catalog.Group(id)
-	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(rec, p) }) || prove && s.ProveFiles(ctx, rec, places) != nil {
+	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(rec, p) }) {
 		return api.Copy{}, false
+	}
+	if unchecked := !s.encodingChecked(rec, places); prove || unchecked {
+		if failed, mismatch := s.proveFiles(ctx, rec, places, unchecked); failed != nil || mismatch != nil {
+			return api.Copy{}, false
+		}
 	}
 	return api.Copy{Group: id, Hosts: s.PeersOf(rec), Places: places}, true
 }

@@ -199,7 +199,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if hosts == nil {
 		return nil, s.TooFewHosts(v, w.room)
 	}
-	rec := &group.Record{ID: g.id, Code: s.Settings.Code, Owner: g.session}
+	rec := &group.Record{ID: g.id, Code: s.Settings.Code, Owner: g.session, Checked: true}
 	for _, h := range hosts {
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
 	}

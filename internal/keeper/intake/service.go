@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -41,6 +42,8 @@ type Service struct {
 	hostChecks  hostChecks
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
+
+	checkedRoots recent.Times[slot.Hash] // whose fingerprints have lately agreed
 }
 
 // Deps are the services that this one calls.

@@ -30,6 +30,8 @@ type Question struct {
 	// Routine challenges are repeated every period, so their proofs may be abridged.
 	Routine bool
 	Strict  bool // see [api.Challenge]
+	// Fingerprint is as in [api.Challenge], for a question of at most [api.MaxChallenge] places.
+	Fingerprint slot.Seed
 
 	toRevoked bool // it goes even to a host that has been revoked
 }
@@ -44,6 +46,7 @@ func NewQuestion(host rpc.Peer, shelf group.ShelfID, places group.List) Question
 // Answer is what came of a question that the host did answer.
 type Answer struct {
 	Slots, List judge.Outcome
+	Fingerprint []byte     // the host's word, if it was asked
 	roots       rootDigest // of one part of a routine question, if its slots passed
 	passed      group.List // of one part of any other question
 }
@@ -125,14 +128,15 @@ func (c *Challenger) remember(subject uint64, digest rootDigest) {
 // borrowedAnswer is an [api.Answer] that is checked in the buffer that received it. Copies would
 // be most of a keeper's garbage, and each collection walks its catalog.
 type borrowedAnswer struct {
-	Proofs []codec.Borrowed `cbor:"1,keyasint"`
-	List   codec.Borrowed   `cbor:"2,keyasint"`
+	Proofs      []codec.Borrowed `cbor:"1,keyasint"`
+	List        codec.Borrowed   `cbor:"2,keyasint"`
+	Fingerprint codec.Borrowed   `cbor:"3,keyasint"`
 }
 
 // call makes one call, and checks its answer. The roots of abridged proofs are left for the
 // caller to compare.
 func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, abridged bool) (a Answer, _ error) {
-	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Strict: q.Strict, Offsets: make([]int64, len(q.Places))}
+	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Strict: q.Strict, Fingerprint: q.Fingerprint, Offsets: make([]int64, len(q.Places))}
 	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
 	call.Limit, call.ToRevoked = answerSlack, q.toRevoked
 	for i, p := range q.Places {
@@ -153,7 +157,7 @@ func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
 	if len(reply.Proofs) != len(q.Places) {
 		return Answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.Places))
 	}
-	a, check := Answer{Slots: judge.Passed}, slot.Check
+	a, check := Answer{Slots: judge.Passed, Fingerprint: slices.Clone(reply.Fingerprint)}, slot.Check
 	if abridged {
 		check = slot.CheckAbridged
 	}

@@ -1,0 +1,73 @@
+package slot
+
+import (
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+)
+
+// A root shows that a slot is the one that the client made, but not that the n slots are the encoding
+// of one file. Fingerprints do: each host sums its slots of some files into a few bytes, and the n
+// results must pass [erasure.Code.IsCodeword]. journal/fingerprints.md has the design.
+
+// Fingerprinter makes one fingerprint of the slots that some files have at one index.
+type Fingerprinter struct {
+	sums    *erasure.Fingerprinter
+	pending []byte // the blocks that AddBlock has of an unfinished run
+}
+
+// NewFingerprinter returns a fingerprinter for files under a valid code.
+func NewFingerprinter(code erasure.Code, seed Seed) *Fingerprinter {
+	return &Fingerprinter{sums: code.NewFingerprinter(merkle.Sum(append([]byte("holdfast fingerprint v1"), seed[:]...)))}
+}
+
+// Sum returns the fingerprint. Call it once, after the last file.
+func (f *Fingerprinter) Sum() []byte { return f.sums.Sum() }
+
+// runEnd returns where the run that has a stripe ends. A short last stripe is a run by itself, as
+// its symbols are shorter.
+func (l Layout) runEnd(stripe int64) int64 {
+	if full := l.size / erasure.StripeSize; stripe < full {
+		return min((stripe/erasure.FingerprintRun+1)*erasure.FingerprintRun, full)
+	}
+	return l.Stripes()
+}
+
+// AddBlock takes the block of a file's next stripe.
+func (f *Fingerprinter) AddBlock(l Layout, stripe int64, block []byte) error {
+	if f.pending = append(f.pending, block...); stripe+1 < l.runEnd(stripe) {
+		return nil
+	}
+	run := slices.Collect(slices.Chunk(f.pending, len(block)))
+	f.pending = f.pending[:0]
+	return f.sums.Add(run)
+}
+
+var runBuffers sync.Pool
+
+// AddRun is [Fingerprinter.AddBlock] for the next few blocks of a slot on a shelf. Call it with stripe
+// zero, and then with what it returns until that is [Layout.Stripes]. If check is set, blocks
+// that fail the slot's root are [ErrDamaged].
+func (f *Fingerprinter) AddRun(s *Stored, stripe int64, check bool) (next int64, _ error) {
+	l := s.Entry.Layout()
+	next = l.runEnd(stripe)
+	_, _, start, length := l.Stripe(stripe)
+	buf := borrow(&runBuffers, erasure.FingerprintRun*l.code.Block())
+	defer runBuffers.Put(buf)
+	bytes := (*buf)[:int(next-stripe)*length]
+	run := slices.Collect(slices.Chunk(bytes, length))
+	if check {
+		blocks := s.Blocks(stripe, next)
+		for _, block := range run {
+			if _, err := blocks.Next(block); err != nil {
+				return next, damage(err)
+			}
+		}
+	} else if err := merkle.ReadAt(io.NewSectionReader(prefetched{s}, s.BodyAt(), l.Body()), bytes, start); err != nil {
+		return next, damage(err)
+	}
+	return next, f.sums.Add(run)
+}

@@ -1,0 +1,118 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func (s *swarm) pack(content load.File) rogue.Encoded {
+	encoded, err := rogue.Pack(s.code, content)
+	s.must(err)
+	return encoded
+}
+
+// putUnchecked stores some slots as a client would that does not check its encoding.
+func (s *swarm) putUnchecked(encoded rogue.Encoded) error {
+	c := rogue.NewOver(rpctest.Dial(s.T), s.afresh(s.operator), []rpc.Peer{s.keeper.peer()})
+	defer c.Close()
+	var ticket rogue.Ticket
+	s.await("a ticket", func() bool {
+		var err error
+		ticket, err = c.Offer(s.Context(), encoded)
+		return err == nil
+	})
+	if err := c.Send(s.Context(), ticket, encoded, s.code.N); err != nil {
+		return err
+	}
+	return c.Commit(s.Context(), ticket)
+}
+
+// B16: such a file was acknowledged, and might never be read again.
+func TestAWronglyEncodedFileIsNeverSaidToBeStored(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var refused []rogue.Encoded
+		for _, size := range []int64{1, 5000, ownGroup} {
+			for _, firstWrong := range []int{0, s.code.K, s.code.N - 1} {
+				encoded := s.pack(load.NewFile(1, size)).Falsify(firstWrong)
+				if err := s.putUnchecked(encoded); !errors.Is(err, rogue.ErrMismatch) {
+					t.Fatalf("%d bytes with wrong slots from %d on: %v", size, firstWrong, err)
+				}
+				refused = append(refused, encoded)
+			}
+		}
+
+		// Hosts keep what they have proved, so the files are listed. A second offer must not count on that.
+		s.awaitStatus("the refused files to be listed", func(r api.SwarmReport) bool { return r.Files == int64(len(refused)) })
+		for _, encoded := range refused {
+			offer := api.OfferRequest{Files: []slot.Entry{encoded.Entry}, SkipProof: true}
+			if reply, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer); err != nil || reply.Stored() {
+				t.Errorf("%d bytes, offered again: %v, %v", encoded.Size, reply.Outcomes, err)
+			}
+		}
+		time.Sleep(s.deadline.Grace())
+		for _, h := range s.hosts {
+			if standing := s.standing(h); standing != api.Good {
+				t.Errorf("a host that was sent wrong slots is %v", standing)
+			}
+		}
+	})
+}
+
+func TestAFileWhoseTreeIsNotThatOfItsContentIDIsRefused(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for _, size := range []int64{0, erasure.StripeSize + 1} {
+			encoded := s.pack(load.NewFile(1, size))
+			other := encoded.Head
+			other.CID[0]++
+			if err := s.putUnchecked(encoded.Impersonate(other)); rpc.CodeOf(err) != rpc.Usage {
+				t.Errorf("%d bytes: %v", size, err)
+			}
+		}
+	})
+}
+
+// There are just n honest hosts. The liars' fingerprints are all zeros, so they agree with each other.
+func TestHostsThatLieInTheirFingerprintsDoNotOutlastAStore(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1000, ownGroup + 1} {
+		simtest.RunNamed(t, fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			s := startSwarmOf(t, 8, 14, settings.DefaultDeadline, false)
+			liars := s.hosts[:s.code.N-s.code.K]
+			var lies atomic.Int32
+			for _, h := range liars {
+				front := s.putFrontOn(h)
+				api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+					answer, err := api.Prove.Do(ctx, front.client, front.real, c)
+					if clear(answer.Fingerprint); answer.Fingerprint != nil {
+						lies.Add(1)
+					}
+					return answer, err
+				})
+			}
+			s.awaitGoodHosts()
+			for lies.Load() == 0 {
+				data := random(size)
+				cid, err := s.client.Put(t.Context(), bytes.NewReader(data), int64(size))
+				s.must(err)
+				s.awaitFile(file{cid, data})
+			}
+		})
+	}
+}
