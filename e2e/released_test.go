@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
 var releasedLists = []string{"msr-sealed.txt", "rs-sealed.json", "rs-open.txt"}
@@ -87,6 +88,25 @@ func TestTheTrashThatTheReleaseLeftIsRead(t *testing.T) {
 	start(t, "host", r.host(hostWithTrash))
 	start(t, "host", r.host(loneHolder))
 	r.awaitFiles("msr-sealed.txt")
+}
+
+// An open shelf has no packing list, so only its log can name a slot that has lost its header.
+func TestTheLogThatTheReleaseWroteIsRead(t *testing.T) {
+	t.Parallel()
+	r := unpackReleased(t)
+	inspect := func() []shelf.Report {
+		return lines[shelf.Report](t, want(t, done, "inspect", "--json", "--dir", r.host(1)))
+	}
+	slots := inspect()
+	victim := slots[slices.IndexFunc(slots, func(s shelf.Report) bool { return !s.Sealed })]
+	file, err := os.OpenFile(victim.File, os.O_WRONLY, 0)
+	check(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("rot"), victim.Offset/4096*4096) // A small file's body starts in the page of its header.
+	check(t, err)
+	if victim.OK = false; !slices.Contains(inspect(), victim) {
+		t.Errorf("inspect does not show %+v", victim)
+	}
 }
 
 func (r released) startKeepers(flags ...string) (stop func()) {

@@ -57,39 +57,7 @@ func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) err
 	}
 	peers := slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) })
 	_, err := ask(ctx, k, peers, Witness, c, 1)
-	if rpc.IsUnknownCall(err) {
-		return witnessByLookup(ctx, k, peers, c)
-	}
 	return err
-}
-
-// witnessByLookup is for members that are too old to answer [Witness]. One must name each file in the copy's place, with all its hosts.
-func witnessByLookup(ctx context.Context, k *Keepers, witnesses []rpc.Peer, c Copy) error {
-	req := LookupRequest{Fresh: true}
-	for _, p := range c.Places {
-		req.CIDs = append(req.CIDs, p.Entry.CID)
-	}
-	found, err := ask(ctx, k, witnesses, Lookup, req, 1)
-	if err != nil {
-		return err
-	}
-	for i, p := range c.Places {
-		isCopy := func(l Location) bool { return l.Group == c.Group && l.Place == p && l.Sources.include(c.Hosts) }
-		if i >= len(found) || !slices.ContainsFunc(found[i].Locations, isCopy) {
-			return ErrNoSuchCopy
-		}
-	}
-	return nil
-}
-
-// include reports whether each host is a source for its index.
-func (sources Sources) include(hosts []rpc.Peer) bool {
-	for index, host := range hosts {
-		if !slices.ContainsFunc(sources, func(s Source) bool { return s.Index == index && s.Peer.ID == host.ID }) {
-			return false
-		}
-	}
-	return true
 }
 
 // ErrNoSuchCopy is a witness's refusal.

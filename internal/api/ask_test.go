@@ -5,14 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -98,37 +93,4 @@ func TestWelcomeIsKeptUntilAKeeperFails(t *testing.T) {
 	seed.Stop()
 	keepers.Failed(live[0])
 	welcome(2)
-}
-
-func TestAMemberOfAnEarlierVersionIsWitnessByALookUp(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		network := rpctest.NewNetwork()
-		network.Members = 3
-		committer, old, operator := network.Keeper(), rpctest.Start(t, network.Keeper()), network.Operator()
-		code := erasure.Code{Kind: erasure.ReedSolomon, K: 1, N: 2, D: 1, Symbol: erasure.StripeSize}
-		if _, err := operator.Trust().Adopt(network.Set(1, code, settings.Deadline(time.Minute))); err != nil {
-			t.Fatal(err)
-		}
-		hosts := []rpc.Peer{{ID: network.Anyone().ID()}, {ID: network.Anyone().ID()}}
-		stored := api.Location{
-			Group: group.NewID(), Place: group.Place{Entry: slot.Entry{Code: code}},
-			Sources: api.Sources{{Index: 0, Peer: hosts[0]}, {Index: 1, Peer: hosts[1]}},
-		}
-		api.Lookup.Handle(old.Server, func(context.Context, rpc.Caller, api.LookupRequest) ([]api.Whereabouts, error) {
-			return []api.Whereabouts{{Locations: []api.Location{stored}}}, nil
-		})
-		keepers := api.NewKeepers(rpctest.Client(t, operator), []rpc.Peer{old.Peer})
-		for name, change := range map[string]func(*api.Copy){
-			"":              func(*api.Copy) {},
-			"another group": func(c *api.Copy) { c.Group = group.NewID() },
-			"another host":  func(c *api.Copy) { c.Hosts[1].ID = operator.ID() },
-			"another place": func(c *api.Copy) { c.Places[0].Offset += slot.Align },
-		} {
-			c := api.Copy{Group: stored.Group, Hosts: slices.Clone(hosts), Places: group.List{stored.Place}}
-			change(&c)
-			if err := api.AskWitness(t.Context(), keepers, committer.ID(), c); (err == nil) != (name == "") {
-				t.Errorf("with %q: %v", name, err)
-			}
-		}
-	})
 }

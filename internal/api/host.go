@@ -194,6 +194,8 @@ type PingReply struct {
 	Trashed   int    `cbor:"12,keyasint,omitempty"` // shelves that it has dropped within a day
 	Untrashed uint64 `cbor:"13,keyasint,omitempty"` // the number of the last RestoreTrash that it obeyed
 
+	Version Version `cbor:"50,keyasint,omitzero"`
+
 	Padding []byte `cbor:"14,keyasint,omitempty"` // the request's
 
 	// On request: the highest mark on any label, seal or news that it has seen, and the last tally.

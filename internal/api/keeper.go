@@ -412,6 +412,8 @@ type SwarmReport struct {
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // that is more than churn explains
 
+	KeeperVersions []KeeperVersion `json:"keeper_versions" cbor:"110,keyasint"` // of those that have a session
+
 	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`  // that have had no session, or as members no vote, for a grace
 	KeepersFailing bool `json:"keepers_failing" cbor:"33,keyasint"` // some work has no keeper that can do it. The first warnings say why
 
@@ -430,6 +432,7 @@ type HostReport struct {
 	Region   string      `json:"region" cbor:"3,keyasint"`
 	Standing Standing    `json:"standing" cbor:"4,keyasint"`
 	Shelves  int         `json:"shelves" cbor:"5,keyasint"`
+	Version  Version     `json:"version,omitzero" cbor:"50,keyasint,omitzero"`
 	BanWaits bool        `json:"ban_waits,omitempty" cbor:"6,keyasint"` // for the admin
 
 	// Invitation and InvitationID say which invitation the host is invited by. A guest has neither.

@@ -78,16 +78,6 @@ func (s Settings) Pinned() Settings {
 	return s
 }
 
-// AsSaved returns what saved settings mean. Those that name no helpers are from
-// when the default was the fewest.
-func (s Settings) AsSaved() Settings {
-	kind, _ := erasure.ParseKind(s.Code)
-	if code, err := erasure.NewCode(kind, s.K, s.N); err == nil && s.Helpers == 0 {
-		s.Helpers = code.D
-	}
-	return s
-}
-
 func keeperFile(dir string) string { return filepath.Join(dir, "keeper.toml") }
 
 // LoadKeeper reads the settings in a keeper's folder.
@@ -95,7 +85,6 @@ func LoadKeeper(dir string) (k Keeper, err error) {
 	if err := Load(keeperFile(dir), &k); err != nil {
 		return Keeper{}, err
 	}
-	k.Settings = k.Settings.AsSaved()
 	if err := k.validate(); err != nil {
 		return Keeper{}, fmt.Errorf("%s: %w", keeperFile(dir), err)
 	}

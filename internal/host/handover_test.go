@@ -302,19 +302,3 @@ func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
 		t.Errorf("%d shelves were stuck before the challenge, and %d after", stuck, r.host.Status().Stuck)
 	}
 }
-
-// Such a keeper or admin reads the label, and repeats only the fields that it knows.
-func TestAnEarlierVersionCanNameALabelThatHasAJoinDate(t *testing.T) {
-	r := newRig(t, time.Hour)
-	s := r.stock(5000, 6000)
-	r.wantProofs(s, "+++")
-	r.want("", r.seal(s, 3, 0))
-	dated := s.Label(1)
-	dated.JoinedMS = 1
-	r.want("", errOf(order(r, api.OpenShelf, identity.Sign(r.keeper, dated))))
-
-	purge := must(r.signPurge(s).Purge.Peek())
-	purge.Label = s.Label(1)
-	r.want("", errOf(order(r, api.PurgeShelf, api.PurgeOrder{Purge: identity.Sign(r.network.Admin, purge)})))
-	r.wantDropped(s, r.successorOf(s, 0).peer)
-}

@@ -182,6 +182,10 @@ func (h *Host) reportProblem(err error) {
 	switch {
 	case errors.Is(err, api.ErrNoCallBack):
 		t = problem{what: "the keepers cannot call this host at " + c.address.Addr, advice: c.address.Advice}
+	case errors.Is(err, rpc.ErrTooOld):
+		t.advice, t.refused = "upgrade holdfast, and start this host again", true
+	case errors.As(err, new(rpc.OldPeerError)):
+		t.advice = "leave this host running; it joins once the network's admin has upgraded the keepers"
 	case rpc.CodeOf(err) == rpc.Denied:
 		t.advice, t.refused = "`holdfast host status` says more", true
 	}

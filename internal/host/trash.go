@@ -200,7 +200,7 @@ func (h *Host) purgeStray(ctx context.Context, purge api.Purge, order api.PurgeO
 	ho, err := h.openDrop(*order.Drop)
 	if err != nil {
 		return err
-	} else if !ho.Label.Same(purge.Label) {
+	} else if ho.Label != purge.Label {
 		return errNotThePurgedShelf
 	}
 	ho.waived, ho.nonce = purge.Slots, purge.Nonce
@@ -220,7 +220,7 @@ func (h *Host) purgeUnlisted(purge api.Purge) error {
 	defer sh.Close()
 	if head, err := sh.Head(); err != nil {
 		return err
-	} else if !head.Label.Same(purge.Label) || !head.Sealed() {
+	} else if head.Label != purge.Label || !head.Sealed() {
 		return errNotThePurgedShelf
 	}
 	if err := sh.Purge(purge.Slots, purge.Nonce); err != nil {

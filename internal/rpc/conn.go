@@ -92,6 +92,9 @@ func (c *conn) sendAndReadHead(ctx context.Context, req *request) (*http.Respons
 	if head.StatusCode != http.StatusOK && head.StatusCode != statusRefused {
 		return nil, fmt.Errorf("unexpected HTTP status %d", head.StatusCode)
 	}
+	if err := protocolOf(head.Header).Check(); err != nil {
+		return nil, err
+	}
 	if head.ContentLength < 0 && len(head.TransferEncoding) == 0 {
 		return nil, errors.New("reply does not say where it ends")
 	}

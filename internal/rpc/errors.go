@@ -3,7 +3,6 @@ package rpc
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -52,13 +51,4 @@ func CodeOf(err error) Code {
 		return Failed
 	}
 	return ""
-}
-
-// unknownCall begins the refusal of a path that has no handler. It must not change: earlier versions give no cause.
-const unknownCall = "this node does not answer"
-
-// IsUnknownCall reports whether a peer does not have the call at all, as when it runs an earlier version.
-func IsUnknownCall(err error) bool {
-	e, ok := errors.AsType[*Error](err)
-	return ok && e.Code == Failed && strings.HasPrefix(e.Message, unknownCall)
 }

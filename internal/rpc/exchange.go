@@ -29,6 +29,7 @@ type exchange struct {
 
 func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
 	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // net/http would work them out
+	w.Header()[headerProtocol] = thisProtocolHeader
 	return &exchange{
 		ctx: r.Context(), server: s, accepted: r.Context().Value(inboundKey{}).(*inbound), request: r, out: w,
 		meter: newMeter(s.opts.Pacer, Control), unread: r.ContentLength,

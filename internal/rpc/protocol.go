@@ -16,9 +16,12 @@ import (
 // an upload, the stream. The reply is 200 with a message or a stream, or
 // statusRefused with an [Error].
 const (
-	headerMessage = "Message-Length" // bytes of the body that are the message
-	headerRepair  = "Repair"         // present on a Read that is made for a repair
-	extraRepair   = "extra"          // its value for an [ExtraRepair]
+	headerProtocol = "Protocol" // the sender's, in requests and replies
+	// headerMessage gives the bytes of the body that are the message. [FirstProtocol] has another
+	// name for it. That makes its servers, which check no version, refuse a call before they act on it.
+	headerMessage = "Message-Size"
+	headerRepair  = "Repair" // present on a Read that is made for a repair
+	extraRepair   = "extra"  // its value for an [ExtraRepair]
 	statusRefused = http.StatusUnprocessableEntity
 )
 

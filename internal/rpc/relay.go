@@ -168,7 +168,8 @@ func (x *exchange) join(ctx context.Context, far net.Conn) error {
 	})
 	copying.Go(func() {
 		defer hangUp()
-		_, _ = io.Copy(near, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"), far))
+		accepted := fmt.Sprintf("HTTP/1.1 200 OK\r\n%s: %d\r\nContent-Length: 0\r\n\r\n", headerProtocol, ThisProtocol)
+		_, _ = io.Copy(near, io.MultiReader(strings.NewReader(accepted), far))
 	})
 	for pause.For(ctx, trustCheckInterval) {
 		if _, err := x.accepted.identify(x.server.self.Trust(), x.request.TLS); err != nil {

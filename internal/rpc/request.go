@@ -39,8 +39,8 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 	}
 	length := int64(len(encoded)) + size
 	r.chunk = getChunk()
-	head := fmt.Appendf(r.chunk[:0], "POST %s HTTP/1.1\r\nHost: holdfast\r\nContent-Length: %d\r\n%s: %d\r\n",
-		r.path, length, headerMessage, len(encoded))
+	head := fmt.Appendf(r.chunk[:0], "POST %s HTTP/1.1\r\nHost: holdfast\r\nContent-Length: %d\r\n%s: %d\r\n%s: %d\r\n",
+		r.path, length, headerProtocol, ThisProtocol, headerMessage, len(encoded))
 	if r.meter.class == Repair {
 		head = append(head, headerRepair+": 1\r\n"...)
 	} else if r.meter.class == ExtraRepair {

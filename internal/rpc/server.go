@@ -142,6 +142,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(x *exchange) error {
+	if theirs := protocolOf(x.request.Header); theirs.Check() != nil {
+		return refuseAsTooOld(theirs)
+	}
 	found, _ := s.handlers.Load(x.request.URL.Path)
 	h, known := found.(*handler)
 	caller, err := x.accepted.identify(s.self.Trust(), x.request.TLS)
@@ -149,7 +152,7 @@ func (s *Server) dispatch(x *exchange) error {
 	if err != nil && !leftToHandler {
 		return Errorf(Denied, "%v", err)
 	} else if !known {
-		return Errorf(Failed, "%s %.80q", unknownCall, x.request.URL.Path)
+		return Errorf(Failed, "this node does not answer %.80q", x.request.URL.Path)
 	}
 	if h.from != identity.Anyone && h.from != caller.Role {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)

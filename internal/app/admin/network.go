@@ -4,7 +4,6 @@
 package admin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -100,10 +99,6 @@ func Open(dir string) (n *Network, err error) {
 		return nil, usagef("%s is not the folder that `holdfast init` made", dir)
 	} else if err != nil {
 		return nil, usagef("%v", err)
-	}
-	n.record.Settings = n.record.Settings.AsSaved()
-	for i, k := range n.record.Keepers {
-		n.record.Keepers[i].Number = cmp.Or(k.Number, i+1) // A record from before keepers could be removed has none.
 	}
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%s: %v", recordFile(dir), err)

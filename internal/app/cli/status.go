@@ -70,6 +70,7 @@ func describeSwarm(r client.SwarmReport) string {
 	}
 	table.Flush()
 	describeRegions(&text, r.Hosts)
+	describeVersions(&text, r)
 	if !r.Complete {
 		fmt.Fprintln(&text, "Warning: these figures may be low or stale: the network is new, the keepers are catching up, or some are down.")
 	}

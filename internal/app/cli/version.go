@@ -1,10 +1,19 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"maps"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func newVersion() *cobra.Command {
@@ -17,8 +26,31 @@ func newVersion() *cobra.Command {
 			if build, ok := debug.ReadBuildInfo(); ok {
 				version = build.Main.Version
 			}
-			return printResult(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
-				"holdfast %s (%s, %s)\n", version, runtime.Version(), platform)
+			return printResult(cmd, map[string]any{"version": version, "protocol": rpc.ThisProtocol, "go": runtime.Version(), "platform": platform},
+				"holdfast %s (%s, %s), protocol %d\n", version, runtime.Version(), platform, rpc.ThisProtocol)
 		},
 	}
+}
+
+// describeVersions counts the keepers and the hosts that run each version. It leaves out those that have not been heard.
+func describeVersions(w io.Writer, r client.SwarmReport) {
+	type count struct{ keepers, hosts int }
+	counts := map[string]count{}
+	add := func(v api.Version, keepers, hosts int) {
+		if c := counts[v.String()]; v.Protocol != 0 {
+			counts[v.String()] = count{c.keepers + keepers, c.hosts + hosts}
+		}
+	}
+	for _, keeper := range r.KeeperVersions {
+		add(keeper.Version, 1, 0)
+	}
+	for _, host := range r.Hosts {
+		add(host.Version, 0, 1)
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nVERSION\tKEEPERS\tHOSTS")
+	for _, version := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", version, counts[version].keepers, counts[version].hosts)
+	}
+	table.Flush()
 }

@@ -158,13 +158,6 @@ func (l Label) Compare(other Label) int {
 	return cmp.Or(cmp.Compare(l.Mark.Generation, other.Mark.Generation), cmp.Compare(l.Order, other.Order))
 }
 
-// Same reports whether two labels give the same order. It leaves out JoinedMS, which an
-// earlier version drops when it repeats a label in a drop or a purge.
-func (l Label) Same(other Label) bool {
-	l.JoinedMS = other.JoinedMS
-	return l == other
-}
-
 // Seal says that a group takes no more files, and which ones it holds.
 type Seal struct {
 	Mark     Mark     `cbor:"1,keyasint"`

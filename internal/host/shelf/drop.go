@@ -75,7 +75,7 @@ func (s *Shelf) underLabel(label group.Label, f func() error) error {
 	s.order.Lock()
 	defer s.order.Unlock()
 	switch head, err := s.readHead(); {
-	case err == nil && !head.Label.Same(label):
+	case err == nil && head.Label != label:
 		return ErrMissing
 	case err != nil && !errors.Is(err, ErrDamaged):
 		return err

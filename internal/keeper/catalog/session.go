@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -26,7 +27,8 @@ type Keeper struct {
 	Resting string   `cbor:"3,keyasint"` // why it cannot do its share of the work; empty if it can
 	// Unsteady means that its last few sessions were short. Work that it took
 	// would be dropped again before anything came of it.
-	Unsteady bool `cbor:"4,keyasint"`
+	Unsteady bool        `cbor:"4,keyasint"`
+	Version  api.Version `cbor:"50,keyasint"`
 }
 
 // Keepers returns the keepers with a session, in the order of their IDs.
@@ -124,7 +126,7 @@ func (c *Catalog) reannounce(ctx context.Context) error {
 // self returns what the other keepers should know of this one.
 func (c *Catalog) self(session uint64) Keeper {
 	why, _ := c.resting.Load().(string)
-	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: c.Unsteady()}
+	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: c.Unsteady(), Version: api.ThisVersion()}
 }
 
 func announce(self Keeper) clientv3.Op {

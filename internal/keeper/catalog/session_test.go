@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 )
@@ -17,7 +18,7 @@ func TestKeepersSeeEachOtherComeRestAndGo(t *testing.T) {
 	a, b := twoKeepers(t)
 	must(t, b.SetResting(t.Context(), "its disk is full"))
 	a.sync()
-	want := catalog.Keeper{Peer: b.opts.Self, Session: b.session(), Resting: "its disk is full"}
+	want := catalog.Keeper{Peer: b.opts.Self, Session: b.session(), Resting: "its disk is full", Version: api.ThisVersion()}
 	if got := a.Keepers(); len(got) != 2 || !slices.Contains(got, want) {
 		t.Fatalf("keepers are %+v; want %+v among two", got, want)
 	}

@@ -3,6 +3,7 @@ package fitness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -114,7 +115,10 @@ func (s *Service) followAbsences(v *view.View) {
 			continue
 		}
 		s.Tasks.Start(problemTask, a.Keeper.ID, func(ctx context.Context) error {
-			why, _ := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), problemCall, a.Keeper, rpc.None{}) // No answer is reported too.
+			why, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), problemCall, a.Keeper, rpc.None{}) // No answer is reported too.
+			if old, ok := errors.AsType[rpc.OldPeerError](err); ok {
+				why = old.Error()
+			}
 			s.absences.explain(a.Keeper.ID, why)
 			pause.For(ctx, s.Deadline.Prompt())
 			return nil

@@ -217,7 +217,10 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		reply, err := node.Ask(calling, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
 			if pinging.Err() == nil { // or this keeper gave the ping up
-				w.locked(func(*host, judge.Time) { w.history.PingFailed(now) })
+				w.locked(func(h *host, _ judge.Time) {
+					w.history.PingFailed(now)
+					h.status.Version = versionAfter(err, h.status.Version)
+				})
 			}
 			return
 		} else if req.AskMark {
@@ -278,6 +281,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
 	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
+	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
 	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)

@@ -32,7 +32,7 @@ func (s *Service) listHosts(_ context.Context, _ rpc.Caller, q api.HostQuery) (a
 func (s *Service) hostReport(h *view.Host) api.HostReport {
 	r := api.HostReport{
 		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.ApparentStanding(), Shelves: s.Catalog.ShelfCount(h.Num),
-		BanWaits: h.Record.BanWaits(),
+		BanWaits: h.Record.BanWaits(), Version: h.Status.Version,
 	}
 	if voucher := h.Record.Voucher; s.Self.Trust().Invited(r.ID, voucher) {
 		r.Invitation, r.InvitationID = voucher.Peek().Name, voucher.Peek().ID()

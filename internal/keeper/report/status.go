@@ -82,6 +82,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if !r.Storing {
 		r.Warnings = append(r.Warnings, s.intake.TooFewHosts(v, slot.Align).Error())
 	}
+	reportVersions(v, &r)
 	s.countLosses(v, &r)
 	s.reportStrays(v, &r)
 	audit.ReportDisputed(v, &r)

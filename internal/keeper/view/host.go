@@ -41,7 +41,8 @@ type Status struct {
 	Orders       []planner.Order `cbor:"17,keyasint,omitempty"` // those of them whose signed labels its keeper has checked
 	FailedProbes int             `cbor:"18,keyasint,omitempty"` // how many of its latest routine probes, in a row, have failed
 	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
-	Age          time.Duration   `cbor:"20,keyasint"`           // of the reply; in gossip only
+	Version      api.Version     `cbor:"50,keyasint,omitzero"`
+	Age          time.Duration   `cbor:"20,keyasint"` // of the reply; in gossip only
 
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,8 @@ func greets(t *testing.T, c *quorumtest.Cluster, key *identity.Self) (peerPort, 
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(key.TLSCertificate()), nil }
 	}
 	member := c.Configs[0].Members[0]
-	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
+	transport := &http.Transport{TLSClientConfig: config.Clone(), DisableKeepAlives: true}
+	config.NextProtos = []string{"holdfast/2"}
 	if reply, err := (&http.Client{Transport: transport}).Get("https://" + member.PeerAddr + "/members"); err == nil {
 		peerPort = true
 		_ = reply.Body.Close()
@@ -60,6 +62,23 @@ func TestOnlyKeepersReachEtcd(t *testing.T) {
 	} {
 		if peerPort, clientPort := greets(t, c, visitor.key); peerPort != visitor.welcome || clientPort != visitor.welcome {
 			t.Errorf("%s: let in at the peer port %v, at the client port %v", name, peerPort, clientPort)
+		}
+	}
+}
+
+func TestAKeeperThatIsTooOldDoesNotReachEtcd(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	newLedger(t, c).write(1)
+	for name, welcome := range map[string]bool{"": false, "holdfast/1": false, "holdfast/2": true, "holdfast/3 holdfast/2": true} {
+		config := &tls.Config{InsecureSkipVerify: true, NextProtos: strings.Fields(name), Certificates: []tls.Certificate{c.NewKeeper().TLSCertificate()}}
+		conn, err := tls.Dial("tcp", c.Configs[0].Members[0].ClientAddr, config)
+		if err == nil {
+			_, err = io.ReadFull(conn, make([]byte, 1))
+			conn.Close()
+		}
+		if (err == nil) != welcome {
+			t.Errorf("a keeper that asked for %q: %v", name, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -58,6 +60,8 @@ type clientConn struct {
 	node *Node
 	next atomic.Uint32 // counts tries, to go round the members
 	conn atomic.Pointer[watchedConn]
+
+	warnOfVersion sync.Once
 }
 
 // watchedConn is a connection that knows whether the other end has said anything.
@@ -101,10 +105,16 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 			return nil
 		}),
 	}
+	requireProtocol(dialer.Config)
 	if source := l.cfg.Listen; source.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
+	if errors.As(err, new(rpc.OldPeerError)) && l.cfg.Log != nil {
+		l.warnOfVersion.Do(func() {
+			l.cfg.Log.Error("cannot use a member's catalog; upgrade all keepers together", "keeper", m.Peer.Addr, "error", err)
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ type Node struct {
 	process uint64 // see [status]
 
 	warnOfMembers sync.Once
+	warnOfVersion sync.Once
 	fatal         *fatalErrors
 
 	// Only Run's goroutine uses these.
@@ -55,11 +56,11 @@ func New(cfg Config) (*Node, error) {
 func (n *Node) Run(ctx context.Context) (err error) {
 	// The ports come first: they keep a second process away from the disk.
 	me := n.cfg.Members[n.index]
-	if n.peers, err = listen(n.cfg, me.PeerAddr); err != nil {
+	if n.peers, err = listen(n.cfg, me.PeerAddr, false); err != nil {
 		return err
 	}
 	defer n.peers.close()
-	if n.clients, err = listen(n.cfg, me.ClientAddr); err != nil {
+	if n.clients, err = listen(n.cfg, me.ClientAddr, true); err != nil {
 		return err
 	}
 	defer n.clients.close()

@@ -40,13 +40,14 @@ func keepersOnly(self *identity.Self, admit func(identity.Holder) error) *tls.Co
 // port is one of etcd's two listening sockets. It stays bound from one run of
 // etcd to the next, and in between hangs up on everybody.
 type port struct {
-	self     *identity.Self
-	listener net.Listener
-	current  atomic.Pointer[portListener]
-	guests   sync.Map // *guest to identity.Holder
+	self       *identity.Self
+	listener   net.Listener
+	forClients bool // and not for the other members' etcd
+	current    atomic.Pointer[portListener]
+	guests     sync.Map // *guest to identity.Holder
 }
 
-func listen(cfg Config, addr string) (*port, error) {
+func listen(cfg Config, addr string, forClients bool) (*port, error) {
 	if _, number, err := net.SplitHostPort(addr); err == nil {
 		addr = hostOf(cfg.Listen) + ":" + number
 	}
@@ -54,7 +55,7 @@ func listen(cfg Config, addr string) (*port, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a port for etcd: %w", err)
 	}
-	p := &port{self: cfg.Self, listener: listener}
+	p := &port{self: cfg.Self, listener: listener, forClients: forClients}
 	go p.accept()
 	return p, nil
 }
@@ -71,11 +72,14 @@ func (p *port) accept() {
 			continue
 		}
 		g := &trackedConn{conn, p}
-		secured := tls.Server(g, keepersOnly(p.self, func(holder identity.Holder) error {
+		config := keepersOnly(p.self, func(holder identity.Holder) error {
 			p.guests.Store(g, holder)
 			return nil
-		}))
-		if d := p.current.Load(); d == nil || !d.admit(secured) {
+		})
+		if p.forClients {
+			requireProtocol(config)
+		}
+		if d := p.current.Load(); d == nil || !d.admit(tls.Server(g, config)) {
 			_ = conn.Close()
 		}
 	}

@@ -63,6 +63,9 @@ func (n *Node) poll(ctx context.Context) view {
 
 func (n *Node) ask(ctx context.Context, m Member) status {
 	s, err := askStatus.Do(ctx, n.cfg.Client, m.Peer, rpc.None{})
+	if errors.As(err, new(rpc.OldPeerError)) {
+		n.warnOfVersion.Do(func() { n.log.Error("ignoring a member that is too old; upgrade all keepers together", "error", err) })
+	}
 	if err != nil {
 		return status{}
 	}
