@@ -20,6 +20,7 @@ TITLES = {
     47: "status warns of an old loss", 48: "the swarm settles", 49: "an absent keeper is warned of", 52: "memory is bounded",
     53: "--space is kept", 78: "the admin's steps work",
 }
+AFTER_A_LOSS = "none can tell whether it was ever stored"  # in the error that a lost catalog gives in place of not_found
 CODES = {1: "failed", 2: "usage", 3: "not_found", 4: "unavailable", 5: "busy", 6: "denied"}
 
 
@@ -160,10 +161,11 @@ class World:
         """A keeper that has lost its disk votes again once it has met a majority of others that vote, or all keepers."""
         majority, count = len(self.keepers) // 2 + 1, len(self.keepers)
         linked = [self.up[x] & ~self.during(x, "isolated", "full") for x in self.keepers]
-        votes, caught_up, self.catalog_lost = [0] * count, [True] * count, 0
+        votes, caught_up, self.catalog_lost, self.every_copy_lost = [0] * count, [True] * count, 0, False
         for bit in (1 << i for i in range(self.always.bit_length())):
             caught_up = [ok and not self.may[x, "forgot"] & bit for ok, x in zip(caught_up, self.keepers)]
             self.catalog_lost |= bit if sum(caught_up) < majority else 0
+            self.every_copy_lost |= not any(caught_up)
             there = [bool(mask & bit) for mask in linked]
             if all(there) or sum(a and b for a, b in zip(there, caught_up)) >= majority:
                 caught_up = [a or b for a, b in zip(there, caught_up)]
@@ -415,19 +417,19 @@ class Judge:
     def check_unknown(self, call):
         w = self.w
         self.hold([2], call.get("exit") != 0 and call.get("http") != 200, "found a file that was never stored", lambda: self.tell(call))
-        if call["t0"] >= w.final:
-            denied = call.get("exit") == 3 or call.get("http") == 404
-            if call.get("after_admin"):
-                self.hold([17], denied and w.by["admin"][-1]["exit"] == 0, "no not_found after end-wait", lambda: self.tell(call))
-            else:
-                self.hold([17], denied, "still not sure at the end", lambda: self.tell(call), self.admins_word(call) or self.seats_lost())
-
-    def admins_word(self, call):
-        """The catalog was lost, or the keepers started afresh with k hosts that can never be heard."""
-        w = self.w
-        dead = sum(bool(w.down[h] & span(w.final, w.final)) for h in w.hosts)
-        owed = w.catalog_lost or w.always & ~w.quorum and dead >= w.k
-        return "admins-word" if owed and w.by["admin"] and (call.get("exit") == 4 or call.get("http") == 503) else None
+        if call["t0"] < w.final:
+            return
+        tell = lambda: self.tell(call)
+        denied = call.get("exit") == 3 or call.get("http") == 404
+        blames_loss = (call.get("exit") == 4 or call.get("http") == 503) and AFTER_A_LOSS in call.get("error", "")
+        # If most keepers lost their disks, one that did not may still have had the whole catalog, so either answer can be right.
+        self.hold([16], not (denied and w.every_copy_lost), "not_found from a catalog that was lost", tell)
+        if call.get("after_admin"):
+            self.hold([17], (denied or blames_loss) and w.by["admin"][-1]["exit"] == 0, "no final answer after end-wait", tell)
+        elif blames_loss:
+            self.hold([17], bool(w.catalog_lost), "a catalog that was never lost says that it was", tell)
+        else:
+            self.hold([17], denied, "still not sure at the end", tell, self.seats_lost())
 
     def seats_lost(self):
         """Hosts that are dead for good, or have lost slots, may have had the seats that the keepers are waiting for."""

@@ -16,6 +16,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net"
 	"net/netip"
@@ -213,7 +214,7 @@ func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Repl
 	for {
 		_, _ = c.welcome(ctx) // to learn of new keepers. If it fails, so will the call.
 		reply, err := api.AskOfFile(ctx, c.keepers, call, req)
-		if CodeOf(err) != Unavailable || !retry(ctx) {
+		if CodeOf(err) != Unavailable || errors.Is(err, ErrCatalogLost) || !retry(ctx) {
 			return reply, err
 		}
 	}

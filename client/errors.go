@@ -26,6 +26,9 @@ const (
 var (
 	// ErrNoKeeper matches a failure to get any keeper's answer, which other files would meet too.
 	ErrNoKeeper error = api.ErrNoKeeper
+	// ErrCatalogLost matches the [Unavailable] that takes the place of [NotFound] once the keepers' catalog has been lost. The file
+	// may have been acknowledged, but no host that the keepers have heard has it. Trying again helps only if other hosts come back.
+	ErrCatalogLost error = api.ErrCatalogLost
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
 	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
 	// ErrSpoiled matches the error of a store that gave up because its tries kept leaving copies. Another would leave as many.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -25,6 +26,15 @@ const (
 type answer struct {
 	api.Whereabouts
 	err error
+}
+
+// isFinalMiss reports whether a keeper knows of no such file, and says that asking again will not change that.
+func isFinalMiss(w api.Whereabouts) bool { return len(w.Locations) == 0 && (w.Never || w.Loss != "") }
+
+// unconfirmed returns the answer without its claim that a miss is final.
+func (a answer) unconfirmed() answer {
+	a.Never, a.Loss = false, ""
+	return a
 }
 
 type question struct {
@@ -197,8 +207,8 @@ func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) 
 // underRoot asks for the first of a file's locations that have a given root.
 func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer {
 	found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
-	a := answerAt(found, 0, err)
-	a.Never, a.Next = false, nil
+	a := answerAt(found, 0, err).unconfirmed()
+	a.Next = nil
 	return a
 }
 
@@ -236,7 +246,8 @@ func firstKeepers(ranked []rpc.Peer) (keepers []rpc.Peer) {
 }
 
 // askSeveralKeepers has several keepers catch up and say where a file is, and
-// yields their answers as they come. One says Never only once enough keepers have.
+// yields their answers as they come. A miss is final only once enough keepers have said so,
+// and is Never only if none of them has lost its catalog.
 func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
@@ -258,12 +269,16 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 			}()
 		}
 		needed, denied := c.keepers.DenialsNeeded(), map[identity.ID]bool{}
+		loss := ""
 		for range keepers {
 			r := <-replies
-			if r.Never {
-				denied[r.from] = true
+			a := r.unconfirmed()
+			if isFinalMiss(r.Whereabouts) {
+				if denied[r.from], loss = true, cmp.Or(loss, r.Loss); len(denied) >= needed {
+					a.Never, a.Loss = loss == "", loss
+				}
 			}
-			if r.Never = r.Never && len(denied) >= needed; !yield(r.answer) {
+			if !yield(a) {
 				return
 			}
 		}
@@ -273,7 +288,7 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 // confirmMiss returns the first answer of several keepers that settles whether there is such a file.
 func (c *Client) confirmMiss(ctx context.Context, cid ContentID) answer {
 	for a := range c.askSeveralKeepers(ctx, cid) {
-		if a.Never || len(a.Locations) > 0 {
+		if isFinalMiss(a.Whereabouts) || len(a.Locations) > 0 {
 			return a
 		}
 	}

@@ -52,7 +52,7 @@ type search struct {
 	tried        []api.Location // those that failed where the reader now stands
 	pooled       int            // how many had, when they were last tried together
 	failedRounds int
-	never        bool  // a keeper is sure that there is no such file
+	miss         error // see [finalMiss]
 	readErr      error // the latest from a location
 	lookErr      error // the latest from a keeper, unless one has answered
 	answered     bool
@@ -134,13 +134,12 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 	if s.served != nil {
 		first.Locations = []api.Location{*s.served}
 	} else {
-		first = s.client.lookUp(ctx, s.cid)
-		first.Never = false // One keeper's word may not be enough; see askSeveralKeepers.
+		first = s.client.lookUp(ctx, s.cid).unconfirmed() // One keeper's word may not be enough; see askSeveralKeepers.
 	}
 	if done, _ := s.try(ctx, first, read); done {
 		return nil
 	}
-	for ctx.Err() == nil && !s.never && s.failedRounds < maxFailedRounds {
+	for ctx.Err() == nil && s.miss == nil && s.failedRounds < maxFailedRounds {
 		anyNew, heard, incomplete, received := false, false, false, s.client.gatherer.Received()
 		for a := range s.client.askSeveralKeepers(ctx, s.cid) {
 			done, isNew := s.try(ctx, a, read)
@@ -148,7 +147,7 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 				return nil
 			}
 			incomplete = incomplete || a.Incomplete
-			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.never {
+			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.miss != nil {
 				break // The other answers are stale by now.
 			}
 		}
@@ -157,10 +156,10 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 		}
 		crowded := !heard && s.client.gatherer.Received()-received > busyLinkBytes
 		switch {
-		case incomplete && !s.never && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
+		case incomplete && s.miss == nil && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
 		case anyNew:
 			s.failedRounds++
-		case s.never || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
+		case s.miss != nil || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
 			return interrupted(ctx, s.failure())
 		case retry(ctx): // These rounds do not count, or quick refusals would use them all up.
 		case crowded:
@@ -203,7 +202,9 @@ func (s *search) tryPages(ctx context.Context, a answer, read reader) (done, any
 	}
 	s.answered = true
 	// A location, once seen, outweighs any keeper's word that there is none.
-	s.never = a.Never && len(a.Locations) == 0 && s.readErr == nil
+	if s.miss = nil; s.readErr == nil {
+		s.miss = finalMiss(s.cid, a)
+	}
 	queue := s.untried(a)
 	if anyNew = len(queue) > 0; anyNew && s.readErr == nil {
 		s.readErr = ctx.Err() // The file is known, even if there is no time left to read it.
@@ -376,10 +377,21 @@ func covers(old, loc api.Location) bool {
 	return true
 }
 
+// finalMiss returns the error for an answer that [isFinalMiss], and nil for any other.
+func finalMiss(cid ContentID, a answer) error {
+	switch {
+	case !isFinalMiss(a.Whereabouts):
+		return nil
+	case a.Loss != "":
+		return api.UnknownAfterLoss(cid, a.Loss)
+	}
+	return rpc.Errorf(NotFound, "the swarm has never acknowledged %v", cid)
+}
+
 func (s *search) failure() error {
 	switch {
-	case s.never:
-		return rpc.Errorf(NotFound, "the swarm has never acknowledged %v", s.cid)
+	case s.miss != nil:
+		return s.miss
 	case errors.Is(s.readErr, context.DeadlineExceeded):
 		return errUnfinished
 	case s.readErr != nil:

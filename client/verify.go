@@ -170,10 +170,10 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 		found, err := c.lookUpMany(ctx, some)
 		for i, cid := range some {
 			a := answerAt(found, i, err)
-			if a.Never && c.keepers.DenialsNeeded() > 1 {
+			if isFinalMiss(a.Whereabouts) && c.keepers.DenialsNeeded() > 1 {
 				a = c.confirmMiss(ctx, cid)
 			}
-			s := search{cid: cid, never: a.Never, answered: true}
+			s := search{cid: cid, miss: finalMiss(cid, a), answered: true}
 			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
 			pages = append(pages, c.genuineFirst(ctx, cid, a))
 		}
@@ -203,7 +203,7 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Wher
 		return nil, rpc.Errorf(Denied, "hosts give proofs only to operators, and this config has no operator's key: use one from `holdfast operator add`")
 	}
 	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
-	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !w.Never }
+	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !isFinalMiss(w) }
 	for retry := c.timing().briefly(); ; {
 		found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: cids, Fresh: true})
 		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {

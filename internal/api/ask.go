@@ -27,8 +27,8 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Rep
 	return ask(ctx, k, k.Ranked(k.rankKey), call, req, 1)
 }
 
-// AskOfFile is [Ask] for a question about a file, to which [rpc.NotFound] is the answer only
-// once [Keepers.DenialsNeeded] have given it.
+// AskOfFile is [Ask] for a question about a file, to which [rpc.NotFound] or [ErrCatalogLost] is the
+// answer only once [Keepers.DenialsNeeded] have given one of them. If they differ, it is the latter.
 func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	return ask(ctx, k, k.Ranked(k.rankKey), call, req, k.DenialsNeeded())
 }
@@ -74,6 +74,7 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 	defer cancel()
 
 	reason, denied := errors.New("none is known"), map[identity.ID]bool{}
+	var lost error
 	for asked, heard := 0, 0; heard < len(keepers); {
 		var hedge <-chan time.Time
 		if asked < len(keepers) {
@@ -93,10 +94,15 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 			}
 		case a := <-answers:
 			refusal, refused := errors.AsType[*rpc.Error](a.err)
-			if refused && refusal.Code == rpc.NotFound {
+			if errors.Is(a.err, ErrCatalogLost) {
+				lost = a.err
+			}
+			if refused && (refusal.Code == rpc.NotFound || refusal.Is(ErrCatalogLost)) {
 				if denied[keepers[a.from].ID] = true; len(denied) < denials {
 					heard++
 					continue
+				} else if lost != nil {
+					return a.reply, lost
 				}
 			}
 			if a.err == nil || refused && refusal.Code != rpc.Unavailable {

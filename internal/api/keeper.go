@@ -62,22 +62,11 @@ var (
 	AnnounceSet = rpc.Call[identity.SignedSet, rpc.None]{Path: "/v1/set/announce", From: identity.Admin, Class: rpc.Control}
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = rpc.Call[identity.Signed[identity.Revocations], rpc.None]{Path: "/v1/revoke", From: identity.Admin, Class: rpc.Control, Limit: identity.MaxRevoked}
-	// EndWait is the admin's word that the catalog knows of every file. The keepers stop waiting
-	// for hosts, and may say not_found.
-	EndWait = rpc.Call[rpc.None, WaitEnded]{Path: "/v1/end-wait", From: identity.Admin, Class: rpc.Control}
 	// CheckRevocable is a Conflict while a lost catalog could need what some removed keeper has signed.
 	CheckRevocable = rpc.Call[identity.ID, rpc.None]{Path: "/v1/revocable", From: identity.Admin, Class: rpc.Control}
 	// Revoked returns the lists so far.
 	Revoked = rpc.Call[rpc.None, identity.Revoked]{Path: "/v1/revoked", Class: rpc.Control, Limit: withRevoked, RequestLimit: rpc.SmallMessage}
 )
-
-// WaitEnded is what the keepers have given up on. Its JSON is what `holdfast end-wait` prints.
-type WaitEnded struct {
-	Waiting       bool  `json:"was_waiting" cbor:"1,keyasint"`
-	SeatsUnheard  int64 `json:"seats_unheard" cbor:"2,keyasint"`
-	HostsUnheard  int   `json:"hosts_unheard" cbor:"3,keyasint"`
-	GroupsGivenUp int   `json:"groups_given_up" cbor:"4,keyasint"` // whose hosts are gone, and their packing lists with them
-}
 
 // Welcome is a keeper's answer to Hello and Join.
 type Welcome struct {
@@ -223,6 +212,8 @@ type Whereabouts struct {
 	Next       *group.Spot `cbor:"3,keyasint,omitempty"` // where the next page begins, if there is one
 	Incomplete bool        `cbor:"4,keyasint,omitempty"` // hosts have yet to show their shelves, so more sources may come
 	Genuine    []slot.Hash `cbor:"5,keyasint,omitempty"` // roots to try first, one for each code: a keeper has read a copy under each
+	// Loss takes the place of Never once the catalog has been lost, and says how it was. See [UnknownAfterLoss].
+	Loss string `cbor:"6,keyasint,omitempty"`
 }
 
 // Location is one stored copy of a file.
@@ -398,7 +389,8 @@ type SwarmReport struct {
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
 
 	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
-	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // no miss is not_found until the admin runs end-wait
+	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // the wait lasts until hosts come back, or the admin runs end-wait
+	CatalogLost  bool `json:"catalog_lost" cbor:"90,keyasint"`  // at some time, so an unknown file is unavailable for good
 	HostsUnheard int  `json:"hosts_unheard" cbor:"70,keyasint"` // known hosts that may have files that the catalog has forgotten
 
 	SeatsAwaited     int64 `json:"seats_awaited" cbor:"23,keyasint"`     // that hosts must show, nearly all, before the catalog is complete

@@ -107,10 +107,15 @@ func (k Keeper) Save(dir string) error {
 	return Save(keeperFile(dir), "A Holdfast keeper. Its settings and members must be the same as every other keeper's.", k)
 }
 
-// NoteRun records that the keeper of a folder is running, and reports whether
-// it has before. The note lies outside [DataDir], so it outlasts that.
-func NoteRun(dir string) (before bool, err error) {
-	path := filepath.Join(dir, "has-run")
-	_, err = os.Stat(path)
-	return err == nil, WriteFile(path, []byte("If this keeper finds no catalog, one has been lost.\n"))
+// NoteRun records that the keeper of a folder has had a catalog. The note lies outside [DataDir], so it outlasts that.
+func NoteRun(dir string) error {
+	return WriteFile(hasRunFile(dir), []byte("If this keeper finds no catalog, one has been lost.\n"))
 }
+
+// HasRun reports whether [NoteRun] has been called for a folder.
+func HasRun(dir string) bool {
+	_, err := os.Stat(hasRunFile(dir))
+	return err == nil
+}
+
+func hasRunFile(dir string) string { return filepath.Join(dir, "has-run") }

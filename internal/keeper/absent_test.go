@@ -68,6 +68,30 @@ func (s *swarm) putRecord(rec group.Record) {
 	})
 }
 
+// editGeneration changes the generation's record in etcd, as any keeper's key can.
+func (s *swarm) editGeneration(change func(*catalog.Generation)) {
+	const key = "n"
+	var record struct {
+		Generation catalog.Generation `cbor:"1,keyasint"`
+		Cluster    uint64             `cbor:"2,keyasint"`
+	}
+	etcd := s.standIn.Client(simtest.Sockets(s.T, simtest.Loopback))
+	chunks, err := etcd.GetStream(s.Context(), key)
+	s.must(err)
+	got, err := clientv3.GetStreamToGetResponse(chunks)
+	s.must(err)
+	var value []byte
+	for _, kv := range got.Kvs { // The stand-in for etcd returns every key.
+		if string(kv.Key) == key {
+			value = kv.Value
+		}
+	}
+	s.must(codec.Unmarshal(value[:len(value)-4], &record)) // without its checksum
+	change(&record.Generation)
+	_, err = etcd.Txn(s.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(record)))).Commit()
+	s.must(err)
+}
+
 // The key's host is heard first by a lost catalog. It goes on naming the junk, and has none of it.
 func TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -176,8 +200,7 @@ func TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval(t *testing.T
 		s.awaitSealed(s.holders[0], id)
 		time.Sleep(s.deadline.Grace()) // for the group to be indexed
 		stop(s.holders...)
-		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
-		s.endWait() // which is right, as the catalog has the file. Their silence now holds back no denial.
+		s.editGeneration(func(g *catalog.Generation) { g.Witnesses = nil }) // so that their silence holds back no denial
 		s.putRecord(group.Record{ID: id.Group, Code: s.code, Stage: group.Indexed, Contents: group.List{}.Contents()})
 		s.remove(s.network.Keeper())
 		for range 12 {
@@ -223,7 +246,7 @@ func TestCopiesThatMakeUpAFileTogetherAreNotStruckOut(t *testing.T) {
 		s.revoke(keys...)
 		time.Sleep(s.deadline.Grace())
 		s.endWait()
-		s.awaitNotFound()
+		s.awaitCatalogLost()
 		plan, err := s.listAbsent()
 		s.must(err)
 		for _, item := range plan.Items {
@@ -260,7 +283,7 @@ func (s *swarm) loseCatalogWithout(away ...*node) {
 	s.loseCatalog()
 	time.Sleep(2 * s.deadline.Grace())
 	s.endWait()
-	s.awaitNotFound()
+	s.awaitCatalogLost()
 }
 
 // The runbook has the admin revoke hosts whose silence keeps a file listed. They were only off.
@@ -306,7 +329,7 @@ func TestAFileThatRevokedHostsProveIsNotStruckOut(t *testing.T) {
 		}
 		time.Sleep(s.deadline.Grace())
 		s.endWait()
-		s.awaitNotFound()
+		s.awaitCatalogLost()
 		s.wantReadNow(s.f)
 		if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {
 			t.Errorf("absent: %+v, %v", plan, err)

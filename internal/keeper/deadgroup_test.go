@@ -32,14 +32,14 @@ func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 			s.keeper.memory.index = disktest.New()
 			s.start(s.keeper)
 			s.awaitSure()
-			s.awaitWarning("packing lists with them")
 			s.must(s.denial(s.f))
 		}
 		loseIndex()
+		s.awaitWarning("packing lists with them")
 		if ended := s.endWait(); ended.GroupsGivenUp != 1 {
 			t.Fatalf("ending the wait gives %+v", ended)
 		}
-		s.awaitNotFound()
+		s.awaitCatalogLost()
 
 		for _, h := range s.holders {
 			s.start(h)
@@ -47,7 +47,7 @@ func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 		s.await("the file", func() bool { _, err := s.client.Stat(t.Context(), s.f.cid); return err == nil })
 		time.Sleep(time.Duration(s.deadline))
 		s.awaitWhole(s.f)
-		loseIndex() // The group is no longer given up.
+		loseIndex()
 	})
 }
 

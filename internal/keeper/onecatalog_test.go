@@ -364,7 +364,7 @@ func TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile(t *testing.T) {
 		s.addHost()
 		first := s.replaceKeeper(s.hostsBut(s.holders...)...)
 		s.endWait()
-		knownbug.Shows(t, "B21", s.denial(first.put(1000)))
+		s.must(s.denial(first.put(1000)))
 	})
 }
 
@@ -380,11 +380,11 @@ func TestEndWaitSaysSoWhenItDropsWitnesses(t *testing.T) {
 		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 2 {
 			t.Errorf("end-wait says %+v", ended)
 		}
-		s.awaitNotFound()
+		s.awaitCatalogLost()
 	})
 }
 
-func TestAMissIsNotFoundAgainAfterAThirdOfTheSeatsWereAway(t *testing.T) {
+func TestAMissIsNotFoundAgainOnlyIfAThirdOfTheSeatsComeBack(t *testing.T) {
 	t.Parallel()
 	for name, back := range map[string]bool{"once they are back": true, "on the admin's word": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
@@ -394,10 +394,12 @@ func TestAMissIsNotFoundAgainAfterAThirdOfTheSeatsWereAway(t *testing.T) {
 			s.wantNoDenial()
 			if back {
 				s.start(s.most[0])
+				s.awaitNotFound()
+				return
 			} else if !s.endWait().Waiting {
 				t.Error("the keeper says that it was not waiting")
 			}
-			s.awaitNotFound()
+			s.awaitCatalogLost()
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -108,13 +109,25 @@ func (s *swarm) shelfOf(f file, index int) group.ShelfID {
 	return group.ShelfID{Group: found[0].Locations[0].Group, Index: index}
 }
 
-// awaitComplete waits until the keeper stops waiting for hosts by itself, and then gives the admin's word if that is wanted.
+// awaitComplete waits until the keeper stops waiting for hosts by itself, and then runs end-wait.
 func (s *swarm) awaitComplete() {
 	s.Helper()
-	if s.awaitSure().AwaitsAdmin {
-		s.endWait()
+	if s.awaitSure(); s.endWait().CatalogLost {
+		s.awaitCatalogLost()
+	} else {
+		s.awaitNotFound()
 	}
-	s.awaitNotFound()
+}
+
+func (s *swarm) awaitCatalogLost() {
+	s.Helper()
+	s.await("a miss to be put down to the lost catalog", func() bool {
+		_, err := s.client.Stat(s.Context(), client.ContentID{1})
+		if client.CodeOf(err) == client.NotFound {
+			s.Fatalf("a catalog that was lost says: %v", err)
+		}
+		return errors.Is(err, client.ErrCatalogLost)
+	})
 }
 
 func (s *swarm) awaitSure() api.SwarmReport {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -309,7 +308,7 @@ func TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack(t *testing.T) {
 			s.start(h)
 		}
 		time.Sleep(2 * time.Duration(s.deadline))
-		knownbug.Shows(t, "B795", s.denial(f))
+		s.must(s.denial(f))
 	})
 }
 

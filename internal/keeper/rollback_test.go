@@ -151,7 +151,7 @@ func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
 		s.awaitWhole(f, dead...)
 		s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
 		s.wantUnavailable(file{cid: client.ContentID{1}})
-		if ended, err := api.EndWait.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), rpc.None{}); err != nil || ended.SeatsUnheard != 2 {
+		if ended, err := api.EndWait.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), api.EndWaitRequest{AcceptLoss: true}); err != nil || ended.SeatsUnheard != 2 {
 			t.Fatalf("ending the wait gives %+v, %v", ended, err)
 		}
 		s.awaitComplete()

@@ -120,17 +120,20 @@ func startSwarmIn(t *testing.T, network rpctest.Network, n, hosts int, deadline 
 	s.operator = s.network.Operator()
 	s.client = s.clientOf(s.operator)
 	s.awaitGoodHosts()
-	s.endWait()
+	s.sendEndWait(api.EndWaitRequest{NewNetwork: true})
 	return s
 }
 
-// endWait gives the admin's word, as soon as the keeper takes it.
-func (s *swarm) endWait() (ended api.WaitEnded) {
+// endWait is `holdfast end-wait --yes` in a network that is not new.
+func (s *swarm) endWait() api.WaitEnded { return s.sendEndWait(api.EndWaitRequest{AcceptLoss: true}) }
+
+// sendEndWait tries until the keeper takes the request.
+func (s *swarm) sendEndWait(req api.EndWaitRequest) (ended api.WaitEnded) {
 	admin := rpctest.Client(s.T, s.network.Admin)
 	s.await("the keeper to take the admin's word", func() (taken bool) {
 		var err error
-		ended, err = api.EndWait.Do(s.Context(), admin, s.keeper.peer(), rpc.None{})
-		return err == nil
+		ended, err = api.EndWait.Do(s.Context(), admin, s.keeper.peer(), req)
+		return err == nil && !ended.Resuming
 	})
 	return ended
 }

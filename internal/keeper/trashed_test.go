@@ -426,11 +426,10 @@ func TestUnreadTrashOutlastsARestartAndTheAdminsWord(t *testing.T) {
 		s.start(s.keeper)
 		time.Sleep(time.Duration(s.deadline))
 		s.wantGet(client.Unavailable)
-		if ended := s.endWait(); ended.HostsUnheard < len(old) {
-			t.Errorf("the admin is told %+v", ended)
-		}
+		s.endWait()
 		time.Sleep(s.deadline.Grace())
-		s.wantGet(client.NotFound) // or any k keys could withhold that answer for ever
+		s.wantGet(client.Unavailable)
+		s.awaitWarning("cannot show shelves in their trash")
 		s.wantTrashNeeded(old[0], shelf)
 		mended.Store(true)
 		time.Sleep(time.Duration(s.deadline))

@@ -19,7 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// These tests are of the admin's word, without which no keeper says not_found.
+// These tests are of the wait for hosts, and of the admin's word that ends it.
 
 // makeLarge stops the keeper, and tells the hosts that those without the file have a hundred seats each.
 func (s stored) makeLarge() {
@@ -73,7 +73,7 @@ func TestAFileOnTheLastTenthOfTheSeatsIsNotDeniedAfterALostCatalog(t *testing.T)
 		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 0 {
 			t.Errorf("ending the wait gives %+v", ended)
 		}
-		s.awaitNotFound()
+		s.awaitCatalogLost()
 	})
 }
 
@@ -114,7 +114,7 @@ func TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile(t *testing.T) {
 	})
 }
 
-func TestTheWordWaitsForNoHostThatHasBegunToStallAndCountsItAsUnheard(t *testing.T) {
+func TestTheWordWaitsForNoHostThatHasBegunToStall(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		staller := s.putFrontOn(s.spare[0])
@@ -124,8 +124,7 @@ func TestTheWordWaitsForNoHostThatHasBegunToStallAndCountsItAsUnheard(t *testing
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})
-		ended, err := api.EndWait.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), rpc.None{})
-		if err != nil || ended.HostsUnheard != 1 {
+		if ended, err := s.tryEndWait(api.EndWaitRequest{}); err != nil || !ended.Waiting { // The catalog is lost already, so it asks nothing.
 			t.Errorf("ending the wait gives %+v, %v", ended, err)
 		}
 	})
@@ -147,10 +146,10 @@ func TestAHostThatHoldsNothingIsHeardAtItsFirstInventory(t *testing.T) {
 	})
 }
 
-func TestTheWordOutlastsARestartOnlyOnceFewerThanKHostsAreUnheard(t *testing.T) {
+func TestTheWordOutlastsARestartOnlyOnceFewHostsAreUnheard(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		away := s.spare[:s.code.K]
+		away := []*node{s.spare[0], s.holders[0]} // k hosts, with a quarter of the seats
 		stop(s.keeper)
 		stop(away...)
 		for range 2 { // At the second restart those hosts have long been gone.
@@ -218,7 +217,10 @@ func TestARestoreThatIsDeclaredDeniesNoFile(t *testing.T) {
 		s.endWait()
 		s.keeper.stop()
 		s.start(s.keeper)
-		s.awaitNotFound() // The declaration counts once.
+		s.must(s.denial(f))
+		if r := s.awaitSure(); r.AwaitsAdmin || !r.CatalogLost { // The declaration counts once, and the loss for good.
+			t.Errorf("catalog_lost is %v, and status warns %q", r.CatalogLost, r.Warnings)
+		}
 	})
 }
 
@@ -255,7 +257,7 @@ func TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile(t *testing.T) {
 		if ended := s.endWait(); ended.HostsUnheard != s.code.N {
 			t.Fatalf("ending the wait gives %+v", ended)
 		}
-		knownbug.Shows(t, "B55", s.denial(s.f))
+		s.must(s.denial(s.f))
 	})
 }
 
@@ -278,19 +280,6 @@ func TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged(t *test
 			plan, _ := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil)
 			return len(plan.Items) > 0
 		})
-	})
-}
-
-func TestAMissIsNotFoundWithNoAdminOnceALostCatalogHasHeardEveryHost(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
-		s.loseCatalog()
-		s.awaitSure()
-		var broken error
-		if s.denial(file{}) == nil {
-			_, broken = s.client.Stat(t.Context(), file{}.cid)
-		}
-		knownbug.Shows(t, "B55", broken)
 	})
 }
 

@@ -24,10 +24,10 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B15](b15-slot-proved-that-the-disk-never-got.md) | after a failed sync and a restart, a host proved a slot that its disk never got | fixed |
 | [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | **partly fixed** |
 | [B17](b17-commands-destroyed-files.md) | commands destroyed a user's file or key unasked | fixed |
-| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot goes unrepaired, while `stat` says `whole` | **partly fixed** |
+| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **limit** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | a keeper that missed a change of members ran a second catalog, and denied acknowledged files | **partly fixed** |
+| [B21](b21-second-catalog.md) | keepers that are replaced while they still run with two thirds of the seats deny the files of the new ones | **limit** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -59,10 +59,10 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
 | [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
-| [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **open** |
-| [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **open** |
+| [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
+| [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **partly fixed** |
+| [B55](b55-the-admins-word.md) | a restore that nobody declares, and that no host in reach can reveal, makes newer files `not_found` | **limit** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
@@ -267,7 +267,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ends after its timeout | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | **open** |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
-| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | **open** |
 | [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores is kept twice if its group is slow to open | **open** |
@@ -307,6 +307,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | **open** |
 | [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | **open** |
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
-| [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | **open** |
-| [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | **open** |
+| [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | fixed |
+| [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | fixed |
+| [B804](b804-a-raised-k-denied-a-file.md) | after k was raised, an acknowledged file could be `not_found` | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |

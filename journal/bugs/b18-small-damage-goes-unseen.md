@@ -1,6 +1,6 @@
-# B18: small damage to a slot goes unrepaired, while `stat` says `whole`
+# B18: small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole`
 
-Status: partly fixed.
+Status: limit.
 
 ## How it showed
 The same 4 KiB was overwritten in one more slot of a file every deadline and a half. No slot was repaired, `status` stayed green, and after n−k+1
@@ -43,6 +43,13 @@ Finding one sector within a period means reading every byte in each period. A ho
 To catch a liar too, somebody would have to receive those bytes, which is ten times the host's link: a hash of them can be checked only by one who has them, and a proof that needs no copy
 still has the host read them all. More cells do not get far either. A host proves 30 slots a second, and a large one now takes about
 three seeks, so 90 a second at worst. A third cell would take all of a hard disk's time, to find a third of a slot in place of a half.
+
+## Why the rest is a limit
+To find one bad sector within the deadline, a host at the target must read 125 MB a second for ever, and the scrub already runs at a desktop disk's rated load. To draw cells in a permutation, and not at random,
+would still take 28 days to cover a slot of 4 MiB. A file is lost only if the same stripe is bad on more than n−k hosts, which the promises exclude.
+
+The risk is also small. At the target, churn rebuilds a seat of each group every ten hours, and that reads 16 of its shelves in full, those of liars too. If one block in 10,000 is bad, independently,
+and 5% of the hosts are gone, the chance of any loss in 2 PB is about one in a billion. These figures are arithmetic, and were not measured.
 
 ## Cost
 The proof's format changed, and its vectors with it. `ScrubShelf` is a new call. Measured with `go test ./internal/format/slot -bench .`, on a busy machine:

@@ -1,6 +1,6 @@
-# B21: a keeper that missed a change of members ran a second catalog, and denied acknowledged files
+# B21: keepers that are replaced while they still run with two thirds of the seats deny the files of the new ones
 
-Status: partly fixed.
+Status: limit.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -26,16 +26,17 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
   so neither repairs nor restarts give a keeper that is cut off its share back. A catalog that has gone back, or starts under another set, takes no new file
   until hosts with half of the tally's seats have answered it. If it has no tally, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
 - The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more. If the tally names no host, as in a swarm with no file, they wait for half of the witnesses.
+- Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
 
-## What is left
-The admin may run `end-wait` at the new keepers while the old ones run with over two thirds of the seats, or run it on both sides. And new keepers that have an empty catalog, and that
-meet no host of the old ones in their first scan, are a new network for all that they can tell, so they take stores.
+## Why the rest is a limit
+The admin may run `end-wait` at the new keepers while the old ones run with over two thirds of the seats. And new keepers that have an empty catalog, and that
+meet no host of the old ones in their first scan, know of no rival, so they take stores. A client that reaches only the old keepers is then told `not_found` of the new files.
 
 No rule can mend that. Let the new keepers store only on hosts that the old ones never knew. Then the old keepers and all their hosts see exactly what they would if nothing had happened,
 and must say `not_found`, or never say it. So only the new side can hold back. But it sees exactly what it would if those hosts were dead, and it must store again
 some day, or a network could not outlive them. Only the admin can tell the two apart, as in [B55](b55-the-admins-word.md).
 
-Old keepers that still reach n hosts also go on storing, whatever their share, and after `end-wait` the new ones deny those files. We tried refusing stores unless hosts with a third of the
+Old keepers that still reach n hosts also go on storing, whatever their share, and the new ones call those files `unavailable`. We tried refusing stores unless hosts with a third of the
 witnesses' seats had answered lately. That stopped the old keeper in the test. But it also failed seven other tests by refusing their stores, among them those of a file whose hosts were lost,
 which P27 promises to take. And it does nothing where the old keepers have a third. So it was not kept.
 
@@ -44,7 +45,7 @@ The set has a new field and the ping two, and a network that was made before has
 Stores and repairs now wait from the command that changes the members, and not only from the restart. A miss takes a second round of look-ups.
 It is `unavailable` while only one keeper of several runs, or no host answers.
 
-It is also `unavailable` while hosts with a third of the seats are silent, and if they never return, until the admin runs `end-wait`, which `status` asks for. Hosts that leave
+It is also `unavailable` while hosts with a third of the seats are silent, and for good if they never return. Hosts that leave
 a few at a time cost nothing, nor does a storm of 5%. In a swarm with no file, hosts count once each, so free keys can bring that about. After a restore or a change of members, stores wait while over half of the
 seats are unheard. After a catalog is lost together with its keepers' keys, they wait for `end-wait`. The generation's record grows by up to 20 KiB, and is written when seats move.
 Even with every host in reach, stores are refused for the first 35 s after a restore, a change of members, or the news that the catalog has gone back, unless the admin runs `end-wait`.
@@ -52,8 +53,8 @@ The same wait follows a catalog that is lost under the same keys. The check's `c
 
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
-`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failures: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile` and
-`TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile`, and for the wait that broke P28, `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway`.
+`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failures: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`,
+and for the wait that broke P28, `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway`.
 
 ## Attacked
 A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
@@ -67,8 +68,6 @@ No file was denied. After the network healed all 643 were read and verified. The
 
 ## Known issue
 If you replace keepers that are only cut off, with over two thirds of the seats on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
-run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals.
-Whatever their share of the seats, old keepers that reach n hosts go on taking files, which the new ones deny after `end-wait`, until the network heals. Nothing is deleted.
+run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
-After a lost catalog too, stores are refused while hosts with over half of the seats are away, until they return or you run `end-wait`.
-And if hosts with a third of the seats die at once, an unknown ID is `unavailable` until you run it.
+The guard against this has a price: after a lost catalog, stores are refused while hosts with over half of the seats are away, until they return or you run `end-wait`.

@@ -1,6 +1,6 @@
 # B52: a host that keeps nothing, and works each cell out from the others, passes every proof
 
-Status: open.
+Status: limit.
 
 ## How it showed
 On real processes at f0f747d, hosts erased 199 of 1,008 slots, and answered each challenge by reading the file from the other hosts. They gave 597 proofs in two
@@ -40,6 +40,10 @@ and any other copy of it would be a source. So decoys catch only a cheat that ta
 **The price.** At the target a host has 36,000 slots, each challenged every 20 minutes. To save 150 GB of disk it must fetch a stripe of 256 KiB for
 each: 63 Mbit/s for ever, or about 16 with helpers' shares (arithmetic). So it does not pay a volunteer. An attacker gains only disk over keeping the bytes and
 deleting them at a moment of its choosing, which no proof can prevent. The defence against both is to bound one owner's seats (B44, B54).
+
+## Why it is a limit
+P3 counts such a host as lying, and no check can tell it from an honest one, so only its price can rise. Larger challenges do not help: a whole shelf crosses a link of 100 Mbit/s in 21 s, and a slow honest host must be given 300 s.
+What bounds the harm is the number of seats that one owner can have. Unless the network is open, guests have at most (n−k)/2 seats of a group when it is stored.
 
 ## Cost
 None.

@@ -1,10 +1,10 @@
-# B55: `not_found` rests on the admin's word, which can be wrong or late
+# B55: a restore that nobody declares, and that no host in reach can reveal, makes newer files `not_found`
 
-Status: partly fixed.
+Status: limit.
 
 ## How it showed
 Cases 1 to 3 were foreseen by readers of the code at f0f747d.
-These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). The last is fixed, and the others have no fix.
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is the limit.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
@@ -23,22 +23,29 @@ every host and seat that anyone in reach has heard of. So a rule that ends case 
 In case 4 the word rested on inventories from before the store.
 
 ## Fix
-`end-wait` first takes one more inventory of every host in reach (`recovery/endwait.go`). To ask only for their marks would not do: a copy can go on storing under a generation
-that this catalog has already passed. A host that does not finish in time is counted among the unheard.
+P16 and P17 cannot both hold after a loss, and P16 wins: [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md). No word of the admin's brings that answer back, which ends cases 1 and 4.
+
+## Why the rest is a limit
+In case 2 the keepers do not know that there was a loss. Hosts with nine tenths of the old catalog's seats answer, none has a later mark, and all of the file's hosts are away.
+No running machine then differs from one in a healthy network after a restart, so the only cure is never to say `not_found`. Hosts are given a mark every few beats,
+so they too must have been restored or off since the backup, or the backup was made seconds before the keepers stopped.
+
+Founding has the same limit. If the keepers start from the folders that `init` made, without `--restored`, and meet only new hosts, the admin's folder alone knows of the earlier catalog.
+It does not if it is a copy from before the first `end-wait`, or that was never run.
 
 ## What was tried
 Counts of hosts, of groups and of seats, and a signed list of hosts: see [the earlier rule](../waiting-for-hosts-by-seats.md). Each denied some file.
 To want the word after every restart would end case 2, but a lone keeper would then need the admin at each start.
 
 ## Cost
-We give up the promise that a miss becomes `not_found` by itself, to keep the promise that `not_found` is true.
-`end-wait` costs one keeper an inventory of the whole swarm. A host that stalls can add 15 s to it, and in a large swarm it can take a third of the deadline, and need a longer `--timeout`.
+After a loss, an ID that was never stored is `unavailable` for good.
 
 ## Tests
-For case 4, `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` in `keeper`. The three that name B55 at the end of `keeper/word_test.go` are expected to fail.
-`TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile` there is the history that a fix of case 3 would get wrong.
+In `internal/keeper`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
+`TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows the limit, and is expected to fail.
 
 ## Attacked
+This was before the fix above, when `end-wait` took one more inventory of every host and then let keepers say `not_found`.
 A second reader found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
 word at every restart, as said above.
 A tester of recovery, who wrote none of this, reran B20's three cases of a denied file on real processes, and they held. The test of case 4 failed with the last inventory taken out; that case was not run on real processes.
@@ -46,6 +53,5 @@ With 24,000 small files, a removed keeper and a lost catalog, none of 200 files 
 had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 
 ## Known issue
-After the catalog has been lost or restored, an unknown ID is `unavailable` until the admin runs `holdfast end-wait`. If the admin does that while all of a
-file's hosts are off, or restores keepers without `--restored` while every host that knows better is off, the file is `not_found` until one of those hosts
-is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word; if a copy of the keepers has reached the hosts, stop it first.
+If keepers are restored from a backup without `--restored`, while every host that knows of anything later is off, a newer file is `not_found` until one of those hosts is back.
+Nothing is deleted. Always start restored keepers with `--restored`.

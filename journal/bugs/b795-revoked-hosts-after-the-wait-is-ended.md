@@ -1,6 +1,6 @@
 # B795: after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the fix of [B733](b733-revoked-hosts-after-a-lost-catalog.md), on real processes at 2 of 5. The keeper was backed up, two more files joined a group, and all five of its holders were revoked.
@@ -23,9 +23,9 @@ and after any lost catalog it would never again have done so. That was judged wo
 
 To have `end-wait` ask the revoked hosts would help those that run. That was not tried.
 
-## Tests
-`TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper` is expected to fail.
+## Fix
+The file is no longer denied, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md). It is `unavailable`, as all its hosts are revoked.
+To have it listed, let those hosts run for a proof period before `end-wait`. If it is too late for that, start the keepers with `--restored` again, and wait as long.
 
-## Known issue
-If keepers are restored from a backup, a newer file whose holders have all been revoked can stay `not_found` after `end-wait`, even once they are back. Nothing is deleted.
-Have revoked hosts run for a proof period (20 minutes) before `end-wait`. If it is too late for that, start the keepers with `--restored` again, and wait as long.
+## Tests
+`TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper`.

@@ -1,6 +1,6 @@
 # B798: a log and list that read as zeros make a forgotten file `not_found`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found on real processes by a tester of the fix to [B781](b781-an-unreadable-log-hides-a-forgotten-file.md). The case is the same, but the disk reports no error: the log and the packing list of k shelves in the trash were overwritten with zeros.
@@ -14,19 +14,10 @@ This is from the code. The shelf has its seat again, and is given the catalog's 
 So the shelf seems to keep just its group's list. The scrub should rebuild the log from the headers, and why that did not end the denial in every run was not traced.
 
 ## Fix
-None was tried, for lack of time.
-
-*Left to try:* have `Shelf.Unlisted` go by the headers if the log lacks a place that the list names, or always use `checkedLog`.
+`Shelf.Unlisted` goes by the slots' headers if the log is empty, so the file is found. Whatever else a disk may hide is no longer denied, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
 
 ## Cost
-None.
+An inventory reads the slots' headers of a sealed shelf whose log is empty.
 
 ## Tests
-Expected failure: `TestABlankLogHidesNoUnlistedSlot` in `host/shelf`.
-
-## Attacked
-There is no fix to attack.
-
-## Known issue
-After a restore from a backup and `end-wait`, a newer file can stay `not_found` if its last slots are in the trash of hosts whose disks have silently lost both the log and the packing list of those shelves.
-Nothing is deleted, and `holdfast inspect` on those hosts shows the slots. Have spare hosts running before you restore the keepers, and keep the damaged hosts' folders.
+`TestABlankLogHidesNoUnlistedSlot` in `host/shelf`.

@@ -2,17 +2,47 @@ package admin
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// EndWait gives the keepers the admin's word that their catalog knows of every file,
-// whatever hosts are unheard. It tries until that is written down, or ctx ends.
-func (n *Network) EndWait(ctx context.Context) (ended api.WaitEnded, err error) {
-	err = n.retryOrder(ctx, "the wait may not have ended", func(keepers *api.Keepers) (err error) {
-		ended, err = api.Ask(ctx, keepers, api.EndWait, rpc.None{})
+// unfoundedFile is in the folder from [Init] until the first end-wait. It cannot be in a keeper's
+// folder, since the copy of that which Init made is also what a lost keeper is restored from.
+func (n *Network) unfoundedFile() string { return filepath.Join(n.dir, "unfounded") }
+
+func (n *Network) noteUnfounded() error {
+	return config.WriteFile(n.unfoundedFile(), []byte("This network is new. `holdfast end-wait` founds its catalog, and removes this file.\n"+
+		"Once that has been done, remove the file from every copy of this folder too.\n"))
+}
+
+// IsNew reports whether the network's first catalog has yet to be founded.
+func (n *Network) IsNew() bool { return exists(n.unfoundedFile()) }
+
+var errResuming = rpc.Errorf(rpc.Unavailable, "the keepers have yet to end their wait")
+
+// EndWait founds the catalog of a new network, or has the keepers go on without the hosts that are away. If that would
+// end not_found for good, it is an [api.ErrWouldLoseCatalog] unless acceptLoss is set. Keepers that have only
+// restarted need neither: it waits for them, and if ctx ends first, that is no error.
+func (n *Network) EndWait(ctx context.Context, acceptLoss bool) (ended api.WaitEnded, err error) {
+	req := api.EndWaitRequest{NewNetwork: n.IsNew(), AcceptLoss: acceptLoss}
+	err = n.retryOrder(ctx, "the wait may not have ended", func(keepers *api.Keepers) error {
+		reply, err := api.Ask(ctx, keepers, api.EndWait, req)
+		if err == nil || ctx.Err() == nil { // A call that ctx cuts off says nothing new.
+			ended = reply
+		}
+		if reply.Resuming {
+			return errResuming
+		}
 		return err
 	})
-	return ended, err
+	if err != nil && !ended.Resuming {
+		return ended, err
+	} else if req.NewNetwork {
+		return ended, os.Remove(n.unfoundedFile())
+	}
+	return ended, nil
 }

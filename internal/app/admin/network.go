@@ -77,6 +77,9 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 			return nil, err
 		}
 	}
+	if err := n.noteUnfounded(); err != nil {
+		return nil, err
+	}
 	n.signSet()
 	if _, err := n.AddOperator(identity.Grant{Name: firstOperator}, n.OperatorConfig()); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -49,6 +50,7 @@ type record struct {
 	Had     bool              `json:"had,omitempty"`
 	Code    client.Code       `json:"code,omitempty"`
 	Error   string            `json:"error,omitempty"`
+	Cause   string            `json:"cause,omitempty"`
 }
 
 // RawPath returns the bytes of a path that is not UTF-8, which JSON would spoil, or else nil.
@@ -66,6 +68,7 @@ func (r Result) MarshalJSON() ([]byte, error) {
 		line.CID = &r.CID
 	}
 	if r.Err != nil {
+		line.Cause = api.PublicCause(r.Err)
 		line.Code, line.Error = client.CodeOf(r.Err), r.Err.Error()
 	} else {
 		line.Size = &r.Size

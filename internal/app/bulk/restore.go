@@ -95,7 +95,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		began := time.Now()
 		r.unanswered.Store(0)
 		left = r.round(trying, root, left, func(d *download) bool {
-			if waits && mayPassLater(d.err) {
+			if waits && MayPassLater(d.err) {
 				return false
 			}
 			finish(d)

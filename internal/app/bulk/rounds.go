@@ -18,14 +18,14 @@ type noDeadline struct{ context.Context }
 
 func (noDeadline) Deadline() (time.Time, bool) { return time.Time{}, false }
 
-// mayPassLater reports whether an error is one that waiting may cure.
-func mayPassLater(err error) bool {
+// MayPassLater reports whether an error is one that waiting may cure.
+func MayPassLater(err error) bool {
 	code := client.CodeOf(err)
-	return code == client.Busy || code == client.Unavailable
+	return code == client.Busy || code == client.Unavailable && !errors.Is(err, client.ErrCatalogLost)
 }
 
 // mayStoreAgain reports whether a store that failed is worth another try.
-func mayStoreAgain(err error) bool { return mayPassLater(err) && !errors.Is(err, client.ErrSpoiled) }
+func mayStoreAgain(err error) bool { return MayPassLater(err) && !errors.Is(err, client.ErrSpoiled) }
 
 // round is [each] for jobs that may be put off. It returns those for which do reported false.
 func round[Job any](jobs []Job, width int, do func(Job) (done bool)) (later []Job) {

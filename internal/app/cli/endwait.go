@@ -1,43 +1,58 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 )
 
 func newEndWait() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "end-wait --dir DIR",
-		Short: "Let the keepers say not_found, in a new network or after a restore",
-		Long: `Give the keepers your word that their catalog knows of every file. Until then an unknown
-file is unavailable, and never not_found. They need it once in a new network, after their
-catalog was lost or restored, after all have restarted while k or more hosts were away,
-and after hosts with a third of the seats have gone at once. If these keepers replace others,
-make sure that those are stopped: they would deny the files that these acknowledge.
+		Use:   "end-wait --dir DIR [--yes]",
+		Short: "Found a new network's catalog, or go on without the hosts that are away",
+		Long: `Run this once in a new network. It founds the catalog, and from then on an unknown
+content ID is not_found.
 
-Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
-unheard hosts have will be not_found, until one of them comes back. Nothing is deleted.
-Stores stop waiting for the absent hosts too, and may then go to hosts that have only just joined.
+Later it has the keepers go on without the hosts that they are waiting for: after their
+catalog was lost or restored, after all have restarted while hosts with over a tenth of
+the seats were away, or after hosts with a third of the seats have gone at once. Stores
+and purge then stop waiting. Nothing is deleted. Look at ` + "`holdfast status`" + ` first, and start
+every host that can be started. If these keepers replace others, make sure that those
+are stopped: they would deny the files that these acknowledge.
 
-The keepers first hear every host in reach once more, so a large swarm needs a longer --timeout.`,
+Only a catalog that was never lost says not_found, and one that goes on without those
+hosts counts as lost. An unknown ID is then unavailable, for good. So if the catalog is
+not lost already, this command says what it would give up, and does that only with --yes.`,
 		Example: "  holdfast end-wait --dir network",
 		Args:    cobra.NoArgs,
 	}
+	// --yes lets stores and purge go on without hosts that will not be back. It is off because not_found is then lost for good.
+	// Turn it on once the command has asked for it. The gain was not measured. See journal/not-found-only-if-never-lost.md.
+	yes := cmd.Flags().Bool("yes", false, "go on even if the keepers can then never say not_found")
 	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
 		ctx, cancel := withTimeout()
 		defer cancel()
-		ended, err := network.EndWait(ctx)
-		if err != nil {
+		ended, err := network.EndWait(ctx, *yes)
+		switch {
+		case errors.Is(err, api.ErrWouldLoseCatalog):
+			return fmt.Errorf("%w. Nothing has changed. Start the hosts that are away, or run this again with --yes", err)
+		case err != nil:
 			return err
-		} else if !ended.Waiting {
+		case ended.Founded:
+			return printResult(cmd, ended, "The network's catalog is founded, and an unknown file is now not_found.\n")
+		case ended.Resuming:
+			return printResult(cmd, ended, "The keepers have heard enough hosts, and will end their wait by themselves within a sixth of the deadline.\n")
+		case !ended.Waiting:
 			return printResult(cmd, ended, "The keepers were not waiting for any host, nor for your word.\n")
 		}
-		return printResult(cmd, ended, "The wait is over, and an unknown file is now not_found. %d known hosts, with %d seats, were not heard, and %d groups that have lost their lists are given up.\n"+
-			"A file that only they have, or only hosts that the keepers have forgotten, is not_found until one of those comes back.\n",
+		return printResult(cmd, ended, "The wait is over. %d known hosts, with %d seats, were not heard, and %d groups that have lost their lists are given up.\n"+
+			"The catalog may lack files that were acknowledged, so an unknown file is unavailable, and never not_found.\n",
 			ended.HostsUnheard, ended.SeatsUnheard, ended.GroupsGivenUp)
 	})
 }

@@ -33,6 +33,7 @@ type failures struct {
 	byCode      map[rpc.Code]int
 	worst       []namedError // at most maxNamed, the worst first
 	interrupted bool
+	mayPass     bool // some failure may not recur
 }
 
 type namedError struct {
@@ -45,6 +46,7 @@ func (f *failures) add(name string, err error) {
 		f.byCode = map[rpc.Code]int{}
 	}
 	f.byCode[codeOf(err)]++
+	f.mayPass = f.mayPass || bulk.MayPassLater(err)
 	f.interrupted = f.interrupted || errors.Is(err, context.Canceled)
 	if len(f.worst) == maxNamed && rank(err) >= rank(f.worst[maxNamed-1].err) {
 		return
@@ -97,7 +99,7 @@ func (f *failures) err(total int64) error {
 	}
 	if f.interrupted {
 		message += "\nIt was interrupted. Run the same command to go on from here."
-	} else if f.byCode[rpc.Unavailable]+f.byCode[rpc.Busy] > 0 {
+	} else if f.mayPass {
 		message += "\nRun the same command later to try them again."
 	}
 	return itemized{rpc.Errorf(codeOf(worst), "%s", message)}

@@ -32,9 +32,9 @@ func newKeeper() *cobra.Command {
 	dir := addDirFlag(cmd, "the keeper's `folder`, as init or keeper add made it")
 	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
 	// --restored prevents a false not_found after a restore, which can look like a restart. It is off because misses are then
-	// unavailable until the admin acts, where a plain restart needs five minutes. Turn it on for the first start from a backup.
+	// unavailable for good, where a plain restart needs five minutes. Turn it on for the first start from a backup.
 	// The gain was not measured. See journal/bugs/b20-not-found-after-a-lost-catalog.md.
-	restored := cmd.Flags().Bool("restored", false, "its folder is from a backup: say no not_found until the admin runs end-wait")
+	restored := cmd.Flags().Bool("restored", false, "its folder is from a backup: the catalog counts as lost, and never says not_found again")
 	var metricsAddr string
 	addMetricsFlag(cmd, &metricsAddr)
 	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers(), newKeeperAnnounce())
@@ -102,9 +102,7 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 	}
 	defer listener.Close()
 	cfg.Source = source
-	if cfg.HasRun, err = config.NoteRun(dir); err != nil {
-		return err
-	}
+	cfg.HasRun, cfg.NoteRun = config.HasRun(dir), func() error { return config.NoteRun(dir) }
 	k, err := keeper.New(cfg)
 	if err != nil {
 		return err

@@ -29,7 +29,8 @@ a keeper: the list is the keepers' word.
 
 With --absent it frees nothing, and instead strikes out of the packing lists the files
 that the hosts do not have, such as those that a stolen key made up. A file that was
-truly lost looks the same, and is not_found once no host has a slot of it.`,
+truly lost looks the same, so the catalog then counts as lost: an unknown file is
+unavailable for good, and never not_found.`,
 		Example: `  holdfast purge --dir network
   holdfast purge --dir network --yes`,
 	}
@@ -37,7 +38,7 @@ truly lost looks the same, and is not_found once no host has a slot of it.`,
 	// after reading that run. The gain was not measured. See journal/the-trash-and-the-ways-out.md.
 	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
 	// --absent ends the stalled repairs and refused stores that made-up files cause. It is off because a file that was truly
-	// lost looks the same, and would be not_found. Turn it on after a stolen key's removal, as the runbook says. The gain was
+	// lost looks the same, so it ends not_found for good. Turn it on after a stolen key's removal, as the runbook says. The gain was
 	// not measured. See journal/bugs/b89-false-records-outlast-a-key.md.
 	absent := cmd.Flags().Bool("absent", false, "strike out the listed files that the hosts do not have")
 	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")

@@ -119,9 +119,10 @@ func (e itemized) Unwrap() error { return e.error }
 type failure struct {
 	Code  rpc.Code `json:"code"`
 	Error string   `json:"error"`
+	Cause string   `json:"cause,omitempty"`
 }
 
-func failureOf(err error) failure { return failure{codeOf(err), err.Error()} }
+func failureOf(err error) failure { return failure{codeOf(err), err.Error(), api.PublicCause(err)} }
 
 // adviceFor returns a line on what to do, for errors that any command may meet.
 func adviceFor(err error) string {

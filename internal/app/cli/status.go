@@ -68,6 +68,9 @@ func describeSwarm(r client.SwarmReport) string {
 	} else {
 		fmt.Fprintln(table, "Stores\tare refused for now")
 	}
+	if r.CatalogLost {
+		fmt.Fprintln(table, "Unknown IDs\tare unavailable, and never not_found, since the catalog was once lost")
+	}
 	table.Flush()
 	describeRegions(&text, r.Hosts)
 	describeVersions(&text, r)

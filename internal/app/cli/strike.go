@@ -58,7 +58,8 @@ func showStrike(ctx context.Context, cmd *cobra.Command, network *admin.Network,
 	if len(plan.Items) == 0 {
 		fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to strike out.")
 	} else {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Nothing has changed. To strike out exactly these, run the command again with --yes.")
+		fmt.Fprintln(cmd.ErrOrStderr(), "Nothing has changed. To strike out exactly these, run the command again with --yes.\n"+
+			"They may have been acknowledged, so after that an unknown file is unavailable for good, and never not_found.")
 	}
 	return nil
 }

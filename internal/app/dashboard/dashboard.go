@@ -10,10 +10,12 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"errors"
 	"html/template"
 	"net/http"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -81,6 +83,9 @@ func render(w http.ResponseWriter, status int, page *template.Template, data any
 }
 
 func explain(err error) (status int, v verdict) {
+	if errors.Is(err, api.ErrCatalogLost) {
+		return http.StatusServiceUnavailable, verdict{unknown, "Not known", sentence(err.Error())}
+	}
 	switch rpc.CodeOf(err) {
 	case rpc.NotFound:
 		return http.StatusNotFound, verdict{unknown, "Not found", sentence(err.Error())}

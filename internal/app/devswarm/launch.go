@@ -37,16 +37,18 @@ func (s *swarm) launch(ctx context.Context, nodes *fleet.Fleet) error {
 	w := &watch{swarm: s, up: map[*Node]bool{}}
 	w.client = rpc.NewClient(identity.NewAnyone(s.network.Invitation().Network), rpc.ClientOptions{Source: s.gateway.Addr.Addr()})
 	defer w.client.Close()
-	if err := w.await(ctx); err != nil || !w.mayGiveWord() {
+	if err := w.await(ctx); err != nil || !w.mayFound() {
 		return err
 	}
-	_, err := s.network.EndWait(ctx)
-	return err
+	if _, err := s.network.EndWait(ctx, false); !errors.Is(err, api.ErrWouldLoseCatalog) {
+		return err
+	}
+	return nil // An earlier run left files on hosts that this one lacks, so the choice is the admin's.
 }
 
-// mayGiveWord reports whether the swarm is known to hold no file, so that its keepers may say not_found.
-// With fewer than k hosts they take no such word for a long while.
-func (s *swarm) mayGiveWord() bool { return s.founded && s.Hosts >= s.Settings.K }
+// mayFound reports whether the swarm's catalog has yet to be founded, and can be now.
+// With fewer than k hosts the keepers would keep that waiting for a long while.
+func (s *swarm) mayFound() bool { return s.network.IsNew() && s.Hosts >= s.Settings.K }
 
 func (n *Node) start(nodes *fleet.Fleet) (err error) {
 	if err := config.MakeDir(n.Dir); err != nil {
@@ -160,7 +162,7 @@ func (w *watch) shortfall(report api.SwarmReport) error {
 		return fmt.Errorf("%d of %d keepers are working", report.Keepers, w.Keepers)
 	case len(absent) > 0:
 		return fmt.Errorf("%d hosts have not joined, such as %s", len(absent), absent[0].Dir)
-	case !report.Complete && w.mayGiveWord():
+	case !report.Complete && w.founded && w.mayFound():
 		return errors.New("it is still hearing its hosts")
 	case !report.Storing && w.Hosts >= w.Settings.N:
 		return fmt.Errorf("it takes no stores yet %q", report.Warnings)

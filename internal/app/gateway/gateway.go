@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 //go:embed openapi.yaml
@@ -187,6 +188,9 @@ func (g *Gateway) fail(w http.ResponseWriter, r *http.Request, err error) {
 		status = http.StatusNotFound
 	case code == client.Denied:
 		status = http.StatusForbidden
+	case errors.Is(err, client.ErrCatalogLost): // Every 503 has the header, but only the return of hosts would change this answer.
+		status = http.StatusServiceUnavailable
+		w.Header().Set("Retry-After", "3600")
 	case code == client.Unavailable, code == client.Busy:
 		status = http.StatusServiceUnavailable
 		seconds := math.Ceil(cmp.Or(client.RetryAfter(err), 5*time.Second).Seconds())
@@ -194,15 +198,23 @@ func (g *Gateway) fail(w http.ResponseWriter, r *http.Request, err error) {
 	case r.Context().Err() == nil:
 		g.config.Log.Error("request failed", "method", r.Method, "path", r.URL.Path, "err", err)
 	}
-	refuse(w, status, code, err.Error())
+	refusal{Code: code, Error: err.Error(), Cause: api.PublicCause(err)}.send(w, status)
+}
+
+// refusal is the body of every answer that is an error.
+type refusal struct {
+	Code  client.Code `json:"code"`
+	Error string      `json:"error"`
+	Cause string      `json:"cause,omitempty"`
+}
+
+func (r refusal) send(w http.ResponseWriter, status int) {
+	w.Header().Set("Cache-Control", "no-store") // A missing file may be stored a moment later.
+	reply(w, status, r)
 }
 
 func refuse(w http.ResponseWriter, status int, code client.Code, message string) {
-	w.Header().Set("Cache-Control", "no-store") // A missing file may be stored a moment later.
-	reply(w, status, struct {
-		Code  client.Code `json:"code"`
-		Error string      `json:"error"`
-	}{code, message})
+	refusal{Code: code, Error: message}.send(w, status)
 }
 
 func reply(w http.ResponseWriter, status int, body any) {

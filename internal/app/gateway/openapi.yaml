@@ -94,6 +94,7 @@ components:
       required: [code, error]
       properties:
         code: {enum: [failed, usage, not_found, unavailable, busy, denied]}
+        cause: {enum: [catalog_lost], description: "The ID is unknown to a catalog that was once lost, and so never answers 404. Do not retry."}
         error: {type: string, description: What happened and what to do next.}
   responses:
     File:

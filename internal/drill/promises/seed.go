@@ -213,7 +213,7 @@ func (s *simulated) awaitReady(ctx context.Context) error {
 	for {
 		status, _ := c.Status(ctx) // The zero report is not ready.
 		good := slices.DeleteFunc(status.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good })
-		if status.Complete && status.Storing && len(good) == len(s.swarm.Hosts) && giveWord(ctx, s.admin(), s.dial(), s.swarm.Invitation().Keepers) == nil {
+		if status.Complete && status.Storing && len(good) == len(s.swarm.Hosts) && giveWord(ctx, api.EndWaitRequest{NewNetwork: true}, s.admin(), s.dial(), s.swarm.Invitation().Keepers) == nil {
 			return nil
 		} else if load.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("the swarm did not start: %d hosts are good, and status warns %q", len(good), status.Warnings)

@@ -37,13 +37,13 @@ func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 func (r *run) endWait(ctx context.Context) {
 	ctx, cancel := r.clients.WithTimeout(ctx)
 	defer cancel()
-	r.Log.Info("the admin ends the wait for hosts", "error", giveWord(ctx, r.swarm.admin(), r.swarm.dial(), r.operator.Keepers))
+	r.Log.Info("the admin ends the wait for hosts", "error", giveWord(ctx, api.EndWaitRequest{AcceptLoss: true}, r.swarm.admin(), r.swarm.dial(), r.operator.Keepers))
 }
 
 // giveWord is `holdfast end-wait`.
-func giveWord(ctx context.Context, key *identity.Self, dial rpc.Dial, keepers []rpc.Peer) error {
+func giveWord(ctx context.Context, req api.EndWaitRequest, key *identity.Self, dial rpc.Dial, keepers []rpc.Peer) error {
 	admin := rpc.NewClient(key, rpc.ClientOptions{Dial: dial})
 	defer admin.Close()
-	_, err := api.Ask(ctx, api.NewKeepers(admin, keepers), api.EndWait, rpc.None{})
+	_, err := api.Ask(ctx, api.NewKeepers(admin, keepers), api.EndWait, req)
 	return err
 }

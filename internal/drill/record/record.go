@@ -244,7 +244,7 @@ type Report struct {
 	Untried     bool     `json:",omitempty"` // it warns that complaints have no verdict
 	Incomplete  bool     `json:",omitempty"` // the catalog may be incomplete
 	AwaitsHosts bool     `json:",omitempty"` // and it warns that hosts have yet to be heard
-	AwaitsAdmin bool     `json:",omitempty"` // no miss is not_found until the admin gives the word
+	AwaitsAdmin bool     `json:",omitempty"` // the keepers wait until hosts come back, or the admin runs end-wait
 	Warnings    []string `json:",omitempty"`
 
 	Files, Groups, Holes int64         `json:",omitempty"`

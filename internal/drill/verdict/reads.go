@@ -24,13 +24,7 @@ func checkRemembered(h *history, f *Finding) {
 		if len(acks) == 0 {
 			continue
 		}
-		// With the catalog and every slot gone, nothing is left to remember by. The
-		// keepers wait for nine tenths of the seats, so a last few slots may be unheard.
-		since, sound := record.Span{From: acks[0].From, To: r.To}, h.soundSlots(acks, r.Span)
-		if h.catalogLost(since) && (sound == 0 || sound < h.run.K && h.known(since) <= h.run.Deadline) && !h.awaited(acks, r.Span) {
-			continue
-		}
-		// Nor is anything left of a file that only a lying keeper took, once its every slot is gone.
+		// Nothing is left of a file that only a lying keeper took, once its every slot is gone.
 		if !slices.ContainsFunc(acks, func(a ack) bool { return a.Manner != record.Deceived || !h.erasedUnseen(a, r.To) }) {
 			continue
 		}
@@ -47,43 +41,6 @@ func (h *history) erasedUnseen(a ack, t record.Time) bool {
 	return a.placing != nil && !slices.ContainsFunc(slices.Concat(a.placing.holdings...), func(c *holding) bool {
 		return !c.destroyed || c.rotted || c.went.From > min(t, a.To.Add(h.run.Deadline*2/3))
 	})
-}
-
-// awaited reports whether keepers that had lost their catalog still had to be waiting
-// for a host with a slot of a file: k or more had been away ever since, with well over
-// a tenth of the seats. Only in the calm does the drill end such a wait.
-func (h *history) awaited(acks []ack, fetch record.Span) bool {
-	if calm := h.run.Calm; calm != (record.Span{}) && fetch.To > calm.From.Add(h.run.Deadline) {
-		return false
-	}
-	since := fetch
-	for _, lost := range h.catalogLosses() {
-		if lost.From <= fetch.To {
-			since.From = min(lost.To, fetch.From)
-		}
-	}
-	away := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return since.Minus(h.surelyDown(host)).Length() > 0 })
-	there := func(c *holding) bool { return c.came.To <= since.From && c.went.From > since.To }
-	onAway := func(c *holding) bool { return there(c) && slices.Contains(away, c.host) }
-	if len(away) < h.run.K || !slices.ContainsFunc(acks, func(a ack) bool {
-		return a.placing != nil && slices.ContainsFunc(slices.Concat(a.placing.holdings...), onAway)
-	}) {
-		return false
-	}
-	seats, heard := map[seat]bool{}, map[seat]bool{}
-	for _, p := range h.ackedPlacings() {
-		for i, holdings := range p.holdings {
-			for _, c := range holdings {
-				if there(c) {
-					seats[seat{p.group, i}] = true
-				}
-				if there(c) && !onAway(c) {
-					heard[seat{p.group, i}] = true
-				}
-			}
-		}
-	}
-	return 5*len(heard) < 4*len(seats)
 }
 
 func checkReadable(h *history, f *Finding) {

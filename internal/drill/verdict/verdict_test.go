@@ -132,7 +132,7 @@ var cases = []struct {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
 	}},
-	{"not found after a lost catalog, with one slot left on a host that may be unheard", "", func(s *story) {
+	{"not found after a lost catalog, with one slot left on a host that may be unheard", "remembered", func(s *story) {
 		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
 		s.fetch(61, failed(record.NotFound))
 	}},
@@ -159,7 +159,7 @@ var cases = []struct {
 	}},
 	{"not found after a lost catalog, while most of the file's hosts are away", "remembered", func(s *story) { s.deniedWhileAway("a", "b") }},
 	{"or all of them", "remembered", func(s *story) { s.deniedWhileAway("a", "b", "c") }},
-	{"but they may hold too few of the seats to be waited for", "", func(s *story) {
+	{"even if they hold too few of the seats to be waited for", "remembered", func(s *story) {
 		for _, group := range []string{"p", "q", "r"} {
 			s.place(group, group, 15, "x", "y", "z")
 			s.store(group, "", 15, ok)

@@ -159,7 +159,7 @@ func (s *Shelf) Unlisted() (group.List, error) {
 			return nil, err
 		}
 		places := l.places()
-		if listErr != nil || l.partial {
+		if listErr != nil || l.partial || len(places) == 0 { // A log that was overwritten with zeros reads as an empty one.
 			if places, err = s.scan(unreadableAnywhere); err != nil {
 				return nil, ErrHidden
 			}

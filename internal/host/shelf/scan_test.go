@@ -2,14 +2,12 @@ package shelf
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -290,9 +288,7 @@ func TestABlankLogHidesNoUnlistedSlot(t *testing.T) {
 	must(r.shelf.file.WriteAt(make([]byte, listsAt-logAt), logAt))
 	r = r.restart(fsys, Options{})
 	r.want(nil, r.shelf.slotsIn(r.shelf.file).verify(r.Slots[1].Place))
-	var hidden error
-	if unlisted, err := r.shelf.Unlisted(); err == nil && len(unlisted) == 0 && !r.shelf.HidesFiles(r.List(0), nil) {
-		hidden = errors.New("the shelf says that it keeps nothing beyond its list")
+	if unlisted := must(r.shelf.Unlisted()); len(unlisted) != 1 || unlisted[0] != r.Slots[1].Place {
+		t.Errorf("beyond its list the shelf keeps %v", unlisted)
 	}
-	knownbug.Shows(t, "B798", hidden)
 }

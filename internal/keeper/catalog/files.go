@@ -72,20 +72,20 @@ func (c *Catalog) HasAllLists() bool { return c.index.Complete() }
 // maxExcused bounds the work of [Catalog.HasListsBut] while an empty index fills.
 const maxExcused = 1 << 14
 
-// HasListsBut is [Catalog.HasAllLists], but for the groups that are given up, and those that excused accepts. It may be nil.
+// HasListsBut is [Catalog.HasAllLists], but for the groups that excused accepts.
 func (c *Catalog) HasListsBut(excused func(*group.Record) bool) bool {
 	missing, ok := c.index.FewWanted(maxExcused)
 	return ok && !slices.ContainsFunc(missing, func(id group.ID) bool {
 		rec, known := c.Group(id)
-		return !known || !rec.GivenUp && (excused == nil || !excused(rec))
+		return !known || !excused(rec)
 	})
 }
 
-// StaysIndexed returns a function that reports whether the index lacks no list that is awaited, and
+// StaysIndexed returns a function that reports whether the index lacks no list, and
 // has not been emptied since this call. Only then does a miss mean anything.
 func (c *Catalog) StaysIndexed() func() bool {
 	wipes := c.index.Wipes()
-	return func() bool { return c.HasListsBut(nil) && c.index.Wipes() == wipes }
+	return func() bool { return c.HasAllLists() && c.index.Wipes() == wipes }
 }
 
 // AddList gives the index a sealed group's packing list, from whatever source:

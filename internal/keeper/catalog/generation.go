@@ -43,6 +43,8 @@ type Generation struct {
 	// Forgotten has the hosts that the newest tally of lost history names, until each has shown its shelves. It outlasts
 	// the wait, whose tally the next restart or removal of a keeper replaces.
 	Forgotten []identity.ID `cbor:"14,keyasint,omitempty"`
+	// History is the whole catalog's: each generation hands it on to the next.
+	History History `cbor:"15,keyasint,omitempty"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -192,7 +194,9 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 		g.FirstLossMS = now.UnixMilli()
 	}
 	if behind {
-		g.BehindMS = now.UnixMilli()
+		g.BehindMS, g.History = now.UnixMilli(), g.History.after(Rebuilt)
+	} else if g.Number == 0 {
+		g.History = Unfounded
 	}
 	g.LossMS, g.Word = now.UnixMilli(), g.Word.afterLoss(behind, g.Revision)
 	if behind && !g.Wait.Over && g.Restarted != (group.Mark{}) { // Those disks may have been old, and their generation gone on.

@@ -7,9 +7,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
-// Word is the admin's word that the catalog knows of every file. No keeper says not_found
-// without it. No count of hosts could stand in for it: a lost catalog that meets only new hosts
-// looks like a new network, and the few hosts that are away may be all that have some file.
+// Word is the admin's word that the keepers need wait for no more hosts. Nothing is purged without it, and
+// no keeper says not_found. It is not enough for that: the catalog's [History] must be [NeverLost] too.
 type Word struct {
 	State WordState `cbor:"1,keyasint"`
 	// Lapsed is the catalog's revision when the word last held. Hosts that were given up for
@@ -17,9 +16,7 @@ type Word struct {
 	Lapsed int64 `cbor:"2,keyasint"`
 	// Unheard has the hosts that an earlier wait has ended without, since then.
 	Unheard group.Holders `cbor:"3,keyasint"`
-	// CoversTrash means that it was given while k hosts had trash that they could not show. Until the catalog
-	// next goes back, no such trash withholds not_found, or new keys could ask for the word again and again.
-	CoversTrash bool `cbor:"4,keyasint,omitempty"`
+	// Release 0f04413 used key 4.
 }
 
 // WordState says whether the admin's word holds.
@@ -31,17 +28,17 @@ const (
 	// Suspended follows a restart from disks that nothing has shown to be old. The word
 	// holds again once enough hosts have been heard.
 	Suspended
-	// Given means that a miss may be not_found.
+	// Given means that the wait is over.
 	Given
 )
 
 // afterLoss returns the word in a generation that may follow lost writes, or is known to.
 func (w Word) afterLoss(behind bool, revision int64) Word {
 	if w.State == Given {
-		w = Word{State: Suspended, Lapsed: revision, CoversTrash: w.CoversTrash}
+		w = Word{State: Suspended, Lapsed: revision}
 	}
 	if behind {
-		w.State, w.CoversTrash = Wanted, false
+		w.State = Wanted
 	}
 	return w
 }
@@ -51,19 +48,12 @@ func (w Word) afterLoss(behind bool, revision int64) Word {
 func (c *Catalog) GiveWord(ctx context.Context, number uint64) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
 		news := g.Word.State != Given
-		g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given, CoversTrash: g.Word.CoversTrash}
+		g.giveWord()
 		return news
 	})
 }
 
-// CoverTrash sets [Word.CoversTrash]. It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) CoverTrash(ctx context.Context, number uint64) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		news := !g.Word.CoversTrash
-		g.Word.CoversTrash = true
-		return news
-	})
-}
+func (g *Generation) giveWord() { g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given} }
 
 // SetWitnesses replaces a generation's witnesses, unless they are no longer the old ones.
 // It is an [ErrConflict] if another generation has begun since.

@@ -94,13 +94,16 @@ func listHolders(v *view.View, rec *group.Record) []listHolder {
 }
 
 // LostLists returns the groups whose packing lists this keeper lacks, and whose hosts are gone. They may
-// list any file, so no keeper denies one until the admin gives them up.
+// list any file, so no keeper denies one.
+// It returns none once the admin has ended the wait of a lost catalog, which denies no file anyway.
 func (s *Service) LostLists(v *view.View) (lost []group.ID) {
-	if !s.Catalog.HasListsBut(v.Abandoned) {
+	if g := v.Generation; g.History.Lost() && g.Word.State == catalog.Given {
+		return nil
+	} else if !s.Catalog.HasListsBut(v.Abandoned) {
 		return nil // It is still filling its index.
 	}
 	return slices.DeleteFunc(s.Catalog.MissingLists(), func(id group.ID) bool {
-		rec, ok := s.Catalog.Group(id)
-		return !ok || rec.GivenUp
+		_, known := s.Catalog.Group(id)
+		return !known
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -42,14 +43,19 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		reply[i].Genuine = s.intake.GenuineRoots(listed)
 		missed = missed || len(found[i]) == 0
 	}
-	indexed := s.Catalog.StaysIndexed()
-	complete := (missed || req.Fresh) && s.MayDeny(ctx)
+	var judged func() node.Miss
+	if missed || req.Fresh {
+		judged = s.judgeMiss(ctx)
+	}
 
 	v, locations := s.View(), 0
 	for i, cid := range req.CIDs {
 		if req.Fresh || len(found[i]) == 0 {
 			all := s.findAnywhere(cid)
-			reply[i].Never = complete && len(all) == 0 && indexed()
+			if len(all) == 0 {
+				miss := judged()
+				reply[i].Never, reply[i].Loss = miss.Never, miss.Loss
+			}
 			found[i], reply[i].Next = page(all, req)
 		}
 		locations += len(found[i])
@@ -68,6 +74,21 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		}
 	}
 	return reply, nil
+}
+
+// judgeMiss must be called before a search. The function that it returns says, after
+// the search, what a miss means: nothing, if the index was emptied, or the first file struck out, in between.
+func (s *Service) judgeMiss(ctx context.Context) func() node.Miss {
+	indexed, miss := s.Catalog.StaysIndexed(), s.JudgeMiss(ctx)
+	return func() node.Miss {
+		switch {
+		case miss.Never && indexed() && !s.Catalog.Generation().History.Lost():
+			return miss
+		case miss.Loss != "" && s.Catalog.HasListsBut(s.View().Abandoned):
+			return miss
+		}
+		return node.Miss{}
+	}
 }
 
 // findAnywhere is [catalog.Catalog.Find] with the places that are in no list. Readers check

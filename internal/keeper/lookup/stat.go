@@ -29,8 +29,10 @@ func (s *Service) Stat(ctx context.Context, from rpc.Caller, cid slot.ContentID)
 // off: any operator can store other bytes under a content ID, and keep those whole.
 func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootRequest) (api.FileReport, error) {
 	cid := req.CID
-	indexed := s.Catalog.StaysIndexed()
-	complete := len(s.Catalog.Find(cid)) == 0 && s.MayDeny(ctx)
+	judged := func() node.Miss { return node.Miss{} }
+	if len(s.Catalog.Find(cid)) == 0 {
+		judged = s.judgeMiss(ctx)
+	}
 	v, unlisted := s.View(), s.Catalog.FindUnlisted(cid, 1)
 	copies := s.bestOfEachRoot(v, s.Catalog.Find(cid))
 	if session, _ := s.Catalog.Session(); session == 0 || session != v.Session {
@@ -39,8 +41,10 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		return api.FileReport{}, node.ErrNoQuorum // the hosts may yet show that our disk is old, and its seats others'
 	} else if len(copies) == 0 && len(unlisted) > 0 {
 		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
-	} else if len(copies) == 0 && complete && indexed() {
+	} else if miss := judged(); len(copies) == 0 && miss.Never {
 		return api.FileReport{}, rpc.Errorf(rpc.NotFound, "the swarm has never stored %v", cid)
+	} else if len(copies) == 0 && miss.Loss != "" {
+		return api.FileReport{}, api.UnknownAfterLoss(cid, miss.Loss)
 	} else if len(copies) == 0 && v.Session != 0 {
 		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "this keeper has no record of %v, but cannot be sure yet; `holdfast status` says why", cid)
 	} else if len(copies) == 0 {

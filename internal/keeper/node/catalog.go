@@ -45,14 +45,36 @@ func (n *Node) catchUp(ctx context.Context, v *view.View) bool {
 	return v.Session != 0 && n.Catalog.Sync(ctx) == nil
 }
 
-// MayDeny reports whether the catalog, as this keeper has it now, holds every file that was
-// acknowledged before the call, in a list or among the unlisted files. That takes the admin's word,
-// and enough of the witnesses, or other keepers may have taken over.
-func (n *Node) MayDeny(ctx context.Context) bool {
+// Miss is what it means that the catalog has no record of a file. The zero value means that it is too soon to tell.
+type Miss struct {
+	Never bool   // the file was not acknowledged before the call
+	Loss  string // waiting will not tell; this is the catalog's [catalog.History.Loss]
+}
+
+// JudgeMiss catches up with the catalog. Its result holds for a search, of the lists and the unlisted files, that follows it.
+func (n *Node) JudgeMiss(ctx context.Context) Miss {
 	v := n.View()
-	witnessed := len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed)
-	return witnessed && !v.AwaitsTrash(n.Settings.Code.K) && n.KnowsAll(ctx) &&
-		n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
+	witnessed := n.isWitnessed(v)
+	if !witnessed && !v.Generation.History.Lost() || !n.KnowsAll(ctx) {
+		return Miss{}
+	}
+	g := n.Catalog.Generation()
+	return Miss{Never: witnessed && g.History == catalog.NeverLost && n.hasStoppedWaiting(g), Loss: g.History.Loss()}
+}
+
+// IsSettled reports whether the catalog, as this keeper has it now, waits for nothing more, and no other keepers can have taken over.
+func (n *Node) IsSettled(ctx context.Context) bool {
+	return n.isWitnessed(n.View()) && n.KnowsAll(ctx) && n.hasStoppedWaiting(n.Catalog.Generation())
+}
+
+// isWitnessed reports whether so many hosts have answered lately that no other keepers can be taking stores.
+func (n *Node) isWitnessed(v *view.View) bool {
+	return len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed)
+}
+
+// hasStoppedWaiting reports whether neither the admin's word, a damaged record nor a packing list is awaited.
+func (n *Node) hasStoppedWaiting(g catalog.Generation) bool {
+	return g.Word.State == catalog.Given && !n.Catalog.Damaged() && (g.History.Lost() || n.Catalog.HasAllLists())
 }
 
 // RepairsWait is [view.View.RepairsWait] at this moment.

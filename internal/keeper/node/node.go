@@ -36,6 +36,8 @@ type Config struct {
 	// HasRun is known from outside DataDir. It tells an empty catalog that was
 	// lost from one that is new, before any host has had the chance to.
 	HasRun bool
+	// NoteRun, which is optional, saves HasRun for later starts. It is called once there is a catalog to lose.
+	NoteRun func() error
 	// OpenFiles is the process's limit on descriptors. Zero means that there are enough.
 	OpenFiles int
 	// Restored is the admin's word that DataDir is from a backup.

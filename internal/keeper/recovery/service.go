@@ -18,15 +18,14 @@
 //     those files (unlisted.go). A file that k shelves prove joins the list (grow.go),
 //     or gets a group of its own if that one cannot repair it in full (rescue.go).
 //  6. The keepers wait until hosts with nine tenths of the seats in the last signed tally have been
-//     heard. [view.Phase] says how far this has come. Hosts out of reach may hold anything, so no
-//     keeper says not_found until the admin gives the word (endwait.go).
+//     heard. [view.Phase] says how far this has come. Hosts out of reach may hold anything, so a catalog
+//     that was lost never says not_found, and nothing is purged until the admin ends the wait (endwait.go).
 //
 // Nothing here frees a slot. A host does that itself, once it has challenged the seat's holder.
 package recovery
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -57,8 +56,6 @@ type Service struct {
 	unproven    unprovenHosts
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
 	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
-
-	round atomic.Pointer[inventoryRound] // the last that the admin asked for
 }
 
 // Deps are the services that this one calls.

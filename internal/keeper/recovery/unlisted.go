@@ -113,11 +113,6 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if held.Trashed && !s.mayHaveMore(h, held.Shelf) || !held.Trashed && !known && !held.Void {
 		return nil
 	}
-	if known && rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
-		if err := s.setGivenUp(ctx, rec.ID, false); err != nil {
-			return err
-		}
-	}
 	var shelf extras
 	seated := known && held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
 	owned := known && s.isOwned(rec)

@@ -114,7 +114,7 @@ func TestTheHostsWordStopsADenialAndOnlyTheirProofsListAFile(t *testing.T) {
 			t.Errorf("the list has the offsets %v", list.Offsets())
 		}
 		check(t, g.Catalog.NewGeneration(t.Context(), false))
-		check(t, g.Catalog.GiveWord(t.Context(), g.Catalog.Generation().Number))
+		check(t, g.Catalog.Found(t.Context(), g.Catalog.Generation().Number))
 		v := *g.Members.Look()
 		v.Phase, v.Heard = view.Complete, time.Now()
 		g.SetView(&v)

@@ -25,7 +25,7 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 		return rpc.None{}, node.ErrNoQuorum
 	case !trust.Omits(keeper) || s.Catalog.Outdated(v.Generation):
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has yet to take in the removal: see `holdfast keeper announce`")
-	case !complete || v.WantsWord(s.Settings.Code.K):
+	case !complete || v.WantsWord(s.Self.Trust().Set()):
 		return refuse("the keepers are waiting for hosts")
 	case slices.ContainsFunc(s.repair.Needs(v), func(need seats.Need) bool { return need.Endangered }):
 		return refuse("a group is short of slots, and may need its old shelves")

@@ -48,19 +48,20 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 	}
 }
 
-// reportWait says what keeps the keepers from saying not_found: hosts that they have not heard,
+// reportWait says what the keepers are waiting for: hosts that they have not heard,
 // and the admin's word. Each has its own warning, since unheard seats may be a loss.
 func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	g := v.Generation
+	r.CatalogLost = g.History.Lost()
 	if r.AwaitsAdmin = v.LostWitnesses(); r.AwaitsAdmin {
 		r.Warnings = append(r.Warnings, "hosts with a third of the seats or more have gone at once. They may be with other keepers, so an unknown file is unavailable, "+
-			"and never not_found. Bring them back, or run `holdfast end-wait` if these keepers have not been replaced")
+			"and never not_found. Bring them back, or, if these keepers have not been replaced, run `holdfast end-wait --yes`, which gives up not_found for good")
 	}
 	s.reportUnreadTrash(v, r)
 	if g.Number == 0 || g.Word.State == catalog.Given {
 		return
 	}
-	r.AwaitsHosts, r.AwaitsAdmin = v.Phase != view.Complete && !g.Complete(), v.WantsWord(s.Settings.Code.K)
+	r.AwaitsHosts, r.AwaitsAdmin = v.Phase != view.Complete && !g.Complete(), v.WantsWord(s.Self.Trust().Set())
 	r.HostsUnheard = len(v.Unheard())
 	if progress := v.Progress(); r.AwaitsHosts || r.AwaitsAdmin && progress.Unheard() > 0 {
 		r.SeatsHeard, r.SeatsAwaited = progress.Heard, progress.Awaited
@@ -76,32 +77,40 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 			"do not know of, and so do not repair. Start the missing hosts", cause, heard))
 	}
 	if r.AwaitsAdmin || r.AwaitsHosts {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("the catalog is new or may be old, so an unknown file is unavailable, and never not_found. "+
-			"Run `holdfast end-wait` once every host that will come back has been heard; %d known hosts have not", r.HostsUnheard))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s; %d known hosts have not been heard", waitAdvice(g.History), r.HostsUnheard))
 	}
 }
 
-// reportUnreadTrash leaves out hosts that are gone, unless they keep the keepers from saying not_found.
+// waitAdvice says what end-wait would do for a catalog that is waiting.
+func waitAdvice(history catalog.History) string {
+	switch {
+	case history.Lost():
+		return history.Loss() + ", so an unknown file is unavailable, and never not_found. " +
+			"Nothing can be purged until you run `holdfast end-wait`: do that once every host that will come back has been heard"
+	case history == catalog.NeverLost:
+		return "the catalog may be old, so an unknown file is unavailable until the hosts that are away come back. " +
+			"`holdfast end-wait --yes` goes on without them, and gives up not_found for good"
+	}
+	return "the catalog is new, so an unknown file is unavailable. If the network is new too, run `holdfast end-wait` to found it"
+}
+
+// reportUnreadTrash leaves out hosts that are gone.
 func (s *Service) reportUnreadTrash(v *view.View, r *api.SwarmReport) {
-	awaited := v.AwaitsTrash(s.Settings.Code.K)
+	var unread []*view.Host
 	for h := range v.All() {
-		if len(h.Record.UnreadTrash) == 0 || h.Retired() && !awaited {
-			continue
+		if len(h.Record.UnreadTrash) > 0 && !h.Retired() {
+			unread = append(unread, h)
 		}
-		warning := fmt.Sprintf("%d hosts, such as %v, cannot show shelves in their trash or beside it, which may keep files that the catalog has forgotten. "+
-			"Have their disks and permissions checked", v.Unread, h.Record.Peer.ID)
-		if awaited {
-			r.AwaitsAdmin = true
-			warning += ". Until then an unknown file is unavailable, and never not_found, unless you run `holdfast end-wait`"
-		}
-		r.Warnings = append(r.Warnings, warning)
-		return
+	}
+	if len(unread) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts, such as %v, cannot show shelves in their trash or beside it, which may keep files that the catalog has forgotten. "+
+			"Have their disks and permissions checked", len(unread), unread[0].Record.Peer.ID))
 	}
 }
 
 func (s *Service) reportLostLists(v *view.View, r *api.SwarmReport) {
 	if lost := len(s.groups.LostLists(v)); lost > 0 && v.Phase != view.Scanning {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the hosts of %d groups are gone, and their packing lists with them, so an unknown file is unavailable. "+
-			"Bring back one host of each, or run `holdfast end-wait` to give them up: their files are then not_found", lost))
+			"Bring back one host of each, or run `holdfast end-wait --yes` to give them up, and not_found with them", lost))
 	}
 }

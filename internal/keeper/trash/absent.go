@@ -175,6 +175,8 @@ func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Sign
 		return rpc.None{}, nil // An earlier try has done it.
 	} else if absent, _ := s.absentAmong(ctx, rec, files); len(absent) < len(files) {
 		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the hosts may have %d of those files", len(files)-len(absent))
+	} else if err := s.Catalog.RecordLoss(ctx, s.Catalog.Generation().Number, catalog.FilesStruck); err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
 	} else if err := s.Catalog.Strike(ctx, rec.ID, rec.Contents, files, func(rec *group.Record) { seats.Strike(rec, files) }); err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
 	}

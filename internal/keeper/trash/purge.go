@@ -23,9 +23,9 @@ var errIncomplete = rpc.Errorf(rpc.Unavailable, "the catalog may not know of eve
 // checkComplete fails if some unlisted slot may be of a file that the catalog has forgotten. The admin's
 // command tries again while that is [rpc.Unavailable], which is no use if the admin is awaited.
 func (s *Service) checkComplete(ctx context.Context) error {
-	if s.MayDeny(ctx) {
+	if s.IsSettled(ctx) {
 		return nil
-	} else if v := s.View(); v.Session != 0 && v.Phase != view.Scanning && v.WantsWord(s.Settings.Code.K) {
+	} else if v := s.View(); v.Session != 0 && v.Phase != view.Scanning && v.WantsWord(s.Self.Trust().Set()) {
 		return rpc.Errorf(rpc.Conflict, "the catalog is new or may be old, so an unlisted slot may be of an acknowledged file. "+
 			"Nothing can be purged until the missing hosts are back and you have run `holdfast end-wait`; `holdfast status` counts them")
 	}

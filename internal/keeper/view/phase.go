@@ -25,7 +25,7 @@ const (
 	// can last for days.
 	Waiting
 	// Complete means that the keepers have stopped waiting for hosts. To say not_found they also
-	// need the admin's word: see [catalog.Word].
+	// need a catalog that was never lost: see [catalog.History].
 	Complete
 )
 

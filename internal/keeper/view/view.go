@@ -52,7 +52,6 @@ type View struct {
 	Link      int64           // of the host of a typical shelf, in bytes a second; zero if unknown
 	Holders   int             // hosts that are answering, and have shelves
 	Guests    int             // that have shelves
-	Unread    int             // hosts that have trash which they could not show
 	Capacity  Capacity
 	Room      Room
 	Reach     judge.Reach // how many seats the keepers miss, all together
@@ -67,7 +66,7 @@ type View struct {
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
 func (v *View) Recount(now time.Duration) {
-	v.Counted, v.Hosts, v.holders, v.Own, v.Unread, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, 0, 0
+	v.Counted, v.Hosts, v.holders, v.Own, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, 0
 }
 
 // Add counts a host.
@@ -77,7 +76,6 @@ func (v *View) Add(h Host) {
 		v.holders = append(v.holders, make([]seats.Holder, missing)...)
 	}
 	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
-	v.Unread += min(1, len(h.Record.UnreadTrash))
 	if h.Guest && h.Shelves > 0 {
 		v.Guests++
 	}

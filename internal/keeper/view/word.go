@@ -60,19 +60,26 @@ func (v *View) HasShown(num group.HostNum) bool {
 	return v.Host(num).Status.Scanned == v.Generation.Number
 }
 
-// AwaitsTrash reports whether so many hosts could not show their trash that it may keep a forgotten file.
-func (v *View) AwaitsTrash(k int) bool { return v.Unread >= k && !v.Generation.Word.CoversTrash }
+// TooManyUnheard reports whether the hosts that are away after a restart could hide that the keepers' disks are old.
+//
+// Fewer than k could not, under any code that the set names: a file that is still promised is on k honest hosts, so one
+// of them has shown it. A large swarm loses more than k hosts during any restart, so hosts with a tenth of the seats may
+// be away too. Every host is given the catalog's mark every few beats, and none of the others has shown a later one.
+func (v *View) TooManyUnheard(set identity.Set) bool {
+	unheard := v.Unheard()
+	_, away := seatsOf(unheard)
+	_, all := seatsOf(v.Generation.Wait.Tally.Holders)
+	return len(unheard) >= set.LeastK() && (all == 0 || 10*away > all)
+}
 
-// WantsWord reports whether only the admin, or the return of hosts, can let keepers say not_found.
-// A file that is still promised is on k honest hosts, so with fewer unheard one of them has shown it.
-func (v *View) WantsWord(k int) bool {
+// WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait.
+func (v *View) WantsWord(set identity.Set) bool {
 	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k || v.LostWitnesses() || v.AwaitsTrash(k)
+	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses()
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
 // which hosts that this catalog has never known join again, and may show that its disks were old.
-func (v *View) WordResumes(network settings.Network) bool {
-	return v.Generation.Word.State == catalog.Suspended && v.Phase == Complete &&
-		v.ScanAge > network.Deadline.Grace() && !v.WantsWord(network.Code.K)
+func (v *View) WordResumes(set identity.Set, d settings.Deadline) bool {
+	return v.Generation.Word.State == catalog.Suspended && v.Phase == Complete && v.ScanAge > d.Grace() && !v.WantsWord(set)
 }

@@ -29,11 +29,30 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
 	case alive && s.Catalog.Outdated(v.Generation) && s.CheckSet() == nil: // Else the new members follow it, and so know that they are new.
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
+	case alive && v.Generation.NeedsHistory():
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error {
+			return s.Catalog.RecordHistory(ctx, v.Generation.Number, s.Self.Trust().Set().LeastK())
+		})
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number, v.Unheard()...) })
-	case v.WordResumes(s.trust.ScanSettings()):
+	case v.WordResumes(s.Self.Trust().Set(), s.Deadline):
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.GiveWord(ctx, v.Generation.Number) })
 	}
+}
+
+var noteRunTask = &task.Kind{Name: "note that this keeper has had a catalog", Limit: 1}
+
+// noteRun waits for a generation. A member of a new network may be restarted before
+// the others are up, and must not then take the empty catalog for a lost one.
+func (s *Service) noteRun(v *view.View) {
+	if s.NoteRun == nil || s.HasRun || s.runNoted.Load() || v.Generation.Number == 0 {
+		return
+	}
+	s.Tasks.Start(noteRunTask, nil, func(context.Context) error {
+		err := s.NoteRun()
+		s.runNoted.Store(err == nil)
+		return err
+	})
 }
 
 var shownTask = &task.Kind{Name: "record the forgotten hosts that have been heard", Limit: 1}

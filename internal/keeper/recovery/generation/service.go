@@ -3,7 +3,7 @@
 // Keepers give each host a signed mark of how far the catalog has come, and a signed
 // tally of who holds seats. A host that brings a mark that the catalog does not know
 // begins a new generation. The keepers then wait for the hosts in the tally to show their
-// shelves to package recovery, and say not_found only once the admin has given the word.
+// shelves to package recovery, and never say not_found again.
 package generation
 
 import (
@@ -28,6 +28,7 @@ type Service struct {
 	tallier  tallier
 	checking pause.Mutex // many hosts bring the same unknown mark at once
 	restored atomic.Bool // see [restoredFile]
+	runNoted atomic.Bool
 
 	witnessesDrawn, shownNoted time.Duration // steady times; only the tick uses them
 }
@@ -39,6 +40,7 @@ func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
 
 // Tick begins a generation or ends its wait, if either is due, and renews the tally and the generation's lists of hosts.
 func (s *Service) Tick(v *view.View) {
+	s.noteRun(v)
 	if s.beginOrEnd(v); v.Session != 0 {
 		s.signTally(v)
 		s.renewWitnesses(v)

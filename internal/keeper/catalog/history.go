@@ -1,0 +1,112 @@
+package catalog
+
+import "context"
+
+// History says whether the catalog has a record of every file that the network ever acknowledged.
+// Keepers say not_found only while it is [NeverLost].
+//
+// A catalog begins as [Unfounded], and the admin founds it once. It can be lost from either state, and
+// then stays lost: hosts that nobody remembers may hold any file, however many others have been heard.
+type History uint8
+
+const (
+	// Unrecorded is the history of a catalog that release 0f04413 made, until [Catalog.RecordHistory].
+	Unrecorded History = iota
+	// Unfounded is a catalog that began empty, with no sign of an earlier one. Only the admin knows whether there was one.
+	Unfounded
+	// NeverLost is the network's first catalog, which has lost nothing.
+	NeverLost
+	// Rebuilt is a catalog that was found empty, damaged or old, and has caught up from the shelves.
+	Rebuilt
+	// WaitEnded is a catalog that the admin has had go on without hosts, which might have shown files that it lacks.
+	WaitEnded
+	// FilesStruck is a catalog out of which the admin has struck files, which may have been acknowledged.
+	FilesStruck
+)
+
+// Lost reports whether the catalog may have forgotten an acknowledged file.
+func (h History) Lost() bool { return h > NeverLost }
+
+// Loss says, for people to read, how the catalog was lost. It is empty if it was not.
+func (h History) Loss() string {
+	switch h {
+	case Unrecorded, Unfounded, NeverLost:
+		return ""
+	case WaitEnded:
+		return "the admin had the keepers go on without hosts that were away"
+	case FilesStruck:
+		return "the admin struck files out of the catalog"
+	}
+	return "the keepers' catalog was lost or restored"
+}
+
+// after returns the history after a loss. The first loss is the one that is remembered.
+func (h History) after(loss History) History {
+	if h.Lost() {
+		return h
+	}
+	return loss
+}
+
+// Found makes the history [NeverLost], unless it is lost, and gives the admin's word in the same write.
+// It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) Found(ctx context.Context, number uint64) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		if !g.History.Lost() {
+			g.History = NeverLost
+		}
+		g.giveWord()
+		return true
+	})
+}
+
+// RecordLoss must succeed before whatever may make the catalog forget a file.
+// It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		before := g.History
+		g.History = before.after(loss)
+		return g.History != before
+	})
+}
+
+// NeedsHistory reports whether [Catalog.RecordHistory] is due. A catalog that release 0f04413 left
+// waiting for its first word is not: it stays [Unrecorded] until it is founded or lost.
+func (g Generation) NeedsHistory() bool {
+	return g.History == Unrecorded && (g.Word.State != Wanted || g.BehindMS != 0)
+}
+
+// RecordHistory works out the history of a catalog that release 0f04413 made, from the traces that each kind of
+// loss left there. leastK is the smallest k of any code. It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) RecordHistory(ctx context.Context, number uint64, leastK int) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		if !g.NeedsHistory() {
+			return false
+		}
+		g.History = c.historyByTraces(*g, leastK)
+		return true
+	})
+}
+
+func (c *Catalog) historyByTraces(g Generation, leastK int) History {
+	if g.BehindMS != 0 {
+		return Rebuilt
+	}
+	for rec := range c.Groups() {
+		if rec.Struck {
+			return FilesStruck
+		} else if rec.GivenUp {
+			return WaitEnded
+		}
+	}
+	givenUp := 0
+	for _, h := range c.Hosts() {
+		if h.GivenUp {
+			givenUp++
+		}
+	}
+	if givenUp >= leastK { // Fewer would not have held up a restart.
+		return WaitEnded
+	}
+	return NeverLost
+}
