@@ -19,7 +19,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 func mustGet(t *testing.T, c *Client, cid ContentID, want []byte) {
@@ -590,75 +589,6 @@ func TestATimeoutDoesNotSayThatAFoundFileIsUnknown(t *testing.T) {
 		defer cancel()
 		if err := file.CopyRange(ctx, io.Discard, 0, file.Size()); !errors.Is(err, errUnfinished) {
 			t.Errorf("got %v", err)
-		}
-	})
-}
-
-// B645: a keeper that is cut off from the hosts finds them silent.
-func TestStatTakesNoKeepersWordThatAReadableFileIsUnavailable(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t, 3, testN)
-		cid := s.mustPut(s.client(patient), randomFile(small))
-		entry := s.stored[cid][0].Place.Entry
-		var asked atomic.Int32
-		for _, k := range s.keepers {
-			report := func() (api.FileReport, error) {
-				r := api.FileReport{CID: cid, Root: entry.Root, Size: entry.Size, State: api.FileWhole}
-				if first := int32(slices.Index(s.keepers, k) + 1); asked.CompareAndSwap(0, first) || asked.Load() == first {
-					r.State = api.FileUnavailable
-				}
-				return r, nil
-			}
-			api.Stat.Handle(k.Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) { return report() })
-			api.StatRoot.Handle(k.Server, func(context.Context, rpc.Caller, api.RootRequest) (api.FileReport, error) { return report() })
-		}
-		c := s.client(patient)
-		if report, err := c.Stat(t.Context(), cid); err != nil || report.State != api.FileWhole {
-			t.Errorf("the first keeper is cut off, and stat gives %q, %v", report.State, err)
-		}
-		for _, h := range s.hosts {
-			h.Stop()
-		}
-		if report, err := c.Stat(t.Context(), cid); err != nil || report.State != api.FileUnavailable {
-			t.Errorf("the other keepers are behind, and stat gives %q, %v", report.State, err)
-		}
-	})
-}
-
-// B645: keepers whose connections to the hosts are refused answer sooner than one that reaches them.
-func TestStatHearsAThirdKeeperAfterTwoThatAreCutOff(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t, 3, testN)
-		c := s.client(patient)
-		cid := s.mustPut(c, randomFile(small))
-		entry := s.stored[cid][0].Place.Entry
-		var asked, third atomic.Int32
-		var delay atomic.Int64
-		for i, k := range s.keepers {
-			report := func(ctx context.Context) (api.FileReport, error) {
-				r := api.FileReport{CID: cid, Root: entry.Root, Size: entry.Size, State: api.FileUnavailable}
-				if me := int32(i + 1); !asked.CompareAndSwap(0, me) && asked.Load() != me && (third.CompareAndSwap(0, me) || third.Load() == me) {
-					r.State = api.FileWhole
-					pause.For(ctx, time.Duration(delay.Load()))
-				}
-				return r, ctx.Err()
-			}
-			api.Stat.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ ContentID) (api.FileReport, error) { return report(ctx) })
-			api.StatRoot.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.RootRequest) (api.FileReport, error) { return report(ctx) })
-		}
-		brief := c.timing().brief
-		for _, try := range []struct {
-			delay time.Duration
-			whole bool
-		}{{brief / 2, true}, {time.Hour, false}} {
-			asked.Store(0)
-			third.Store(0)
-			delay.Store(int64(try.delay))
-			began := time.Now()
-			report, err := askForReport(t.Context(), c, api.Stat, cid)
-			if took := time.Since(began); err != nil || seemsReadable(report) != try.whole || took > 2*brief {
-				t.Errorf("the third keeper takes %v, and stat gives %q, %v after %v", try.delay, report.State, err, took)
-			}
 		}
 	})
 }

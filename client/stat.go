@@ -5,10 +5,8 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -18,8 +16,8 @@ import (
 // may have, or if the file seems readable by a root that this client has neither stored nor read. Any
 // operator can store other bytes under a content ID.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := askForReport(ctx, c, api.Stat, cid)
-	if report.Genuine = nil; err != nil {
+	report, err := c.QuickStat(ctx, cid)
+	if err != nil {
 		return report, err
 	}
 	if len(report.Roots) == 0 && (!seemsReadable(report) || c.roots.has(digestOf(cid, report.Root, report.Size))) {
@@ -42,46 +40,44 @@ func seemsReadable(report FileReport) bool {
 	return report.State == api.FileWhole || report.State == api.FileRepairing
 }
 
-// askForReport is [ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the
-// hosts, so several are then asked. One that disagrees may be behind, and is believed only if the file can be read.
+// QuickStat is [Client.Stat] without any read in full, so the report may be on other bytes that were stored under the content ID.
+func (c *Client) QuickStat(ctx context.Context, cid ContentID) (FileReport, error) {
+	report, err := askForReport(ctx, c, api.Stat, cid)
+	report.Genuine = nil
+	return report, err
+}
+
+// askForReport is [ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the hosts,
+// so that stands only if this client cannot read it either. The slots keep the states that the keeper gave them.
 func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, FileReport], req Req) (FileReport, error) {
-	first, err := ask(ctx, c, call, req)
-	if err != nil || first.State != api.FileUnavailable || c.keepers.DenialsNeeded() == 1 {
-		return first, err
+	report, err := ask(ctx, c, call, req)
+	if err != nil || report.State != api.FileUnavailable || !c.canRead(ctx, report) {
+		return report, err
 	}
+	report.State = api.FileRepairing
+	for i, r := range report.Roots {
+		if r.Root == report.Root && r.Size == report.Size {
+			report.Roots[i].State = report.State
+		}
+	}
+	return report, nil
+}
+
+// canRead reports whether the last stripe of the root that a report is on can be read now. That takes k slots.
+func (c *Client) canRead(ctx context.Context, report FileReport) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
 	defer cancel()
-	type reply struct {
-		FileReport
-		from identity.ID
-		err  error
-	}
-	keepers := firstKeepers(c.keepers.Ranked(nil))
-	replies := make(chan reply, len(keepers))
-	asking, stopAsking := context.WithCancel(ctx)
-	defer stopAsking()
-	for _, keeper := range keepers {
-		go func() {
-			report, err := call.Do(asking, c.rpc, keeper, req)
-			replies <- reply{report, keeper.ID, err}
-		}()
-	}
-	agreed := map[identity.ID]bool{}
-	for range keepers {
-		r := <-replies
-		if r.err != nil || r.Root != first.Root {
+	for page := c.nextPage(ctx, report.CID, nil); ctx.Err() == nil; {
+		loc, ok := c.takeLocation(ctx, report.CID, &page)
+		if !ok {
+			break
+		} else if entry := loc.Place.Entry; entry.Root != report.Root || entry.Size != report.Size {
 			continue
-		} else if !seemsReadable(r.FileReport) {
-			if agreed[r.from] = true; len(agreed) == 2 { // Both may be cut off, so the rest have a moment more.
-				defer time.AfterFunc(c.timing().brief, stopAsking).Stop()
-			}
-			continue
-		} else if _, err := c.FindStored(WithoutRetries(ctx), Stored{CID: first.CID, Root: first.Root}); err == nil {
-			return r.FileReport, nil
+		} else if _, err := c.gatherer.Fetch(ctx, loc, io.Discard, lastStripe(report.Size), report.Size); err == nil {
+			return true
 		}
-		break
 	}
-	return first, nil
+	return false
 }
 
 // authenticateReport turns a keeper's report on some roots into one on the file.

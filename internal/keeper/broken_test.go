@@ -152,7 +152,7 @@ func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.
 		s.keeper.etcd.SetRunning(false)
 		time.Sleep(time.Duration(s.deadline))
 
-		o, err := dashboard.Through(api.NewKeepers(rpctest.Client(t, s.operator), []rpc.Peer{s.keeper.peer()})).Overview(t.Context())
+		o, err := dashboard.Through(api.NewKeepers(rpctest.Client(t, s.operator), []rpc.Peer{s.keeper.peer()}), nil).Overview(t.Context())
 		s.must(err)
 		if r := o.Report; !strings.Contains(firstWarning(r), "no session") || !warns(r, "oldest loss") || warns(r, "fix the keepers' network") {
 			t.Errorf("the dashboard warns: %q", r.Warnings)

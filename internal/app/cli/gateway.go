@@ -99,7 +99,7 @@ func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swa
 	}
 	g := gateway.New(swarm, settings)
 	if f.dashboard {
-		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(c.Keepers())))
+		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(c.Keepers(), c.QuickStat)))
 	}
 	return monitored(ctx, f.metrics, counts.Node(c.Ping), func(ctx context.Context) error { return g.Serve(ctx, l) })
 }

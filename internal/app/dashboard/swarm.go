@@ -17,10 +17,16 @@ type Swarm interface {
 	File(context.Context, slot.ContentID) (api.FileReport, error)
 }
 
-// Through returns the swarm that some keepers look after.
-func Through(keepers *api.Keepers) Swarm { return through{keepers} }
+// StatFunc reports on a file. It must not take a keeper's word that the file is unavailable, as that keeper may be cut off from the hosts.
+type StatFunc func(context.Context, slot.ContentID) (api.FileReport, error)
 
-type through struct{ keepers *api.Keepers }
+// Through returns the swarm that some keepers look after.
+func Through(keepers *api.Keepers, stat StatFunc) Swarm { return through{keepers, stat} }
+
+type through struct {
+	keepers *api.Keepers
+	stat    StatFunc
+}
 
 // Overview falls back on what a keeper last knew, if none has a session.
 func (t through) Overview(ctx context.Context) (api.SwarmOverview, error) {
@@ -48,7 +54,7 @@ func (t through) File(ctx context.Context, cid slot.ContentID) (api.FileReport, 
 	if _, err := t.keepers.Welcome(ctx); err != nil {
 		return api.FileReport{}, err
 	}
-	return api.AskOfFile(ctx, t.keepers, api.Stat, cid)
+	return t.stat(ctx, cid)
 }
 
 // ask first learns of keepers that the config does not name.

@@ -95,11 +95,14 @@ func judgeFile(f api.FileReport) verdict {
 	}
 	reason := fmt.Sprintf("%d of its %d slots are held, and any %d give it back.", held, f.N, f.K)
 	switch t := toneOf(held-f.K, f.N-f.K); {
-	case len(f.Roots) == 1 && held >= f.K:
+	case len(f.Roots) == 1 && (held >= f.K || f.State == api.FileRepairing):
 		return verdict{unknown, "This content ID may have other roots", "Only reading this one tells whether it is the file's, as holdfast stat does. " + reason}
 	case len(f.Roots) > 1:
 		return verdict{unknown, "This content ID has several roots",
 			fmt.Sprintf("Only reading them tells which of the %d is the file's, as holdfast stat does. This is the one that is worst off. %s", len(f.Roots)+f.MoreRoots, reason)}
+	case held < f.K && f.State == api.FileRepairing:
+		return verdict{danger, "This file can be read, but its slots are in doubt",
+			"Its end has just been read, so a keeper may be cut off from its hosts. By the keeper's count, " + reason}
 	case held < f.K:
 		return verdict{danger, "This file cannot be read now", reason + " Bring back any of its hosts that can be."}
 	case t == danger:

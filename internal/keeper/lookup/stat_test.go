@@ -2,13 +2,11 @@ package lookup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -97,19 +95,6 @@ func TestAFileIsNotUnavailableForSilencesThatNobodyConfirms(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A client asks other keepers too, but the dashboard does not, and there may be no other.
-func TestAKeeperThatIsCutOffCallsNoFileUnavailable(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		c := keepertest.NewStray(t)
-		c.Proves(c.Server, func([][]byte) error { return rpc.Errorf(rpc.Unavailable, "no route to the host") })
-		var err error
-		if statWhileSilent(t, c, false).State == api.FileUnavailable {
-			err = errors.New("it took its own word for the hosts' silence")
-		}
-		knownbug.Shows(t, "B645", err)
-	})
 }
 
 // statWhileSilent reports on a file of which no holder answers its keeper's pings.

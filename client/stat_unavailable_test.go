@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// B645: a keeper that is cut off from the hosts finds them silent.
+func TestStatCallsAFileUnavailableOnlyIfItCannotReadIt(t *testing.T) {
+	for _, keepers := range []int{1, 3} {
+		for _, size := range []int{1, small, 5*erasure.StripeSize + 1} {
+			simtest.RunNamed(t, fmt.Sprintf("%d keepers, %d bytes", keepers, size), func(t *testing.T) {
+				s := newSwarm(t, keepers, testN)
+				c := s.client(patient)
+				cid := s.mustPut(c, randomFile(size))
+				entry := s.stored[cid][0].Place.Entry
+				report := api.FileReport{CID: cid, Root: entry.Root, Size: entry.Size, State: api.FileUnavailable}
+				for _, k := range s.keepers {
+					api.Stat.Handle(k.Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) { return report, nil })
+					api.StatRoot.Handle(k.Server, func(context.Context, rpc.Caller, api.RootRequest) (api.FileReport, error) { return report, nil })
+				}
+				for up := testN; up >= entry.Code.K-1; up-- {
+					want := api.FileRepairing
+					if up < entry.Code.K {
+						want = api.FileUnavailable
+					}
+					for name, stat := range map[string]func(context.Context, ContentID) (FileReport, error){"Stat": c.Stat, "QuickStat": c.QuickStat} {
+						if got, err := stat(t.Context(), cid); err != nil || got.State != want {
+							t.Errorf("with %d hosts up, %s gives %q, %v; want %q", up, name, got.State, err, want)
+						}
+					}
+					s.hosts[up-1].Stop()
+				}
+			})
+		}
+	}
+}
