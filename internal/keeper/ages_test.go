@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -38,6 +39,12 @@ func TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater(t *testing
 	for name, start := range map[string]func(*swarm) *node{
 		"the same": func(s *swarm) *node { stop(s.keeper); return s.start(s.keeper) },
 		"another":  (*swarm).addKeeper,
+		"another, which cannot call the first": func(s *swarm) *node {
+			k := s.newNode(s.network.Keeper(), netip.AddrPortFrom(keeperIP, 0).String())
+			k.dial = s.dialAllBut(keeperIP, []string{s.keeper.addr})
+			k.run = s.runKeeper(k, s.cluster)
+			return s.start(k)
+		},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)

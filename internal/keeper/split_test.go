@@ -3,110 +3,18 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
-
-func TestOnlyOnePartOfSplitKeepersKeepsItsWork(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{1, 2} {
-		t.Run(fmt.Sprint("parts of ", size), func(t *testing.T) {
-			simtest.Run(t, func(t *testing.T) {
-				s, mended := newSwarmWith(t, settings.DefaultDeadline), new(atomic.Bool)
-				near, far := []*node{s.keeper}, []*node{}
-				for len(near) < size {
-					near = append(near, s.addKeeperAt(keeperIP.Next()))
-				}
-				for range size {
-					far = append(far, s.newNode(s.network.Keeper(), netip.AddrPortFrom(keeperIP, 0).String()))
-				}
-				for _, k := range far {
-					k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-						if !mended.Load() && slices.ContainsFunc(near, func(other *node) bool { return other.addr == addr }) {
-							return nil, syscall.EHOSTUNREACH
-						}
-						return s.dialFrom(keeperIP)(ctx, network, addr)
-					}
-					run := s.runKeeper(k, s.cluster)
-					k.run = func(ctx context.Context, l net.Listener) error { return run(ctx, farSidePort{l, mended}) }
-					s.start(k)
-				}
-				working := func(part []*node) int {
-					return len(slices.DeleteFunc(slices.Clone(part), func(k *node) bool { return !s.isWorking(k) }))
-				}
-				time.Sleep(3 * s.deadline.Grace())
-				for range 4 {
-					if a, b := working(near), working(far); min(a, b) != 0 || max(a, b) != size {
-						t.Fatalf("%d keepers of one part work, and %d of the other", a, b)
-					}
-					time.Sleep(s.deadline.Grace() / 2)
-				}
-				mended.Store(true)
-				time.Sleep(s.deadline.Grace())
-				if working(near)+working(far) != 2*size {
-					t.Error("the keepers have not taken their work back")
-				}
-			})
-		})
-	}
-}
-
-// The first keeper rests, as nobody calls it, and goes on calling the two others.
-func TestOnlyOneOfTwoKeepersThatCanCallNoOtherKeepsItsWork(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		second, third := s.network.Keeper(), s.network.Keeper()
-		s.addHostsForEach(s.keeper.self.ID(), second.ID(), third.ID())
-		addr := netip.AddrPortFrom(keeperIP, 0).String()
-		a, b := s.newNode(second, addr), s.newNode(third, addr)
-		for _, k := range []*node{a, b} {
-			k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-				if addr == s.keeper.addr || addr == a.addr || addr == b.addr {
-					return nil, syscall.EHOSTUNREACH
-				}
-				return s.dialFrom(keeperIP)(ctx, network, addr)
-			}
-			k.run = s.runKeeper(k, s.cluster)
-			s.start(k)
-		}
-		time.Sleep(4 * s.deadline.Grace())
-		for range 4 {
-			if s.isWorking(a) && s.isWorking(b) {
-				t.Fatal("both keepers work, and neither knows of the other's hosts")
-			}
-			time.Sleep(s.deadline.Grace() / 2)
-		}
-	})
-}
-
-// farSidePort hangs up on every caller that is not at keeperIP, until it is opened.
-type farSidePort struct {
-	net.Listener
-	open *atomic.Bool
-}
-
-func (p farSidePort) Accept() (net.Conn, error) {
-	for {
-		conn, err := p.Listener.Accept()
-		if err != nil || p.open.Load() || netip.MustParseAddrPort(conn.RemoteAddr().String()).Addr() == keeperIP {
-			return conn, err
-		}
-		conn.Close()
-	}
-}
 
 // keepersByKey starts keepers until there are count, and returns them with the lowest key first.
 func (s *swarm) keepersByKey(count int) []*node {
@@ -129,14 +37,19 @@ func (s *swarm) refuseCalls(from, to []*node) {
 	}
 	for _, k := range from {
 		k.stop()
-		dial := s.dialFrom(netip.MustParseAddrPort(k.addr).Addr())
-		k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			if slices.Contains(refused, addr) {
-				return nil, syscall.EHOSTUNREACH
-			}
-			return dial(ctx, network, addr)
-		}
+		k.dial = s.dialAllBut(netip.MustParseAddrPort(k.addr).Addr(), refused)
 		s.start(k)
+	}
+}
+
+// dialAllBut returns the dialler of a machine that has no route to some addresses.
+func (s *swarm) dialAllBut(from netip.Addr, refused []string) func(context.Context, string, string) (net.Conn, error) {
+	dial := s.dialFrom(from)
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if slices.Contains(refused, addr) {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return dial(ctx, network, addr)
 	}
 }
 
@@ -148,87 +61,59 @@ func (s *swarm) makeRest(k *node) {
 	}
 }
 
-// bothWork waits for split keepers to settle, and returns an error if then both parts work.
-func (s *swarm) bothWork(a, b []*node) error {
-	time.Sleep(3 * s.deadline.Grace())
-	for range 4 {
-		if slices.ContainsFunc(a, s.isWorking) && slices.ContainsFunc(b, s.isWorking) {
-			return errors.New("both parts work, and one knows nothing of the other's hosts")
-		}
-		time.Sleep(s.deadline.Grace() / 2)
+// splits are ways to break the links between some keepers, all of which still reach etcd and the hosts.
+var splits = map[string]struct {
+	keepers int
+	cut     func(*swarm, []*node)
+}{
+	"two keepers":                     {2, func(s *swarm, k []*node) { s.refuseCalls(k, k) }},
+	"halves (B691)":                   {4, func(s *swarm, k []*node) { s.refuseCalls(k[:2], k[2:]); s.refuseCalls(k[2:], k[:2]) }},
+	"two call nobody (B700)":          {3, func(s *swarm, k []*node) { s.refuseCalls([]*node{k[0], k[2]}, k) }},
+	"halves, one way (B772)":          {4, func(s *swarm, k []*node) { s.refuseCalls(k[:2], k[2:]) }},
+	"one calls nobody, and one rests": {3, func(s *swarm, k []*node) { s.makeRest(k[1]); s.refuseCalls(k[:1], k[1:]) }},
+	"five, one way (B773)":            {5, func(s *swarm, k []*node) { s.refuseCalls(k[:3], k[3:]) }},
+	"one way, and one rests (B773)":   {4, func(s *swarm, k []*node) { s.makeRest(k[2]); s.refuseCalls(k[:2], k[2:]) }},
+	"two relays apart (B776)": {4, func(s *swarm, k []*node) {
+		s.refuseCalls(k[:1], k[2:])
+		s.refuseCalls(k[1:2], k[3:])
+		s.refuseCalls(k[2:3], k[:1])
+		s.refuseCalls(k[3:], k[:2])
+	}},
+	"no keeper can call another": {4, func(s *swarm, k []*node) { s.refuseCalls(k, k) }},
+}
+
+// The group is the first keeper's, and the only free host is the last one's.
+func TestAShelfIsRebuiltHoweverTheKeepersAreSplit(t *testing.T) {
+	t.Parallel()
+	for name, split := range splits {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+			k := s.keepersByKey(split.keepers)
+			f, holders := s.addFileOf(k[0], slices.Clone(k[1:])...)
+			s.addHostOf(k[len(k)-1], slices.Clone(k[:len(k)-1])...)
+			split.cut(s, k)
+			time.Sleep(2 * s.deadline.Grace())
+			if status := s.anyStatus(); !warns(status, "needs etcd to exchange news of hosts") {
+				t.Errorf("status warns: %q", status.Warnings)
+			}
+			holders[0].stop()
+			s.must(s.refilledInTime(f, time.Now(), holders[0]))
+		})
 	}
-	return nil
 }
 
-func TestOnlyOneHalfOfKeepersThatAreSplitOneWayKeepsItsWork(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		k := s.keepersByKey(4)
-		s.refuseCalls(k[:2], k[2:])
-		s.must(s.bothWork(k[:2], k[2:]))
-	})
-}
-
-// The keeper that works is still called, by one that rests.
-func TestAKeeperThatCanCallNoOtherLeavesItsWorkToTheLastThatWorks(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		k := s.keepersByKey(3)
-		s.makeRest(k[2])
-		s.refuseCalls(k[:1], k[1:])
-		s.must(s.bothWork(k[:1], k[1:]))
-	})
-}
-
-func TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		k := s.keepersByKey(5)
-		s.refuseCalls(k[:3], k[3:])
-		knownbug.Shows(t, "B773", s.bothWork(k[:3], k[3:]))
-	})
-}
-
-func TestOnlyOnePartOfFourKeepersKeepsItsWorkWhenOneOfTheUncalledPairRests(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		k := s.keepersByKey(4)
-		s.makeRest(k[3])
-		s.refuseCalls(k[:2], k[2:])
-		knownbug.Shows(t, "B773", s.bothWork(k[:2], k[2:]))
-	})
-}
-
+// B775: a keeper took the proofs that it had not heard of for overdue.
 func TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		k, f := s.keepersByKey(4), s.put(ownGroup)
 		s.awaitIndexed(f)
-		stat := func(k *node) (api.FileReport, error) {
-			return api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), k.peer(), f.cid)
-		}
 		s.refuseCalls(k[:2], k[2:])
 		time.Sleep(2 * time.Duration(s.deadline))
-		if report, err := stat(k[2]); err != nil || report.State != api.FileWhole {
-			t.Fatalf("a keeper that works calls the file %q: %v", report.State, err)
+		for i, keeper := range k {
+			if report, err := api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), keeper.peer(), f.cid); err != nil || report.State != api.FileWhole {
+				t.Errorf("keeper %d calls the file %q: %v", i, report.State, err)
+			}
 		}
-		var wrong error
-		if report, err := stat(k[0]); err == nil && report.State == api.FileUnavailable {
-			wrong = errors.New("it took the proofs that it has not heard of for overdue")
-		}
-		knownbug.Shows(t, "B775", wrong)
-	})
-}
-
-// Two sites have two keepers each, and only one link between them works.
-func TestOnlyOneOfTwoKeepersThatAreTwoRelaysApartKeepsItsWork(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		k := s.keepersByKey(4)
-		s.refuseCalls(k[:1], k[2:])
-		s.refuseCalls(k[1:2], k[3:])
-		s.refuseCalls(k[2:3], k[:1])
-		s.refuseCalls(k[3:], k[:2])
-		knownbug.Shows(t, "B776", s.bothWork(k[:1], k[3:]))
 	})
 }

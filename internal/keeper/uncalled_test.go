@@ -49,20 +49,20 @@ func (s *swarm) addHostsForEach(keepers ...identity.ID) {
 	s.awaitGoodHosts()
 }
 
-func TestAKeeperThatCannotBeCalledLeavesItsHostsToTheOthers(t *testing.T) {
+func TestAKeeperThatCannotBeCalledIsHeardAndWarnedOf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		k, open := s.newSecondKeeper(), new(atomic.Bool)
 		s.startWithClosedPort(k, open)
 		time.Sleep(2 * s.deadline.Grace())
 		s.wantAllHostsGood()
-		if s.isWorking(k) || !warns(s.anyStatus(), "no other keeper can call it") {
-			t.Fatalf("the keeper has kept its work, or status does not say why not: %q", s.anyStatus().Warnings)
+		if !s.isWorking(k) || !warns(s.anyStatus(), "no other keeper can call it") {
+			t.Fatalf("the keeper has given up its work, or status does not warn of it: %q", s.anyStatus().Warnings)
 		}
 		open.Store(true)
 		time.Sleep(s.deadline.Grace())
-		if !s.isWorking(k) {
-			t.Error("the keeper has not taken its work back")
+		if status := s.anyStatus(); warns(status, "needs etcd") {
+			t.Errorf("with the links mended, status warns: %q", status.Warnings)
 		}
 	})
 }
@@ -87,7 +87,7 @@ func (s *swarm) startWithClosedPort(k *node, open *atomic.Bool) {
 	s.start(k)
 }
 
-func TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem(t *testing.T) {
+func TestAKeeperThatIsCutOffFromTwoOthersIsHeardAndWarnedOf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		s.startWithClosedPort(s.newThirdKeeper(new(atomic.Bool)), new(atomic.Bool))
@@ -99,18 +99,18 @@ func TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem(t *testing.T) {
 	})
 }
 
-func TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem(t *testing.T) {
+func TestAKeeperThatCanCallNoOtherWorksAndIsWarnedOf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, mended := newSwarmWith(t, settings.DefaultDeadline), new(atomic.Bool)
 		k := s.start(s.newThirdKeeper(mended))
 		time.Sleep(2 * s.deadline.Grace())
-		if s.isWorking(k) || !warns(s.anyStatus(), "it can call no other keeper") {
-			t.Fatalf("the keeper has kept its work, or status does not say why not: %q", s.anyStatus().Warnings)
+		if !s.isWorking(k) || !warns(s.anyStatus(), "it can call no other keeper") {
+			t.Fatalf("the keeper has given up its work, or status does not warn of it: %q", s.anyStatus().Warnings)
 		}
 		mended.Store(true)
 		time.Sleep(s.deadline.Grace())
-		if !s.isWorking(k) {
-			t.Error("the keeper has not taken its work back")
+		if status := s.anyStatus(); warns(status, "needs etcd") {
+			t.Errorf("with the links mended, status warns: %q", status.Warnings)
 		}
 	})
 }
@@ -126,7 +126,7 @@ func TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled(t *testing.T) {
 			s.startWithClosedPort(s.newNode(self, netip.AddrPortFrom(keeperIP, 0).String()), new(atomic.Bool))
 		}
 		for range 12 {
-			if time.Sleep(s.deadline.Grace() / 4); warns(s.anyStatus(), "it can call no other keeper") {
+			if time.Sleep(s.deadline.Grace() / 4); !s.isWorking(s.keeper) {
 				t.Fatal("the keeper that can be called has given up")
 			}
 		}
@@ -141,7 +141,7 @@ func TestAKeeperDoesNotLeaveItsWorkToOneThatCanMakeNoCalls(t *testing.T) {
 		k.dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EHOSTUNREACH }
 		s.start(k)
 		for range 40 {
-			if time.Sleep(s.deadline.Grace() / 4); warns(s.anyStatus(), "no other keeper can call it") {
+			if time.Sleep(s.deadline.Grace() / 4); !s.isWorking(s.keeper) {
 				t.Fatal("the keeper that can work has given up")
 			}
 		}

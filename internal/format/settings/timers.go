@@ -187,6 +187,9 @@ func (d Deadline) LowRiskRetry() time.Duration { return d.Day() / 6 }
 // The floor lets a session ride out an election.
 func (d Deadline) Session() time.Duration { return max(d.Move(), 2*time.Second).Round(time.Second) }
 
+// History is how long etcd keeps a value that has been replaced. A mirror that is further behind loads afresh.
+func (d Deadline) History() time.Duration { return max(d.Grace(), time.Minute) }
+
 // HeardLately is how recently hosts must have answered for a keeper to be sure that its catalog is
 // the network's. It allows for a ping, and for gossip about it.
 func (d Deadline) HeardLately() time.Duration { return max(4*d.Beat(), 2*time.Second) }

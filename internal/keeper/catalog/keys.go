@@ -22,7 +22,7 @@ const (
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host
 	kindRoll        = "j" // how many hosts have ever joined
-	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
+	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease. Keeper ID, number: a postPart, likewise
 	kindGeneration  = "n" // a generationRecord
 	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
 	kindRevocations = "r" // an identity.Revoked

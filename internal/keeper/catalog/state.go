@@ -42,6 +42,7 @@ type state struct {
 
 	keepers     map[identity.ID]Keeper
 	starts      map[identity.ID][]int64 // see kindStarts
+	posts       map[identity.ID]mirroredPost
 	provedMS    int64
 	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
@@ -69,6 +70,7 @@ func newState() *state {
 		judged:       make(map[group.HostNum]int64),
 		hostNums:     make(map[identity.ID]group.HostNum),
 		keepers:      make(map[identity.ID]Keeper),
+		posts:        make(map[identity.ID]mirroredPost),
 		starts:       make(map[identity.ID][]int64),
 		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
 	}
@@ -121,6 +123,8 @@ func (s *state) applyOne(ch change, n *news) error {
 	kind, name := ch.split()
 	if kind == kindKeeper && len(name) == nodeID {
 		return s.setKeeper(identity.ID([]byte(name)), ch)
+	} else if kind == kindKeeper && len(name) == nodeID+4 {
+		return s.setPostPart(identity.ID([]byte(name)), binary.BigEndian.Uint32([]byte(name[nodeID:])), ch)
 	}
 	if ch.deleted() {
 		return nil // An entry. It stays in memory until the index has its list.

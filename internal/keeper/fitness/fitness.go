@@ -20,7 +20,6 @@ var restTask = &task.Kind{Name: "give up or take back the work", Limit: 1}
 // problem says what keeps the keeper from its work just now, if anything does.
 // Writes to etcd are not here: a session that cannot make them ends.
 func (s *Service) problem(v *view.View) string {
-	blind, callsNoKeeper, splitOff := s.members.Blind(), s.callsNoKeeper(v), s.splitOff(v)
 	diskErr, workErr := s.Catalog.DiskError(), s.Health.WorkError()
 	s.Health.NoteCall(diskErr)
 	switch callErr := s.Health.CallError(); {
@@ -32,16 +31,10 @@ func (s *Service) problem(v *view.View) string {
 		return fmt.Sprintf("its etcd has stopped (%v)", s.memberFailure())
 	case v.Session == 0:
 		return ""
-	case blind || s.Health.CutOff.Load():
+	case s.members.Blind() || s.Health.CutOff.Load():
 		return "it cannot reach many of its hosts, and no prober confirms that they are down"
 	case s.Health.LinkSuspect():
 		return "its own link seems to carry heartbeats and no proofs, as large messages to many hosts get no answer"
-	case s.uncalled(v):
-		return "no other keeper can call it, so its port may be closed or its address wrong"
-	case callsNoKeeper:
-		return "it can call no other keeper, and so knows nothing of their hosts"
-	case splitOff:
-		return "the keepers are split into parts that cannot call each other"
 	case workErr != nil:
 		return fmt.Sprintf("most of its challenges and moves fail (%v)", workErr)
 	case s.load.Lag() > s.Deadline.Grace() && s.othersHaveRoom(v):
@@ -130,4 +123,5 @@ func (s *Service) ReportKeepers(v *view.View, r *api.SwarmReport) {
 	}
 	s.reportAbsent(r)
 	s.reportVotes(v, r)
+	s.reportFailingCalls(v, r)
 }

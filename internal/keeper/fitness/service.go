@@ -3,8 +3,6 @@
 package fitness
 
 import (
-	"time"
-
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -22,14 +20,12 @@ type Service struct {
 	// Member is this keeper's part of etcd, if it has one. It must be set before the first tick.
 	Member *quorum.Node
 
-	absences   absences
-	heardAnyAt time.Time // see [Service.callsNoKeeper]; only ticks use it
-	unsplitAt  time.Time // likewise, for [Service.splitOff]
+	absences absences
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, load *load.Service, members *members.Service) *Service {
-	return &Service{Node: n, load: load, members: members, heardAnyAt: n.Started, unsplitAt: n.Started}
+	return &Service{Node: n, load: load, members: members}
 }
 
 // Register has a server answer this service's calls.

@@ -210,12 +210,15 @@ func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID)
 	return times, nil
 }
 
-// gatherLastProofs asks every keeper. A late one is not worth waiting for if the
+// gatherLastProofs asks every keeper that can be called. A late one is not worth waiting for if the
 // others know of a proof of every slot. But of a new file's proofs only one keeper knows.
 func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.TicketID, n int) []time.Time {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	others := v.Others()
+	others := slices.DeleteFunc(v.Others(), func(other rpc.Peer) bool {
+		failing, _ := s.members.CallsFail(v.Self, other.ID)
+		return failing > s.Deadline.Prompt()
+	})
 	replies := make(chan []int64, len(others)+1)
 	own, _ := s.lastProofs(ctx, rpc.Caller{}, file)
 	replies <- own

@@ -15,8 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Keepers tell each other their hosts' statuses directly. Through etcd, that would be 8,000
-// writes a second at the target.
+// Keepers tell each other their hosts' statuses by direct calls. Only where those fail do they use etcd: see [post].
 var (
 	gossipCall = rpc.Call[time.Duration, gossip]{Path: "/v1/keepers/gossip", From: identity.Keeper, Limit: 64 << 20}
 	gossipTask = &task.Kind{Name: "gossip", Limit: 256}
@@ -41,14 +40,16 @@ type gossip struct {
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
 	Ages        node.Ages                             `cbor:"28,keyasint,omitempty"` // for a listener that has just started
 
-	heard time.Duration // when it came, by the receiver's clock
+	heard time.Duration // when it came, by the receiver's clock; if it came in a post, when it was asked for
 }
 
-// gossip leaves out the good hosts whose status has not changed. Each status changes every beat,
+func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (gossip, error) {
+	return s.gossipSince(since), nil
+}
+
+// gossipSince leaves out the good hosts whose status has not changed. Each status changes every beat,
 // so a keeper that has missed some needs no other way to catch up.
-func (s *Service) gossip(_ context.Context, from rpc.Caller, since time.Duration) (gossip, error) {
-	s.toldUpTo.Store(from.ID, since)
-	s.askedAt.Store(int64(time.Since(s.Started)))
+func (s *Service) gossipSince(since time.Duration) gossip {
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
@@ -74,7 +75,7 @@ func (s *Service) gossip(_ context.Context, from rpc.Caller, since time.Duration
 			g.Statuses = append(g.Statuses, p)
 		}
 	}
-	return g, nil
+	return g
 }
 
 // listenToKeepers asks each other keeper for gossip, about once a beat.
@@ -85,23 +86,15 @@ func (s *Service) listenToKeepers(v *view.View) {
 			last, _ := s.LastGossip(keeper.ID)
 			asked := s.SteadyTime()
 			g, err := node.Ask(ctx, s.Node, s.Deadline.GossipTimeout(), gossipCall, keeper, last.AsOf)
+			s.posts.noteCall(keeper.ID, err)
 			// In this order, since a keeper that has just been added brings the set that names it.
 			if s.trust.HearSet(g.Set); s.Self.Trust().Omits(keeper.ID) {
 				return s.trust.EndSession(ctx, keeper)
 			} else if err != nil {
 				return err
 			}
-			s.LearnAges(g.Ages)
-			current, skew := g.Generation == s.View().Generation.Number, asked-g.Now
-			if current {
-				s.table.hearProved(g.Proved, skew)
-				s.table.hearUnsaved(g.Unsaved, g.DownSinceMS)
-			}
-			if !current || !s.table.hear(keeper.ID, g.Statuses, skew, g.Generation) {
-				g.AsOf = last.AsOf
-			}
-			g.Statuses, g.Proved, g.Ages, g.heard = nil, nil, nil, s.SteadyTime()
-			s.gossiped.Store(keeper.ID, g)
+			g.heard = s.SteadyTime()
+			s.hearGossip(keeper.ID, g, last.AsOf, asked)
 			select {
 			case <-next:
 			case <-ctx.Done():
@@ -109,6 +102,21 @@ func (s *Service) listenToKeepers(v *view.View) {
 			return nil
 		})
 	}
+}
+
+// hearGossip takes in a keeper's answer to a request for what has changed since a time of its own. We asked at a time of ours.
+func (s *Service) hearGossip(from identity.ID, g gossip, since, asked time.Duration) {
+	s.LearnAges(g.Ages)
+	current, skew := g.Generation == s.View().Generation.Number, asked-g.Now
+	if current {
+		s.table.hearProved(g.Proved, skew)
+		s.table.hearUnsaved(g.Unsaved, g.DownSinceMS)
+	}
+	if !current || !s.table.hear(from, g.Statuses, skew, g.Generation) {
+		g.AsOf = since
+	}
+	g.Statuses, g.Proved, g.Ages = nil, nil, nil
+	s.gossiped.Store(from, g)
 }
 
 func (s *Service) gossipEvery() time.Duration {
@@ -129,17 +137,6 @@ func (s *Service) LastGossip(from identity.ID) (gossip, bool) {
 func (s *Service) HeardWithin(from identity.ID, d time.Duration) bool {
 	g, _ := s.LastGossip(from)
 	return s.SteadyTime()-g.heard < d
-}
-
-// HearsUs reports whether another keeper has lately taken in this one's gossip. Each request names the last that it took in.
-func (s *Service) HearsUs(keeper identity.ID, within time.Duration) bool {
-	since, ok := s.toldUpTo.Load(keeper)
-	return ok && (s.SteadyTime()-since.(time.Duration)).Abs() < within
-}
-
-// UnaskedFor returns the time since another keeper asked this one for gossip, or else since it started.
-func (s *Service) UnaskedFor() time.Duration {
-	return time.Since(s.Started) - time.Duration(s.askedAt.Load())
 }
 
 // hear takes in the statuses that a keeper has sent, of those hosts that are indeed that

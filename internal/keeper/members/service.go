@@ -37,9 +37,8 @@ type Service struct {
 	scan     view.Scan
 	silences silences
 	joins    *joinMeter
-	gossiped sync.Map     // by keeper; see [Service.LastGossip]
-	toldUpTo sync.Map     // by keeper; see [Service.HearsUs]
-	askedAt  atomic.Int64 // nanoseconds from the start; see [Service.UnaskedFor]
+	gossiped sync.Map // by keeper; see [Service.LastGossip]
+	posts    posts
 
 	complaints savedComplaints
 
@@ -62,6 +61,7 @@ func New(n *node.Node, deps Deps) *Service {
 		joins: newJoinMeter(n.Deadline),
 	}
 	s.table.init(n.Deadline, n.SteadyTime())
+	s.posts.init()
 	s.loadComplaints()
 	return s
 }
@@ -89,7 +89,8 @@ func (s *Service) Tick(v *view.View) {
 	if s.complaints.taken {
 		s.saveComplaints(v)
 	}
-	if s.listenToKeepers(v); v.Session != 0 {
+	s.listenToKeepers(v)
+	if s.exchangePosts(v); v.Session != 0 {
 		s.pingHosts(v)
 		s.timeSilences(v)
 	}

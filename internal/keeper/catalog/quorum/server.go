@@ -142,7 +142,7 @@ func etcdConfig(cfg Config, d disk, last *fatalErrors) config.ServerConfig {
 		QuotaBackendBytes:       quotaFor(cfg, d),
 		BackendFreelistType:     bolt.FreelistMapType,
 		AutoCompactionMode:      v3compactor.ModePeriodic,
-		AutoCompactionRetention: max(cfg.Deadline.Grace(), time.Minute), // A mirror further behind loads afresh.
+		AutoCompactionRetention: cfg.Deadline.History(),
 
 		MaxTxnOps:            128,
 		MaxRequestBytes:      3 << 19, // A full packing list takes a quarter of this.
