@@ -27,3 +27,6 @@ A second reader found that this fix let one of B561's tests pass with that rule 
 ## Attacked
 By a tester, on real processes. The keeper that had given up its work was restarted; the cut was mended; another keeper was killed; and one, two and then all three keepers were paused for 22 s.
 Each loss was repaired in 8 to 12 s, and no paused keeper gave this reason for resting. But with two such keepers of three, repair stopped: [B700](b700-two-keepers-that-could-call-no-other-both-worked.md).
+
+## Replaced
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.

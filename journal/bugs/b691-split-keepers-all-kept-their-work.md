@@ -27,3 +27,6 @@ Stores and reads went on, and the keepers took their work back once the links we
 By a tester who wrote none of the fix, on real processes. Three keepers that were all apart, and two on a link that kept failing, repaired a loss in 13 and 14 s, of a deadline of 60 (one run each).
 A one-way split of four did not: the pair with the lowest key could not call the other pair, which could call it. No keeper gave up its work, and 5 and 7 of 18 files were still short of a slot after two deadlines.
 With the lowest key in the other pair the repair took 14 s. That is [B772](b772-keepers-split-one-way-into-halves.md). Mixed versions and overload were not tried.
+
+## Replaced
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.

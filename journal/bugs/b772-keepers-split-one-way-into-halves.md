@@ -35,3 +35,6 @@ With one pair's ports closed to everyone else, a new host joined and the loss wa
 
 - If one of the uncalled pair rests, the parts are unequal, and repair stops. That is [B773](b773-keepers-split-one-way-into-unequal-parts.md), which so takes only four keepers.
 - A client that reaches only the pair that rests is told that whole files are `unavailable`. That is [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md). It showed without the fix too, but the fix makes it likelier.
+
+## Replaced
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.

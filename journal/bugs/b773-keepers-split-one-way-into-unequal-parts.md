@@ -1,6 +1,6 @@
 # B773: four or more keepers that are split one way all keep their work, and repair can stop
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by the author of the fix of [B772](b772-keepers-split-one-way-into-halves.md), in a test on fake time. Three keepers of five cannot call the other two, which can call them. All five keep their work,
@@ -18,9 +18,8 @@ That is worse, and takes a simpler fault, so the change was not kept.
 
 B772's rule could be applied to parts of any size, but one stolen key could then make all other keepers rest, by listening and not answering. That was not run.
 
-## Tests
-`TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork` and `TestOnlyOnePartOfFourKeepersKeepsItsWorkWhenOneOfTheUncalledPairRests` in `internal/keeper` are expected failures.
+## Fix
+[Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md). Every keeper that has a session now hears of all hosts and their proofs, whatever the split, and `status` names the links that are broken.
 
-## Known issue
-If most of the working keepers cannot call the rest, which can call them and each other, all keep their work. It takes five keepers, or four if one of those that cannot be called rests. The larger part then cannot use the hosts of the smaller, and a repair that needs one of those waits.
-`status` does not name the links. Let every keeper reach every other keeper's port, or stop the keepers that cannot be called.
+## Tests
+`TestAShelfIsRebuiltHoweverTheKeepersAreSplit` in `internal/keeper`.

@@ -1,6 +1,6 @@
 # B775: a keeper that is split off from the others calls whole files unavailable
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the fix of [B772](b772-keepers-split-one-way-into-halves.md), on real processes with four keepers, 2 of 6 and a deadline of 48 s. One pair's ports were closed to everyone else, so the other pair rested.
@@ -13,12 +13,8 @@ The client asks a second keeper ([B645](b645-stat-said-unavailable-for-a-keepers
 
 B772's fix did not cause it, and should stay. Without it both pairs work, and only the slots on the closed pair's hosts are `suspect`: `stat` said `unavailable` in one run and `repairing` in another. With it, that pair has all the hosts.
 
-## What was tried
-No fix has been tried. Such a keeper could refuse to answer, as one without a session does, or challenge the slots whose proofs seem overdue.
+## Fix
+[Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md). Every keeper that has a session now hears of all hosts and their proofs, whatever the split, and `status` names the links that are broken.
 
 ## Tests
-`TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable` in `internal/keeper` is an expected failure.
-
-## Known issue
-If the keepers are split, and a client reaches only those that cannot call the working ones, `stat` calls whole files `unavailable`, from about a deadline after the split until it is mended.
-The files are still read and repaired. `status` warns of the split, or of overdue proofs. Run `verify`, and open every keeper's port to the others.
+`TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable` in `internal/keeper`.
