@@ -1,6 +1,6 @@
 # B790: a `keeper remove` that is cut off can leave the keeper at work
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the operator's tools, on real processes. A member was paused, and `keeper remove` of it got SIGHUP after 4.5 s, as when a terminal closes. It had printed nothing.
@@ -14,13 +14,11 @@ Left to end, the first run removed the keeper and printed the steps.
 The command writes the folder, and then waits up to three seconds for the removed keeper before it tells any other (`Announce` in `admin/set.go`). A second run looks for the keeper only in the present record.
 And `keeper announce` prints the steps only if that same run has signed the set, as [B384](b384-overrule-unconfirmed-prints-no-steps.md) noted.
 
-## What was tried
-No fix yet. To tell all the keepers at once would narrow the gap. To close it, a second run must announce the folder's set when the swarm has an older one.
+## Fix
+The record lists the change as pending, in the same write that makes it (`admin/change.go`). It stays so until a command has tried to announce it and has printed its result, with the four steps if the members changed.
+The same command can be run again, and any other that changes the folder finishes the change too (`cli/change.go`). If no keeper confirms the set, the command says to run `keeper announce`.
+
+To tell all keepers at once would only have narrowed the gap.
 
 ## Tests
-`TestARemovalThatWasCutOffIsFinishedByRunningItAgain` in `cli` is expected to fail.
-
-## Known issue
-If `keeper remove` is killed, or its terminal closes, before it has printed anything, the folder may have changed while the swarm still takes that keeper's key. A second run then says that there is no such keeper,
-and `status` does not warn. No file is harmed by that alone. Run `holdfast keeper announce`. If the keeper was a member, then take the four steps of the keepers' guide, which that command does not print.
-Nor does a second run of `keeper members`.
+`TestAnyLaterCommandFinishesAChangeOfKeepersThatWasCutOff` in `cli`.

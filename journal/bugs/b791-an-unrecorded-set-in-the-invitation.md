@@ -1,6 +1,6 @@
 # B791: a change of keepers that is killed half-way can take effect unrecorded
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the operator's tools, on real processes. `keeper add` and `keeper remove` were each killed just as they renamed `network.toml`, and `keeper members` showed no change. A new host then joined with the folder's invitation.
@@ -11,13 +11,9 @@ With no kill, or with the command run again before the invitation was used, all 
 `publish` in `admin/network.go` writes the invitation before the record, and takes the change not to have happened until the record is there. But the invitation has the newly signed set, and a host brings that to the keepers.
 The gap is a few writes long, so the kill had to be aimed.
 
-## What was tried
-No fix yet. With the record first, the same kill would leave an old invitation and old `keeper.toml` files, so a later command would have to write those again.
+## Fix
+The record is written first, with a note that the other files are older than it (`publish` in `admin/change.go`). The note is removed once they are all written. A command that changes the folder, and finds the note, first writes them again.
+So no file has a set that the record lacks. A `keeper add` that is killed before the record leaves only a folder with a key that no set names.
 
 ## Tests
-`TestAChangeThatIsNotRecordedIsInNoInvitation` in `admin` is expected to fail.
-
-## Known issue
-If a command that changes the keepers is killed between its last writes, or the last one fails, `invitation.txt` has a set that the folder has no record of. A host that joins with it makes the swarm obey that set.
-Later changes are then refused, and if the members differ, stores and repairs stop. No file is harmed. Run the command again before you hand out the invitation. If it refuses, and no other copy of the folder is in use, run
-`holdfast keeper announce --overrule` and any steps that it prints.
+`TestAChangeThatIsNotRecordedIsInNoInvitation` in `admin`, and `TestAnyLaterCommandFinishesAChangeOfKeepersThatWasCutOff` in `cli`.

@@ -29,10 +29,8 @@ func (n *Network) AddKeeper(addr string) (int, error) {
 	if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
 		return 0, err
 	}
-	if err := n.keeperConfig(i).Save(n.KeeperDir(i)); err != nil {
-		return 0, err
-	}
-	return i, n.publish()
+	n.record = n.record.withPending(func(p *pending) { p.Added = append(p.Added, n.record.Keepers[i]) })
+	return i, n.publish(i)
 }
 
 // Change rewrites the settings in every keeper's folder, and signs the next set if

@@ -33,7 +33,9 @@ type record struct {
 	// Sets are all that this folder has signed or overruled, oldest first. One that the swarm has
 	// and this lacks is from another copy of the folder, unless it has been overruled.
 	Sets      []identity.SignedSet `toml:"sets"`
-	Overruled uint64               `toml:"overruled,omitzero"` // the number of the last such set
+	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set
+	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
+	Pending   *pending             `toml:"pending,omitempty"`
 }
 
 type keeper struct {
@@ -117,16 +119,12 @@ func Open(dir string) (n *Network, err error) {
 	return n, nil
 }
 
-// publish writes what names all the keepers. The record goes last: until it
-// is there, the change has not happened.
-func (n *Network) publish() error {
+// writeInvitations writes the files that tell hosts and readers of the keepers.
+func (n *Network) writeInvitations() error {
 	if err := config.WriteFile(n.InvitationFile(), []byte(n.Invitation().Encode()+"\n")); err != nil {
 		return err
 	}
-	if err := (config.Client{Invitation: n.Invitation()}).Save(n.ReaderConfig()); err != nil {
-		return err
-	}
-	return config.Save(recordFile(n.dir), "A Holdfast network. Its key is beside this file: keep both safe, and a copy too.", n.record)
+	return config.Client{Invitation: n.Invitation()}.Save(n.ReaderConfig())
 }
 
 // Invitation returns what hosts and readers need.

@@ -43,13 +43,6 @@ func (n *Network) currentSet() identity.Set {
 	return set
 }
 
-// MembersChanged reports whether the newest set has other members than the one that it replaced.
-func (n *Network) MembersChanged() bool {
-	last, _ := n.record.Sets[max(len(n.record.Sets)-2, 0)].Open(n.self.Network())
-	set := n.currentSet()
-	return !slices.Equal(set.Keepers[:set.Members], last.Keepers[:last.Members])
-}
-
 // signSet signs the next set, if the last no longer describes the record, which must be valid.
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
@@ -136,13 +129,20 @@ func (n *Network) Overrule(ctx context.Context) error {
 	n.record.Overruled = newest.Set().Number
 	n.signAfter(max(n.record.Overruled, n.SetNumber()))
 	n.record.Sets = slices.Insert(n.record.Sets, len(n.record.Sets)-1, newest.SignedSet()) // to know its keepers' keys again
-	return n.rewrite(n.record)
+	ours, theirs := n.currentSet(), newest.Set()
+	return n.rewrite(n.record.withPending(func(p *pending) {
+		p.Members = p.Members || !slices.Equal(ours.Keepers[:ours.Members], theirs.Keepers[:theirs.Members])
+	}))
 }
 
 // Announce tries until a keeper confirms that hosts have saved the newest set, or
 // ctx ends. Keepers that have just been removed are told too, so that they can
 // pass it on to clients whose configs name no other.
-func (n *Network) Announce(ctx context.Context, removed ...rpc.Peer) error {
+func (n *Network) Announce(ctx context.Context) error {
+	var removed []rpc.Peer
+	for _, r := range n.pendingRemovals() {
+		removed = append(removed, r.Keeper.Peer)
+	}
 	n.announceTo(ctx, helloTimeout, removed)
 	for {
 		err := n.AnnounceOnce(ctx)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -144,16 +142,14 @@ func TestAChangeThatIsNotRecordedIsInNoInvitation(t *testing.T) {
 	n := must(Init(dir, config.DefaultSettings, []string{"a", "b"}, 1))
 	record, aside := recordFile(dir), recordFile(t.TempDir())
 	must(0, os.Rename(record, aside))
-	must(0, os.Mkdir(record, 0o700)) // so that the change stops at its last write
+	must(0, os.Mkdir(record, 0o700)) // so that the record cannot be written
 	if n.RemoveKeeper(1) == nil {
 		t.Fatal("the record was written")
 	}
 	must(0, os.Remove(record))
 	must(0, os.Rename(aside, record))
 
-	var unrecorded error
 	if !must(config.LoadInvitation(n.InvitationFile())).Set.Equal(must(Open(dir)).signedSet()) {
-		unrecorded = errors.New("the invitation has a set that the folder has no record of")
+		t.Error("the invitation has a set that the folder has no record of")
 	}
-	knownbug.Shows(t, "B791", unrecorded)
 }

@@ -25,7 +25,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
-		prepare, before := network.CheckCurrent, network.SetNumber()
+		prepare := network.CheckCurrent
 		if *overrule {
 			prepare = network.Overrule
 		}
@@ -35,7 +35,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		ctx, cancel := withTimeout()
 		defer cancel()
 		unheard, text := network.Announce(ctx), describeKeepers(network)
-		if network.SetNumber() != before && network.MembersChanged() {
+		if network.MembersChanged() {
 			text += reseating // Even if nobody has confirmed: keepers may have taken the set, and a second run signs none.
 		} else if unheard != nil {
 			return unheard
@@ -44,7 +44,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		if unheard != nil {
 			holder = "The folder"
 		}
-		return cmp.Or(printResult(cmd, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network), "announced": unheard == nil},
+		return cmp.Or(printChange(cmd, network, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network), "announced": unheard == nil},
 			"%s has set %d, with these keepers:\n%s", holder, network.SetNumber(), text), unheard)
 	})
 }

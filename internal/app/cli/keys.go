@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"time"
 
@@ -30,7 +29,7 @@ func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []st
 // changeNetwork is [runOnNetwork] for a command that may write to the folder. It locks
 // that before it reads it, or else one of two commands could undo the other.
 func changeNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
-	openAndRun := runOnNetwork(cmd, run).RunE
+	openAndRun := runOnNetwork(cmd, finishingChanges(cmd, run)).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dir := cmd.Flag("dir").Value.String(); admin.Exists(dir) {
 			unlock, err := config.Lock(dir)
@@ -78,19 +77,23 @@ repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
 	}
 	checkCurrent := addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
-		if err := checkCurrent(network); err != nil {
-			return err
-		}
-		i, err := network.AddKeeper(args[0])
-		if err != nil {
-			return err
+		i, cutOff := network.PendingAddition(args[0])
+		if !cutOff {
+			if err := checkCurrent(network); err != nil {
+				return err
+			} else if i, err = network.AddKeeper(args[0]); err != nil {
+				return err
+			}
 		}
 		// The new keeper has the set in its folder, so it will do if no other hears now.
-		if err := network.AnnounceOnce(cmd.Context()); err != nil && !errors.Is(err, admin.ErrNotAnnounced) {
+		if err := announceOnce(cmd, network); err != nil {
 			return err
 		}
-		line := keeperLineOf(network, i)
-		return printResult(cmd, line, "Copy the folder to the keeper's machine, and run:\n  %v\n", line)
+		line, earlier := keeperLineOf(network, i), ""
+		if network.MembersChanged() { // by a command that was cut off
+			earlier = describeChange(network)
+		}
+		return printChange(cmd, network, line, "Copy the folder to the keeper's machine, and run:\n  %v\n%s", line, earlier)
 	})
 }
 

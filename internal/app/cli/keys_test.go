@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -114,36 +112,4 @@ func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestARemovalThatWasCutOffIsFinishedByRunningItAgain(t *testing.T) {
-	dir, listener := t.TempDir(), rpctest.Listen(t)
-	network, err := admin.Init(dir, config.DefaultSettings, []string{listener.Addr().String(), "127.0.0.1:1"}, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	self, err := config.LoadKey(network.KeeperDir(0))
-	if err != nil {
-		t.Fatal(err)
-	}
-	before, keeper := network.Invitation(), rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server
-	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
-		return api.Welcome{Set: before.Set}, nil
-	})
-	api.AnnounceSet.Handle(keeper, func(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
-		_, err := self.Trust().Adopt(set)
-		return rpc.None{}, err
-	})
-	if err := network.RemoveKeeper(1); err != nil { // The first run got this far, and told nobody.
-		t.Fatal(err)
-	}
-
-	root := newRoot()
-	root.SetOut(io.Discard)
-	root.SetArgs([]string{"keeper", "remove", "--dir", dir, "keeper-2"})
-	var unfinished error
-	if err := root.ExecuteContext(t.Context()); !self.Trust().Omits(before.Keepers[1].ID) {
-		unfinished = fmt.Errorf("the swarm still takes the key, after a second run that gave: %v", err)
-	}
-	knownbug.Shows(t, "B790", unfinished)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/app/admin"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func newKeeperRemove() *cobra.Command {
@@ -26,25 +25,25 @@ to do on the keepers' machines. If its key may have been stolen, see the runbook
 	}
 	withTimeout, checkCurrent := addAnnounceTimeout(cmd), addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
-		i, err := network.FindKeeper(args[0])
-		if err != nil {
+		if i, err := network.FindKeeper(args[0]); err != nil {
+			if _, cutOff := network.PendingRemoval(args[0]); !cutOff {
+				return err
+			}
+		} else if err := checkCurrent(network); err != nil {
+			return err
+		} else if err := network.RemoveKeeper(i); err != nil {
 			return err
 		}
-		if err := checkCurrent(network); err != nil {
-			return err
-		}
-		removed := keeperLineOf(network, i)
-		if err := network.RemoveKeeper(i); err != nil {
-			return err
-		}
+		k, _ := network.PendingRemoval(args[0])
+		removed := keeperLine{ID: k.ID, Addr: k.Addr, Dir: k.Dir, Member: k.Member}
 		next := "The others share out its work within seconds, and need no change.\n"
-		if removed.Member {
-			next = describeKeepers(network) + reseating
+		if network.MembersChanged() {
+			next = describeChange(network)
 		}
 		ctx, cancel := withTimeout()
 		defer cancel()
-		unheard := network.Announce(ctx, rpc.Peer{ID: removed.ID, Addr: removed.Addr})
-		if err := printResult(cmd, map[string]any{"removed": removed, "keepers": keeperLines(network), "set": network.SetNumber(), "announced": unheard == nil},
+		unheard := network.Announce(ctx)
+		if err := printChange(cmd, network, map[string]any{"removed": removed, "keepers": keeperLines(network), "set": network.SetNumber(), "announced": unheard == nil},
 			"Removed keeper %v at %s. Stop it, and erase its folder there and here.\n%s", removed.ID, removed.Addr, next); err != nil {
 			return err
 		}
@@ -66,7 +65,6 @@ always the earliest made. Three members survive the loss of one, and five of two
 	}
 	checkCurrent := addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
-		before := network.Members()
 		if len(args) > 0 {
 			count, err := strconv.Atoi(args[0])
 			if err != nil {
@@ -76,16 +74,14 @@ always the earliest made. Three members survive the loss of one, and five of two
 			} else if err := network.SetMembers(count); err != nil {
 				return err
 			}
-			// The keepers have the set in their new settings, so it will do if none hears now.
-			if err := network.AnnounceOnce(cmd.Context()); err != nil && !errors.Is(err, admin.ErrNotAnnounced) {
+		}
+		// The keepers have the set in their new settings, so it will do if none hears now.
+		if len(args) > 0 || network.Pending() {
+			if err := announceOnce(cmd, network); err != nil {
 				return err
 			}
 		}
-		text := describeKeepers(network)
-		if network.Members() != before {
-			text += reseating
-		}
-		return printResult(cmd, map[string]any{"keepers": keeperLines(network)}, "%s", text)
+		return printChange(cmd, network, map[string]any{"keepers": keeperLines(network)}, "%s", describeChange(network))
 	})
 }
 
