@@ -131,7 +131,7 @@ var ErrNoKeeper = &rpc.Error{Code: rpc.Unavailable, Message: "no keeper could an
 // ErrCatalogFull is a keeper's answer to a write while etcd is at its quota.
 var ErrCatalogFull = &rpc.Error{
 	Code: rpc.Unavailable, Cause: "catalog_full",
-	Message: "the keepers' catalog has met etcd's quota, so nothing can be stored or repaired until their admin restarts all members",
+	Message: "the keepers' catalog has met etcd's quota, so nothing can be stored or repaired until they have packed it; if this lasts, their admin must restart all members",
 }
 
 func noKeeper(reason error) error {

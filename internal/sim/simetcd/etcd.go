@@ -25,6 +25,9 @@ const (
 	giveUpTime = 15 * time.Second
 	// watchable is how many changes back a watch may begin. Older ones are compacted.
 	watchable = 1000
+	// alarmDelay is how long the alarm takes to reach all members. Until then etcd applies
+	// some of the writes that it answers with "no space".
+	alarmDelay = 100 * time.Millisecond
 )
 
 // Etcd stands in for etcd and package quorum together. It has one copy of the
@@ -45,6 +48,8 @@ type Etcd struct {
 	lastID   int64
 	siblings uint64
 	full     bool
+	alarmAt  time.Time     // see alarmDelay
+	refused  int           // writes, since it became full
 	changed  chan struct{} // closed at the next write, or change of members
 }
 
@@ -96,7 +101,7 @@ func (e *Etcd) AddMember(ip netip.Addr) *Member {
 func (e *Etcd) SetFull(full bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.full = full
+	e.full, e.alarmAt, e.refused = full, time.Now().Add(alarmDelay), 0
 }
 
 // SetRunning says whether the member takes part. One that stops doing so without

@@ -68,8 +68,13 @@ func (s *store) Txn(ctx context.Context, txn *pb.TxnRequest, _ ...grpc.CallOptio
 	err := s.call(ctx, func(e *Etcd) error {
 		if err := checkTxn(txn); err != nil {
 			return err
-		} else if e.full && puts(txn) {
-			return rpctypes.ErrGRPCNoSpace
+		}
+		var refusal error
+		if e.full && puts(txn) {
+			refusal = rpctypes.ErrGRPCNoSpace
+			if e.refused++; e.refused%2 == 0 || !time.Now().Before(e.alarmAt) {
+				return refusal
+			}
 		}
 		var writes []*pb.RequestOp
 		reply, writes = e.keys.plan(txn)
@@ -83,7 +88,7 @@ func (s *store) Txn(ctx context.Context, txn *pb.TxnRequest, _ ...grpc.CallOptio
 			e.announce()
 		}
 		reply.Header = e.header()
-		return nil
+		return refusal
 	})
 	return reply, err
 }

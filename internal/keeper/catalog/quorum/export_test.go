@@ -18,12 +18,15 @@ func (n *Node) GiveCopy(ctx context.Context) error {
 // SetQuota gives a member a quota that a test can fill.
 func (c *Config) SetQuota(bytes int64) { c.quota = bytes }
 
-// RaiseNoSpace is what etcd does on meeting its quota.
-func (n *Node) RaiseNoSpace(ctx context.Context) error {
+// RaiseNoSpace is what etcd does when a member meets its quota.
+func (n *Node) RaiseNoSpace(ctx context.Context, member int) error {
 	n.mu.Lock()
 	server := n.server
 	n.mu.Unlock()
-	_, err := server.etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: uint64(server.etcd.MemberID())})
+	if server == nil {
+		return errStopped
+	}
+	_, err := server.etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: n.cfg.Members[member].raftID()})
 	return err
 }
 

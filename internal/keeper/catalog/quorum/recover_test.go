@@ -110,22 +110,6 @@ func TestRestartingEveryMemberKeepsWritesUnderANewClusterID(t *testing.T) {
 	}
 }
 
-func TestRestartingEveryMemberLiftsTheAlarmOfAFullCatalog(t *testing.T) {
-	t.Parallel()
-	c := quorumtest.Start(t, 1)
-	l := newLedger(t, c)
-	l.write(1)
-	if err := c.Nodes[0].RaiseNoSpace(t.Context()); err != nil {
-		t.Fatal(err)
-	} else if _, err := l.client.Put(t.Context(), "one more", "value"); !errors.Is(err, rpctypes.ErrNoSpace) {
-		t.Fatalf("a write to a full catalog got %v", err)
-	}
-	c.Stop(0)
-	c.Start(0)
-	l.write(1)
-	l.check(0)
-}
-
 // Packing frees nothing here, as every key is live.
 func TestACatalogThatIsTrulyFullGivesSessionsAfterARestart(t *testing.T) {
 	t.Parallel()

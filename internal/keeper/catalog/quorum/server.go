@@ -62,7 +62,7 @@ type server struct {
 
 	running context.Context
 	cancel  context.CancelFunc
-	inUse   sync.RWMutex // held for reading while the database is being copied
+	inUse   sync.RWMutex // held for reading while the database is being copied, and for writing while it is packed
 
 	steppingDown atomic.Bool
 }
@@ -107,6 +107,7 @@ func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_
 	// These return when stop closes them.
 	go s.peers.Serve(peers.open())
 	go s.clients.Serve(clients.open())
+	go s.watchSpace()
 	if len(cfg.Members) > 1 {
 		go s.watchLeadership()
 	}
