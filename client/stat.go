@@ -64,16 +64,24 @@ func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, Fi
 }
 
 // canRead reports whether the last stripe of the root that a report is on can be read now. That takes k slots.
+// Those that the keeper has found lost are left out, as their damage may lie in other stripes.
 func (c *Client) canRead(ctx context.Context, report FileReport) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
 	defer cancel()
+	lost := func(source api.Source) bool {
+		return slices.ContainsFunc(report.Slots, func(s api.SlotReport) bool {
+			return s.State == "lost" && s.Index == source.Index && s.Host == source.Peer.ID
+		})
+	}
 	for page := c.nextPage(ctx, report.CID, nil); ctx.Err() == nil; {
 		loc, ok := c.takeLocation(ctx, report.CID, &page)
 		if !ok {
 			break
 		} else if entry := loc.Place.Entry; entry.Root != report.Root || entry.Size != report.Size {
 			continue
-		} else if _, err := c.gatherer.Fetch(ctx, loc, io.Discard, lastStripe(report.Size), report.Size); err == nil {
+		}
+		loc.Sources = slices.DeleteFunc(slices.Clone(loc.Sources), lost)
+		if _, err := c.gatherer.Fetch(ctx, loc, io.Discard, lastStripe(report.Size), report.Size); err == nil {
 			return true
 		}
 	}

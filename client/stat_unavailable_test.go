@@ -25,6 +25,13 @@ func TestStatCallsAFileUnavailableOnlyIfItCannotReadIt(t *testing.T) {
 					api.Stat.Handle(k.Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) { return report, nil })
 					api.StatRoot.Handle(k.Server, func(context.Context, rpc.Caller, api.RootRequest) (api.FileReport, error) { return report, nil })
 				}
+				for _, source := range s.stored[cid][0].Sources[entry.Code.K-1:] {
+					report.Slots = append(report.Slots, api.SlotReport{Index: source.Index, Host: source.Peer.ID, State: "lost"})
+				}
+				if got, err := c.Stat(t.Context(), cid); err != nil || got.State != api.FileUnavailable {
+					t.Errorf("only lost slots make up k, and Stat gives %q, %v", got.State, err)
+				}
+				report.Slots = nil
 				for up := testN; up >= entry.Code.K-1; up-- {
 					want := api.FileRepairing
 					if up < entry.Code.K {

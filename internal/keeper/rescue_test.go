@@ -92,9 +92,7 @@ func TestAFileIsNeverCalledLostWhileItsRescueWaitsAndThatOutlastsTheCatalog(t *t
 		s.awaitStatus("the rescue", func(r api.SwarmReport) bool { return r.Files == 2 })
 		time.Sleep(s.deadline.Grace())
 		s.awaitFile(s.f)
-		if report, err := s.client.Stat(t.Context(), s.f.cid); err != nil || report.State != api.FileUnavailable {
-			t.Fatalf("stat says %q, %v", report.State, err)
-		}
+		s.wantDoubtedButReadable(s.f)
 		s.loseCatalog()
 		serving.Store(true)
 		s.awaitWhole(s.f)

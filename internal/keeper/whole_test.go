@@ -110,8 +110,17 @@ func TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves(t *testing.T) {
 			report, _ := s.client.Stat(t.Context(), spoiled.cid)
 			return report.State == api.FileLost
 		})
-		if report, err := s.client.Stat(t.Context(), sound.cid); err != nil || report.State != api.FileUnavailable {
-			t.Errorf("stat says %q of the other, %v", report.State, err)
-		}
+		s.wantDoubtedButReadable(sound)
 	})
+}
+
+// wantDoubtedButReadable checks that the keeper calls a file unavailable, and that stat, which reads it, calls it repairing.
+func (s *swarm) wantDoubtedButReadable(f file) {
+	s.Helper()
+	if report, err := api.Ask(s.Context(), s.client.Keepers(), api.Stat, f.cid); err != nil || report.State != api.FileUnavailable {
+		s.Fatalf("the keeper says %q, %v", report.State, err)
+	}
+	if report, err := s.client.Stat(s.Context(), f.cid); err != nil || report.State != api.FileRepairing {
+		s.Fatalf("stat says %q, %v", report.State, err)
+	}
 }
