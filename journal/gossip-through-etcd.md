@@ -38,6 +38,8 @@ At the default deadline that slows them only beyond 220 bytes a host.
 ## What it gains
 `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` kills a holder under nine splits, and the repair meets its deadline in all. With the old rules removed and no posts, it missed the deadline in seven, in one run.
 
+The first version started its task at every tick, even with nothing to post. The end of a task wakes the keeper, so an idle keeper then ticked four times a second. It showed only because the test of B744, which depends on timing, stopped failing.
+
 ## What it does not do
 - Only gossip goes through etcd. A keeper that cannot be called is no prober for the others, and `stat` may show an earlier `last_proof` for its hosts' slots.
 - A keeper whose port is closed now keeps its hosts and groups. Clients that try it go on to another.

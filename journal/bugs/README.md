@@ -241,7 +241,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B642](b642-host-leave-outlasted-its-timeout.md) | `host leave` outlasted its `--timeout` while keepers came and went | fixed |
 | [B643](b643-untrash-deleted-a-whole-copy.md) | `untrash` deleted the whole copy of a damaged slot | fixed |
 | [B644](b644-a-group-at-k-slots-waited-for-the-grace.md) | in a storm, a group that was down to k slots got only one rebuild within the grace | fixed |
-| [B645](b645-stat-said-unavailable-for-a-keepers-link.md) | `stat` calls a readable file unavailable while a keeper is cut off from its hosts | **partly fixed** |
+| [B645](b645-stat-said-unavailable-for-a-keepers-link.md) | `stat` calls a readable file unavailable while a keeper is cut off from its hosts | fixed |
 | [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
 | [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **partly fixed** |
 | [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
@@ -292,10 +292,10 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
-| [B773](b773-keepers-split-one-way-into-unequal-parts.md) | four or more keepers that are split one way all keep their work, and repair can stop | **open** |
+| [B773](b773-keepers-split-one-way-into-unequal-parts.md) | four or more keepers that are split one way all keep their work, and repair can stop | fixed |
 | [B774](b774-a-host-that-only-resting-keepers-reach.md) | a host that only resting keepers reach cannot be used, and repair can stop | **open** |
-| [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md) | a keeper that is split off from the others calls whole files unavailable | **open** |
-| [B776](b776-keepers-that-are-two-relays-apart.md) | keepers that are two relays apart all keep their work, and repair can stop | **open** |
+| [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md) | a keeper that is split off from the others calls whole files unavailable | fixed |
+| [B776](b776-keepers-that-are-two-relays-apart.md) | keepers that are two relays apart all keep their work, and repair can stop | fixed |
 | [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | fixed |
 | [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | fixed |
 | [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | fixed |
@@ -304,10 +304,11 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | fixed |
 | [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | fixed |
 | [B787](b787-dropped-connections-fail-a-store.md) | after a router forgets a client's connections, its next store fails | **open** |
-| [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | **open** |
-| [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | **open** |
+| [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | fixed |
+| [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | fixed |
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
 | [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | fixed |
 | [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | fixed |
 | [B804](b804-a-raised-k-denied-a-file.md) | after k was raised, an acknowledged file could be `not_found` | fixed |
+| [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |

@@ -54,10 +54,8 @@ type posts struct {
 	mu           sync.Mutex
 	failingSince map[identity.ID]time.Time // the keepers that did not answer our last call
 	read         map[identity.ID]readPost
-
-	// Only the task that posts uses these.
-	answered map[identity.ID]request
-	asking   bool // our post has requests
+	answered     map[identity.ID]request
+	asking       bool // our post has requests
 }
 
 // readPost is what is kept of another keeper's post.
@@ -79,6 +77,17 @@ func (p *posts) noteCall(keeper identity.ID, err error) {
 	} else if p.failingSince[keeper].IsZero() {
 		p.failingSince[keeper] = time.Now()
 	}
+}
+
+// unanswered returns the requests to a keeper that have had no answer, by the keeper that asked. It needs p.mu held.
+func (p *posts) unanswered(self identity.ID) map[identity.ID]request {
+	requests := map[identity.ID]request{}
+	for keeper, read := range p.read {
+		if r, ok := read.requests[self]; ok && r != p.answered[keeper] {
+			requests[keeper] = r
+		}
+	}
+	return requests
 }
 
 // CallsFail reports whether one keeper's calls to another fail, by every path, and for how long they have.
@@ -107,8 +116,9 @@ func (s *Service) exchangePosts(v *view.View) {
 	s.posts.mu.Lock()
 	s.posts.read = read
 	maps.DeleteFunc(s.posts.failingSince, func(id identity.ID, _ time.Time) bool { _, present := read[id]; return !present })
+	due := s.posts.asking || len(s.posts.failingSince) > 0 || len(s.posts.unanswered(v.Self)) > 0
 	s.posts.mu.Unlock()
-	if s.CanWrite(v) {
+	if due && s.CanWrite(v) {
 		s.Tasks.Start(postTask, nil, s.post)
 	}
 }
@@ -150,38 +160,35 @@ func (s *Service) hearAnswer(v *view.View, from identity.ID, p post) {
 	s.hearGossip(from, g, r.Since, r.At)
 }
 
-// post writes this keeper's post, if it has anything to ask, to answer or to take back.
+// post writes this keeper's post, and then waits until it may write the next.
 func (s *Service) post(ctx context.Context) error {
 	v := s.View()
 	p := s.nextPost(v)
-	if len(p.Requests) == 0 && len(p.Answered) == 0 && !s.posts.asking {
-		return nil
-	}
 	message := s.signPost(p)
 	next := time.Now().Add(max(s.load.UpkeepInterval(s.gossipEvery()), postInterval(s.Deadline, len(message), len(v.Keepers))))
 	err := s.Catalog.Post(ctx, message)
+	s.posts.mu.Lock()
 	if s.posts.asking = len(p.Requests) > 0 || err != nil; err == nil {
 		maps.Copy(s.posts.answered, p.Answered)
 	}
+	s.posts.mu.Unlock()
 	pause.For(ctx, time.Until(next)) // After a failure too, which may have written most parts.
 	return err
 }
 
 // nextPost asks each keeper that cannot be called, and answers each request that has had no answer.
 func (s *Service) nextPost(v *view.View) post {
-	p := post{Requests: map[identity.ID]request{}, Answered: map[identity.ID]request{}}
-	var since []time.Duration
 	s.posts.mu.Lock()
+	p := post{Requests: map[identity.ID]request{}, Answered: s.posts.unanswered(v.Self)}
 	for keeper, began := range s.posts.failingSince {
 		last, _ := s.LastGossip(keeper)
 		p.Requests[keeper] = request{Session: v.Session, At: s.SteadyTime(), Since: last.AsOf, Failing: time.Since(began)}
 	}
-	for keeper, read := range s.posts.read {
-		if r, ok := read.requests[v.Self]; ok && r != s.posts.answered[keeper] {
-			p.Answered[keeper], since = r, append(since, r.Since)
-		}
-	}
 	s.posts.mu.Unlock()
+	var since []time.Duration
+	for _, r := range p.Answered {
+		since = append(since, r.Since)
+	}
 	if len(since) > 0 {
 		p.Gossip = new(s.gossipSince(slices.Min(since)))
 	}
