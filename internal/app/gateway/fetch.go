@@ -18,11 +18,16 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		g.fail(w, r, err)
 		return
 	}
-	if format := r.URL.Query().Get("format"); format != "" && format != "raw" {
-		refuse(w, http.StatusBadRequest, client.Usage, "this gateway serves only a file's own bytes: leave out ?format")
+	w.Header().Set("Vary", "Accept")
+	contentType, refusal := contentTypeFor(r)
+	if refusal != 0 {
+		refuse(w, refusal, client.Usage, "this gateway serves only a file's own bytes: ask for no format, or for "+rawType)
 		return
 	}
 	etag := `"` + cid.String() + `"`
+	if contentType == rawType { // A cache must not take one type for the other.
+		etag = `"` + cid.String() + `.raw"`
+	}
 	if hasTag(r.Header.Get("If-None-Match"), etag) {
 		w.Header().Set("ETag", etag)
 		w.Header().Set("Cache-Control", immutable)
@@ -57,7 +62,7 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		refuse(w, part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
 		return
 	}
-	g.send(&download{w: w, etag: etag, part: part, size: file.Size()}, r, file)
+	g.send(&download{w: w, contentType: contentType, etag: etag, part: part, size: file.Size()}, r, file)
 }
 
 func (g *Gateway) send(d *download, r *http.Request, file File) {
@@ -91,11 +96,12 @@ func hasTag(list, etag string) bool {
 
 // download is a response that commits to success only with its first byte.
 type download struct {
-	w     http.ResponseWriter
-	etag  string
-	part  part
-	size  int64
-	begun bool
+	w           http.ResponseWriter
+	contentType string
+	etag        string
+	part        part
+	size        int64
+	begun       bool
 }
 
 func (d *download) begin() {
@@ -105,12 +111,17 @@ func (d *download) begin() {
 	d.begun = true
 	h := d.w.Header()
 	// Anyone's bytes are served from this origin, so no browser may run them.
-	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Type", d.contentType)
+	if d.contentType == rawType {
+		h.Set("Content-Disposition", "attachment")
+	}
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Length", strconv.FormatInt(d.part.to-d.part.from, 10))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("ETag", d.etag)
 	h.Set("Cache-Control", immutable)
+	// With its buffering on, nginx reads nothing for as long as a slow reader takes over a gigabyte.
+	h.Set("X-Accel-Buffering", "no")
 	if d.part.status == http.StatusPartialContent {
 		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.part.from, d.part.to-1, d.size))
 	}

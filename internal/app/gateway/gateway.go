@@ -70,7 +70,7 @@ type Config struct {
 	MaxUploads   int
 	MaxDownloads int
 	Queue        time.Duration // that a request waits for its turn before it is refused; default 5 s
-	Idle         time.Duration // after which a transfer that does not move is ended; default a minute
+	Idle         time.Duration // after which a transfer that does not move may be ended; default a minute
 	Log          *slog.Logger
 
 	// Count, if set, wraps the handlers of the routes "store" and "fetch".
@@ -148,7 +148,8 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	}
 	limitConnections(ctx, server, cap(g.uploads)+cap(g.downloads)+spareConnections)
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(idleListener{l, g.config.Idle}) }()
+	crowded := func() bool { return len(g.downloads) == cap(g.downloads) }
+	go func() { served <- server.Serve(idleListener{l, g.config.Idle, crowded}) }()
 	select {
 	case err := <-served:
 		return err

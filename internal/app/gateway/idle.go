@@ -10,11 +10,16 @@ import (
 // idleTries is how many tries in a row, each a share of the idle time, must send nothing before a write fails.
 const idleTries = 10
 
+// spareTries takes its place while there are turns to spare: an hour by default. A proxy with a large buffer, or
+// a player, stops reading for minutes at a time, and that keeps nobody waiting.
+const spareTries = 60 * idleTries
+
 // idleListener accepts connections whose writes fail once no byte has left for the idle time. One deadline
 // for each write would end slow downloads too: the kernel wakes a writer only when megabytes have left.
 type idleListener struct {
 	net.Listener
-	idle time.Duration
+	idle    time.Duration
+	crowded func() bool // whether every turn to download is taken
 }
 
 func (l idleListener) Accept() (net.Conn, error) {
@@ -22,16 +27,17 @@ func (l idleListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &idleConn{conn, l.idle}, nil
+	return &idleConn{conn, l.idle, l.crowded}, nil
 }
 
 type idleConn struct {
 	net.Conn
-	idle time.Duration
+	idle    time.Duration
+	crowded func() bool
 }
 
 func (c *idleConn) Write(p []byte) (written int, err error) {
-	for still := 0; still < idleTries; {
+	for still := 0; still < idleTries || still < spareTries && !c.crowded(); {
 		_ = c.SetWriteDeadline(time.Now().Add(c.idle / idleTries)) // If it is closed, the write says so.
 		var n int
 		n, err = c.Conn.Write(p[written:])

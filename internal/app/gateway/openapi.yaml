@@ -46,6 +46,7 @@ paths:
   /ipfs/{cid}:
     parameters:
       - {name: cid, in: path, required: true, schema: {$ref: "#/components/schemas/ContentID"}}
+      - {name: format, in: query, description: "Asks for the type application/vnd.ipld.raw, as Accept also can. The bytes are the same.", schema: {enum: [raw]}}
       - name: Range
         in: header
         description: One range of bytes. A request for several gets the whole file.
@@ -61,6 +62,7 @@ paths:
         "304": {description: The caller's copy is good; a content ID never names other bytes.}
         "400": {$ref: "#/components/responses/Usage"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "406": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
         "503": {$ref: "#/components/responses/TryLater"}
     head:
@@ -100,11 +102,12 @@ components:
     File:
       description: The file, or the range that was asked for.
       headers:
-        ETag: {description: The content ID in quotes., schema: {type: string}}
+        ETag: {description: "The content ID in quotes, with .raw after it for that type.", schema: {type: string}}
         Cache-Control: {description: Public and immutable., schema: {type: string}}
         Content-Range: {description: With 206., schema: {type: string}}
       content:
         application/octet-stream: {}
+        application/vnd.ipld.raw: {}
     Usage:
       description: The request is wrong; do not repeat it.
       content: &error

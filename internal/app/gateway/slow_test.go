@@ -27,7 +27,7 @@ func TestOnlyADownloadThatStandsStillIsBrokenOff(t *testing.T) {
 	for pause, whole := range map[time.Duration]bool{50 * time.Second: true, 80 * time.Second: false} {
 		synctest.Test(t, func(t *testing.T) {
 			s, listener := &shelf{}, make(pipes)
-			go New(s, Config{}).Serve(t.Context(), listener)
+			go New(s, Config{MaxDownloads: 1}).Serve(t.Context(), listener)
 			conn, served := net.Pipe()
 			defer conn.Close()
 			listener <- served
