@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,7 +49,8 @@ type download struct {
 	err   error // that makes it pointless to try, or that of the last try
 	tally *tally
 
-	gaveWay bool // in this round, in which it does so only once
+	before  fs.FileInfo // what had its name when the run began, if anything
+	gaveWay bool        // in this round, in which it does so only once
 }
 
 // Run restores items under dir, and writes nothing outside it. Its error is
@@ -84,7 +86,9 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	}
 	// Replaced files are reported before any other, since a path's last line counts in the list that is printed too.
 	var left []*download
-	for _, d := range r.plan(items) {
+	downloads := r.plan(items)
+	failAliases(ctx, root, downloads)
+	for _, d := range downloads {
 		if d.err != nil {
 			finish(d)
 		} else {
@@ -196,8 +200,12 @@ func localName(path string) (string, error) {
 }
 
 func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size int64, had bool, err error) {
-	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace, resumable: true}
-	if size, had = has(ctx, root, d.name, d.CID); had {
+	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace && d.before != nil, resumable: true}
+	if d.before == nil {
+		if _, err := root.Lstat(d.name); err == nil && ctx.Err() == nil { // An interrupted run may not have looked before.
+			return 0, false, errTakenSince
+		}
+	} else if size, had = has(ctx, root, d.name, d.CID); had {
 		_ = root.Remove(p.hiddenName()) // Mostly there is none, but a run that was killed may have left one.
 		d.tally.setSize(size)
 		return size, true, nil
@@ -205,6 +213,8 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 		if _, err := root.Lstat(d.name); err == nil {
 			return 0, false, errInTheWay
 		}
+	} else if info, err := root.Stat(d.name); err == nil && info.IsDir() {
+		return 0, false, errFolderInTheWay // Other paths of the list may lead through it.
 	}
 	err = r.window.through(func() error {
 		file, err := r.find(ctx, d)
@@ -217,8 +227,13 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 		size = file.Size()
 		return p.fetch(ctx, file)
 	})
+	if err == errInTheWay && d.before == nil {
+		err = errTakenSince
+	}
 	return size, false, err
 }
+
+var errFolderInTheWay = errors.New("a folder, or a link to one, has this path, and is left as it is: move it away, or restore into another folder")
 
 var errOutOfTime = rpc.Errorf(rpc.Unavailable, "the time had run out")
 

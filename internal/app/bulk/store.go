@@ -51,6 +51,7 @@ type Store struct {
 	Progress Progress
 
 	reporting sync.Mutex
+	folders   listings // see [Store.CheckSpelling]
 }
 
 type upload struct {
@@ -121,6 +122,10 @@ func (s *Store) excepts(info fs.FileInfo) bool {
 	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
 }
 
+func (s *Store) resemblesExcepted(info fs.FileInfo) bool {
+	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return other != nil && stampOf(info) == stampOf(other) })
+}
+
 // checkStdin refuses standard input that is redirected from one of Except.
 func (s *Store) checkStdin() error {
 	if f, ok := s.Stdin.(*os.File); ok {
@@ -145,6 +150,8 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = rpc.Errorf(rpc.Usage, "there is no such file or folder")
+	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
+		err = s.CheckSpelling(path)
 	}
 	if err == nil && s.excepts(info) {
 		s.Skipped(path)

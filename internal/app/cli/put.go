@@ -60,7 +60,9 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
 			for _, own := range config.ClientFiles(path) {
-				if info, err := os.Stat(own); err == nil {
+				if err := job.CheckSpelling(own); err != nil {
+					return err
+				} else if info, err := os.Stat(own); err == nil {
 					job.Except = append(job.Except, info)
 				}
 			}
@@ -75,8 +77,10 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 	job.Except = append(job.Except, stdout)
 	var list *bulk.ListFile
 	if listPath != "" {
-		var err error
-		if list, err = bulk.OpenListFile(listPath); err != nil {
+		err := job.CheckSpelling(listPath)
+		if err != nil {
+			return err
+		} else if list, err = bulk.OpenListFile(listPath); err != nil {
 			return err
 		}
 		defer list.Close()
