@@ -152,7 +152,9 @@ func TestASeatNeedsIPv4(t *testing.T) {
 		d.awaitListed(rpc.Peer{Addr: hostPortAt(hostIPv4), Alt: hostPortAt(hostIPv6)})
 		time.Sleep(d.deadline.Grace())
 		heal := d.block(hostIPv4)
+		both := d.claims.Swap(nat.Address{Addr: hostPortAt(hostIPv6)})
 		time.Sleep(d.deadline.Grace() / 2)
+		d.claims.Store(both)
 		heal()
 		d.wantSeatKept()
 

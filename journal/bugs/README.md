@@ -284,7 +284,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B760](b760-dropped-connections-held-up-a-read.md) | after a router forgot a client's connections, a read waited six minutes and failed | fixed |
 | [B761](b761-a-long-list-could-not-be-looked-up-on-a-slow-link.md) | on a slow link, `verify` of a long list said that no keeper could answer | fixed |
 | [B762](b762-a-slow-link-had-duplicates-stored-again.md) | on a slow link, files that the swarm had were stored again | fixed |
-| [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | **open** |
+| [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | fixed |
 | [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md) | a restore crowded a slow link whose router has a short queue | fixed |
 | [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md) | once the keepers answer 50 ms slower, files on silent hosts stop a restore again | fixed |
 | [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a busy link, or with a paused keeper, crowds a slow link to its end | **open** |
@@ -309,6 +309,11 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |
 | [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | fixed |
 | [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | fixed |
+| [B801](b801-hosts-were-listed-under-ipv6-alone.md) | hosts with IPv4 and IPv6 were listed under IPv6 alone | fixed |
+| [B803](b803-a-restore-merged-two-names.md) | a restore exited 0 with one file for two names | fixed |
 | [B804](b804-a-raised-k-denied-a-file.md) | after k was raised, an acknowledged file could be `not_found` | fixed |
+| [B809](b809-nginx-cut-off-a-slow-download.md) | a slow download through nginx was cut off | fixed |
+| [B810](b810-ipfs-formats-and-upnp-error-729.md) | the gateway ignored IPFS's formats, and a host gave up at UPnP's error 729 | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
+| [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
