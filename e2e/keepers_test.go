@@ -20,8 +20,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
-func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
-
 func TestTheKeepersGuide(t *testing.T) {
 	t.Parallel()
 	needTools(t, "curl")

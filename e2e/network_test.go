@@ -40,6 +40,8 @@ func freePorts(count int) int {
 	}
 }
 
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
 // start runs a node until the test ends, or stop is called.
 func start(t *testing.T, role, dir string, flags ...string) (stop func()) {
 	t.Helper()

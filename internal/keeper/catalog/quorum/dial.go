@@ -110,9 +110,9 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
-	if errors.As(err, new(rpc.OldPeerError)) && l.cfg.Log != nil {
+	if errors.As(err, new(rpc.OldPeerError)) {
 		l.warnOfVersion.Do(func() {
-			l.cfg.Log.Error("cannot use a member's catalog; upgrade all keepers together", "keeper", m.Peer.Addr, "error", err)
+			l.cfg.logger().Error("cannot use a member's catalog; upgrade all keepers together", "keeper", m.Peer.Addr, "error", err)
 		})
 	}
 	if err != nil {
