@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -185,5 +186,21 @@ func TestAnInvitedHostInAGuestsSeatTakesOverFromAStandIn(t *testing.T) {
 			stays = errors.New("three invited hosts have seats, and a guest still has the first")
 		}
 		knownbug.Shows(t, "B825", stays)
+	})
+}
+
+func TestAGroupWithAStandInTakesNoCommitAndGivesNoTicket(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newClosedSwarm(t)
+		f, offer := s.offer(random(1000))
+		s.upload(f, offer.Ticket, offer.Hosts, 0, 1, 2, 3)
+		s.revokeInvitation(2, firstInvitation)
+		s.awaitWarning("0 invited hosts")
+		if reply, err := api.Commit.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer.ID); reply.Stored || !strings.Contains(fmt.Sprint(err), "its hosts changed") {
+			t.Errorf("the commit gave %+v, %v", reply, err)
+		}
+		if reply := s.offerAgain(f); reply.Hosts != nil {
+			t.Error("it gave another ticket")
+		}
 	})
 }

@@ -120,3 +120,14 @@ func TestNewInvitedHostsAreLimitedOnlyBesideOlderInvitedOnes(t *testing.T) {
 		}
 	}
 }
+
+// The older hosts may have only n−k seats, so they cannot be owed more.
+func TestTwoNewInvitationsBesideAnOldOneStopNoStore(t *testing.T) {
+	hosts := closed(0, 200, 4, 4)
+	for i := 200; i < len(hosts); i++ {
+		hosts[i].Newcomer = true
+	}
+	if filled := len(drawGroups(code, hosts)); filled != drawn {
+		t.Errorf("%d groups were filled under %+v", filled, Guarded(code, hosts))
+	}
+}

@@ -80,7 +80,9 @@ func (s *Service) misplaced(v *view.View) (needs []seats.Need) {
 	}
 	for _, id := range found.withStandIns {
 		if rec, ok := s.Catalog.Group(id); ok {
-			needs = append(needs, v.Swarm.Replacements(rec, seats.Needs(rec, v.Holder))...)
+			// Holes that nobody can fill must not keep a stand-in in its seat.
+			others := slices.DeleteFunc(seats.Needs(rec, v.Holder), func(n seats.Need) bool { return n.Reason == seats.Holed && s.awaitsReadableFile(n) })
+			needs = append(needs, v.Swarm.Replacements(rec, others)...)
 		}
 	}
 	for _, id := range found.crowded {

@@ -57,7 +57,7 @@ type Move struct {
 	// Limit is how long the host may take, whatever progress it reports.
 	Limit time.Duration
 
-	standsIn bool      // the host is a guest, and the seat is for invited hosts
+	toGuest  bool      // the host is a guest, and the seat is for invited hosts
 	released bool      // the host has finished its part
 	lowRisk  bool      // no acknowledged slot depends on the move
 	due      time.Time // the end of the move's turn
@@ -68,11 +68,12 @@ type Move struct {
 
 // Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,
 // or if a lost holder has come back with only holes to fill. Nor does a guest stand in for a good shelf.
+// A stand-in is replaced whatever holes it reports.
 func (mv *Move) Meets(now seats.Need) bool {
-	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.standsIn && !lacksSlots(now) {
+	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.toGuest && !lacksSlots(now) {
 		return false
 	}
-	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder)
+	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder || mv.StandIn)
 }
 
 // rebuilder is what the planner knows of one host's capacity for rebuilds, and of its failures.

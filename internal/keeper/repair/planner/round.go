@@ -144,7 +144,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	}
 	turn := r.turn(need, rec)
 	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
-	mv.standsIn = mv.To != mv.Holder && !r.host(mv.To).MaySit(rec.Code, need.Shelf.Index)
+	mv.toGuest = mv.To != mv.Holder && !r.host(mv.To).MaySit(rec.Code, need.Shelf.Index)
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)
 	if lastSources && beside {
 		mv.Limit = turn

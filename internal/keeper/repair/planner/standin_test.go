@@ -137,3 +137,12 @@ func TestAStandInIsReplacedOnlyByAProperHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandInCannotCancelItsReplacementByReportingHoles(t *testing.T) {
+	w := newClosedWorld(1)
+	w.invite(1, guest)
+	moves, _ := w.Dispatch(w.now, w.swarm(), w.swarm().Replacements(w.groups[group.ID{}], nil))
+	if len(moves) != 1 || !moves[0].Meets(w.need(0, seats.Holed)) {
+		t.Errorf("the moves are %+v", moves)
+	}
+}
