@@ -30,6 +30,9 @@ The limit alone does not stop the holder of a leaked invitation, who can bring g
 Beside two invitations of four hosts, 1,000 hosts of one invitation and 100 guests then get 16 seats together. That is only a preference. Beside two invitations of one host, they get 22, since
 we would not refuse a store that the stated rule allows (`TestWhatOneInvitationGetsOfAGroup`).
 
+The first version owed the older hosts their seats without regard to this limit. Beside one old invitation, two new ones then had to fill 8 seats and were allowed 4 as newcomers, which would have
+stopped stores for a day (`TestTwoNewInvitationsBesideAnOldOneStopNoStore`).
+
 At 12 of 16, three invitations with four seats each could never fill 14 invited seats. There the limit begins with the fourth invitation.
 
 ## Stand-ins
@@ -63,6 +66,12 @@ one invitation no time to notice a leak.
 
 This has two costs. No host is set apart during a network's first day, where founders used to be. And if all but k−1 older holders are cut off for a grace, new hosts can take whole files.
 In an open network those are anyone's. In a closed one they need a leaked invitation.
+
+## A keeper that reports false proofs
+Invited seats keep a stolen key from taking files, but while it is in the set it looks after a share of the hosts. It could call them all good until churn had emptied their groups.
+So in each period the other keepers challenge 1% of its shelves between them (`audit/spotcheck.go`). If each challenged 1%, ten keepers would do 9% more proofs; shared, it is 1% however many they are.
+A loss that a spot check finds is recorded, and that host is checked again in every beat until it passes. A host that does not answer loses nothing, since one keeper's path to it may be at fault.
+After a deadline of that, `status` names its keeper. The admin must then remove the key, and `status` shows the warning only when the keeper that made the check answers it.
 
 ## Admission
 A guest's link and disk are its own word, and it may not rebuild two thirds of the shelves.

@@ -20,8 +20,9 @@ type hostAudit struct {
 	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their steady times in milliseconds
 }
 
-// Tick starts the challenges, checks of complaints and routine probes that are due.
+// Tick starts the challenges, checks of complaints, routine probes and spot checks that are due.
 func (s *Service) Tick(v *view.View) {
+	s.startSpotChecks(v)
 	for h := range s.members.Own() {
 		s.hosts.With(h.Monitor, func(a *hostAudit) {
 			h.Record = h.Status.Unrecorded.With(h.Record)

@@ -32,6 +32,8 @@
 // [Service.RecordLoss] marks a lost shelf in the catalog, where package repair finds it. A
 // host that is silent, or slow under the load of repairs, is not blamed for a stall.
 //
+// Keepers also challenge a few of each other's shelves (spotcheck.go).
+//
 // # Reads
 //
 // A host may pass every challenge and still fail its readers. Anyone can complain of that

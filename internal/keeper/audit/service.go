@@ -19,11 +19,12 @@ type Service struct {
 	groups  *groups.Service
 	members *members.Service
 
-	hosts    members.PerHost[hostAudit]
-	limit    complaintLimit
-	linkTest linkTest
-	checked  recent.Times[hostComplaint] // when each last had a verdict
-	checking sync.Map                    // the shelves whose complaints are being checked now
+	hosts      members.PerHost[hostAudit]
+	limit      complaintLimit
+	linkTest   linkTest
+	spotChecks spotChecks
+	checked    recent.Times[hostComplaint] // when each last had a verdict
+	checking   sync.Map                    // the shelves whose complaints are being checked now
 }
 
 // New returns the service. It starts nothing.

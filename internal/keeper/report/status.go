@@ -87,6 +87,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportStrays(v, &r)
 	audit.ReportDisputed(v, &r)
 	s.audit.ReportComplaints(v, &r)
+	s.audit.ReportSpotChecks(v, &r)
 	s.reportBans(v, &r)
 	s.reportGone(v, &r)
 	reportIPv6Only(v, &r)
