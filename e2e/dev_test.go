@@ -34,6 +34,19 @@ func TestDevResumesItsSwarmWithNewFlags(t *testing.T) {
 	}
 }
 
+// B811: dev waited for ever for a full swarm to take stores.
+func TestDevResumesASwarmThatIsFull(t *testing.T) {
+	t.Parallel()
+	old, f := startDev(t, swarm.Options{Hosts: 5, K: 2, N: 4, Deadline: time.Minute}), load.NewFile(12, 32<<20)
+	check(t, load.NewGateway(old.Gateway).Store(t.Context(), f))
+	check(t, old.Close())
+
+	d := startDev(t, swarm.Options{Dir: old.Dir, Link: 200e3})
+	if got := want(t, done, "status", "--json", "--config", d.Config); !strings.Contains(got.stdout.String(), `"full":true`) {
+		t.Error(got)
+	}
+}
+
 func TestEveryNodeComesBackFromItsArgv(t *testing.T) {
 	t.Parallel()
 	d, files := startDev(t, swarm.Options{Hosts: 4, K: 2, N: 4, Deadline: time.Minute}), someFiles(11, 100<<10, 1000)

@@ -388,6 +388,8 @@ type SwarmReport struct {
 	Warnings          []string     `json:"warnings,omitempty" cbor:"21,keyasint"`
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
 
+	Full bool `json:"full" cbor:"120,keyasint"` // stores are refused, and only because the swarm could not hold more or heal it in time
+
 	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
 	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // the wait lasts until hosts come back, or the admin runs end-wait
 	CatalogLost  bool `json:"catalog_lost" cbor:"90,keyasint"`  // at some time, so an unknown file is unavailable for good

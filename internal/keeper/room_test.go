@@ -55,7 +55,7 @@ func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 		if status.SlotsLost > 0 {
 			t.Errorf("a deadline after a host has left, %d slots are lost", status.SlotsLost)
 		}
-		if status.Storing || !slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "room") }) {
+		if status.Storing || !status.Full || !slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "room") }) {
 			t.Errorf("status does not say that the swarm is full: %q", status.Warnings)
 		}
 	})

@@ -12,7 +12,8 @@ func newDev() *cobra.Command {
 		Short: "Run a whole swarm on this machine",
 		Long: `Run a whole swarm on this machine: keepers, hosts and a gateway, a process each.
 
-Once it can take stores, DIR/swarm.json lists them. A node that dies stays dead.
+Once it can take stores, or is too full to, DIR/swarm.json lists them.
+A node that dies stays dead.
 Run on the same DIR again, it resumes that swarm, changed by any flags given.`,
 		Example: "  holdfast dev --dir swarm --deadline 1m",
 		Args:    cobra.NoArgs,

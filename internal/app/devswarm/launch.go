@@ -164,7 +164,7 @@ func (w *watch) shortfall(report api.SwarmReport) error {
 		return fmt.Errorf("%d hosts have not joined, such as %s", len(absent), absent[0].Dir)
 	case !report.Complete && w.founded && w.mayFound():
 		return errors.New("it is still hearing its hosts")
-	case !report.Storing && w.Hosts >= w.Settings.N:
+	case !report.Storing && !report.Full && w.Hosts >= w.Settings.N:
 		return fmt.Errorf("it takes no stores yet %q", report.Warnings)
 	}
 	return nil

@@ -62,7 +62,7 @@ type swarm struct {
 	gateway        *Node
 }
 
-// Run starts or resumes the swarm in dir. Once it can take stores, Run writes
+// Run starts or resumes the swarm in dir. Once it can take stores, or is too full to, Run writes
 // swarm.json there and calls ready. It stops the swarm when ctx ends.
 func Run(ctx context.Context, dir string, o Options, log *slog.Logger, ready func(Listing)) (err error) {
 	if err := o.validate(); err != nil {

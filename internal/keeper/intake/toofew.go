@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -46,6 +47,12 @@ func (s *Service) TooFewHosts(v *view.View, room int64) error {
 		return s.tooFewOutsideInvitation(v, w)
 	}
 	return s.busy(why)
+}
+
+// EnoughHostsButForRoom is [Service.EnoughHosts] as if every host had room.
+func (s *Service) EnoughHostsButForRoom(v *view.View) bool {
+	_, worst := s.draw(v, placement.Key{}, constraints{room: math.MinInt64})
+	return worst != unusableHost
 }
 
 // tooFewOutsideInvitation returns the refusal of a store that would give one invitation too many seats.

@@ -41,7 +41,7 @@ func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Swa
 func (s *Service) lastStatus(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
 	caughtUp, complete := s.CatchUpAndKnowsAll(ctx)
 	r, err := s.latestReport(complete)
-	if r.Storing = r.Storing && caughtUp; err == nil && !caughtUp && s.View().Session != 0 {
+	if r.Storing, r.Full = r.Storing && caughtUp, r.Full && caughtUp; err == nil && !caughtUp && s.View().Session != 0 {
 		warning := fmt.Sprintf("keeper %s gets no answer from a quorum of the members, so it can store and repair nothing", s.Addr)
 		r.Warnings = slices.Concat([]string{warning}, r.Warnings)
 	}
@@ -110,6 +110,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, intake.ErrRival.Error())
 	}
 	r.Storing = r.Storing && s.CanWrite(v)
+	r.Full = !r.Storing && s.CanWrite(v) && !v.RivalMayDeny() && !s.load.Behind(v.ProofLag) && s.intake.EnoughHostsButForRoom(v)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)
 	s.reportLostLists(v, &r)
