@@ -26,6 +26,7 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	h.proofs.Add(1)
 	defer h.proofs.Add(-1)
 	strict := c.Strict && from.Role == identity.Keeper
+	wantsFingerprint := c.Fingerprint != slot.Seed{} && from.Role == identity.Keeper
 	sh, err := h.store.Get(c.Shelf)
 	if strict && disk.IsBroken(err) {
 		return api.Answer{}, errMayHaveSlot
@@ -47,17 +48,21 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 		}
 		return ctx.Err()
 	}
-	_, err = sh.Head()
-	if err := admit(noSlot, err); err != nil {
+	head, headErr := sh.Head()
+	if err := admit(noSlot, headErr); err != nil {
 		return api.Answer{}, err
 	}
 	answer := api.Answer{Proofs: make([][]byte, len(c.Offsets))}
+	proved := make([]*slot.Stored, len(c.Offsets))
 	for i, offset := range c.Offsets {
-		answer.Proofs[i], err = proveSlot(sh, c, offset)
+		var stored *slot.Stored
+		stored, answer.Proofs[i], err = proveSlot(sh, c, offset)
 		if refused := admit(offset, err); refused != nil {
 			return api.Answer{}, refused
 		} else if strict && err != nil && !sh.Lacks(offset) {
 			return api.Answer{}, errMayHaveSlot
+		} else if err == nil && wantsFingerprint {
+			proved[i] = stored
 		}
 	}
 	if c.List {
@@ -67,9 +72,9 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 		}
 		answer.List = group.ProveList(list, c.Seed)
 	}
-	if c.Fingerprint != (slot.Seed{}) && from.Role == identity.Keeper {
-		if answer.Fingerprint, err = h.fingerprint(ctx, sh, c); err != nil && !shelf.IsLoss(err) {
-			return api.Answer{}, refusal(err)
+	if wantsFingerprint && headErr == nil && !slices.Contains(proved, nil) {
+		if answer.Fingerprint, err = h.fingerprint(ctx, c, head, proved); err != nil {
+			return api.Answer{}, err
 		}
 	}
 	return answer, nil
@@ -92,14 +97,14 @@ func farApart(offsets []int64) bool {
 	return n > 0 && offsets[n-1]-offsets[0] >= int64(n-1)*readAhead
 }
 
-func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64) ([]byte, error) {
+func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64) (*slot.Stored, []byte, error) {
 	stored, err := sh.Keep(offset)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	proof, err := stored.Prove(c.Seed, offset)
 	if err == nil && c.Abridged {
 		proof = slot.Abridge(stored.Entry, stored.Index, proof)
 	}
-	return proof, err
+	return stored, proof, err
 }

@@ -13,28 +13,30 @@ import (
 // all n blocks add up the bytes of each symbol with the same factors, over any number of stripes,
 // their sums are again the n blocks of a very short stripe. Those sums are the fingerprints.
 //
-// A byte's factor is the product of three random ones: for its stripe, for its chunk of the symbol,
-// and for its position in the chunk. An error in the encoding is thus a non-zero polynomial of degree
-// three in the factors, which vanishes for at most 3 in 256 of their choices (Schwartz and Zippel).
+// A byte's factor is the product of four random ones: for its stripe, for its chunk of the symbol, for its
+// vector in the chunk, and for its place in the vector. An error in the encoding is thus a non-zero polynomial
+// of degree four in the factors, which vanishes for at most 4 in 256 of their choices (Schwartz and Zippel).
 // The blocks must be fixed before the factors are known.
 
 const (
 	// fingerprintRounds have independent factors, so a wrong encoding passes with odds of at most
-	// (3/256)^8, which is under 2^-51.
+	// (4/256)^8, which is 2^-48.
 	fingerprintRounds = 8
 	// FingerprintRun is the most blocks that are added at a time. One call of the kernel takes them all.
-	FingerprintRun = tileSide
+	FingerprintRun = 8
+	// fingerprintChunk is the bytes that share a factor within a symbol. Shorter chunks spend their time on calls.
+	fingerprintChunk = 512
 )
 
 // FingerprintSize returns the length of a fingerprint.
 func (c Code) FingerprintSize() int { return c.Symbols() * fingerprintRounds }
 
 // Fingerprinter makes the fingerprint of the blocks that have one index. Between calls it holds
-// 512 bytes for each symbol of a block.
+// at most 4 KiB for each symbol of a block.
 type Fingerprinter struct {
 	code    Code
 	factors *rand.ChaCha8
-	sums    matrix // a chunk for each byte of the fingerprint
+	sums    matrix // for each byte of the fingerprint, a chunk as long as the longest so far
 }
 
 // NewFingerprinter returns a fingerprinter whose factors follow from seed.
@@ -51,30 +53,52 @@ func (f *Fingerprinter) Add(run [][]byte) error {
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	w.temps = resize(w.temps, fingerprintRounds*len(run[0]))
-	w.symbols = slices.AppendSeq(w.symbols[:0], slices.Chunk(w.temps, len(run[0])))
-	if err := newKernel(f.draw(len(run))).apply(w.symbols, run); err != nil {
-		return err
+	products := slices.Repeat(run[:1], fingerprintRounds) // A lone block needs no factor: those of its chunks are new too.
+	if len(run) > 1 {
+		products = w.blocks(fingerprintRounds, len(run[0]))
+		if err := newKernel(f.draw(len(run))).apply(products, run); err != nil {
+			return err
+		}
 	}
-	var lib reedsolomon.LowLevel
-	for round, factors := range f.draw(len(run[0]) / symbols / symbolAlign) {
-		rest := w.symbols[round]
+	size := len(run[0]) / symbols
+	f.widen(min(size, fingerprintChunk))
+	for round, factors := range f.draw((size + fingerprintChunk - 1) / fingerprintChunk) {
 		for symbol := range symbols {
-			for _, factor := range factors {
-				lib.GalMulSliceXor(factor, rest[:symbolAlign], f.sums[symbol*fingerprintRounds+round])
-				rest = rest[symbolAlign:]
-			}
+			addParts(f.sums[symbol*fingerprintRounds+round], products[round][symbol*size:][:size], fingerprintChunk, factors)
 		}
 	}
 	return nil
 }
 
+// widen makes the sums at least so long.
+func (f *Fingerprinter) widen(length int) {
+	if len(f.sums[0]) < length {
+		wider := newMatrix(len(f.sums), length)
+		for i, sum := range f.sums {
+			copy(wider[i], sum)
+		}
+		f.sums = wider
+	}
+}
+
+// addParts cuts b into parts of some length, and adds each to sum times its factor.
+func addParts(sum, b []byte, length int, factors []byte) {
+	var lib reedsolomon.LowLevel
+	for i, factor := range factors {
+		part := b[i*length : min((i+1)*length, len(b))]
+		lib.GalMulSliceXor(factor, part, sum[:len(part)])
+	}
+}
+
 // Sum returns the fingerprint. Call it once, after the last Add.
 func (f *Fingerprinter) Sum() []byte {
-	fingerprint, factors := make([]byte, len(f.sums)), f.draw(symbolAlign)
+	fingerprint, vector := make([]byte, len(f.sums)), make([]byte, symbolAlign)
+	ofVectors, ofBytes := f.draw(len(f.sums[0])/symbolAlign), f.draw(symbolAlign)
 	for i, chunk := range f.sums {
-		for at, factor := range factors[i%fingerprintRounds] {
-			fingerprint[i] ^= mul(factor, chunk[at])
+		clear(vector)
+		addParts(vector, chunk, symbolAlign, ofVectors[i%fingerprintRounds])
+		for at, factor := range ofBytes[i%fingerprintRounds] {
+			fingerprint[i] ^= mul(factor, vector[at])
 		}
 	}
 	return fingerprint

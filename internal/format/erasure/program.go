@@ -1,6 +1,9 @@
 package erasure
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // program is a series of matrix products that makes some blocks of a stripe
 // from others. It is worked out once, and then serves stripes of any size from
@@ -40,6 +43,13 @@ type workspace struct {
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// blocks returns the workspace's memory as some blocks that may hold anything.
+func (w *workspace) blocks(count, size int) [][]byte {
+	w.temps = resize(w.temps, count*size)
+	w.symbols = slices.AppendSeq(w.symbols[:0], slices.Chunk(w.temps, size))
+	return w.symbols
+}
 
 // run reads and writes the blocks that p names, whose symbols have size bytes.
 func (p *program) run(blocks [][]byte, size int) error {

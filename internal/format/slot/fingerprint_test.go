@@ -72,7 +72,8 @@ func TestFingerprintsAgreeOnlyIfEverySlotIsRight(t *testing.T) {
 		wantRefused("in two files", &files[0].block(1, 0)[0], &files[4].block(1, 0)[0])
 		wantRefused("in two runs", &first[0], &files[2].block(1, erasure.FingerprintRun)[0])
 		wantRefused("in two stripes", &first[0], &files[2].block(1, 1)[0])
-		wantRefused("in two chunks", &first[0], &first[64])
+		wantRefused("in two chunks", &first[0], &first[512])
+		wantRefused("in two vectors", &first[0], &first[64])
 		wantRefused("in two bytes", &first[0], &first[1])
 	}
 }
