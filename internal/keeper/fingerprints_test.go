@@ -43,32 +43,50 @@ func (s *swarm) putUnchecked(encoded rogue.Encoded) error {
 }
 
 // B16: such a file was acknowledged, and might never be read again.
-func TestAWronglyEncodedFileIsNeverSaidToBeStored(t *testing.T) {
+func TestAWronglyEncodedFileIsRefusedAndNoHostIsBlamed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		var refused []rogue.Encoded
 		for _, size := range []int64{1, 5000, ownGroup} {
 			for _, firstWrong := range []int{0, s.code.K, s.code.N - 1} {
 				encoded := s.pack(load.NewFile(1, size)).Falsify(firstWrong)
 				if err := s.putUnchecked(encoded); !errors.Is(err, rogue.ErrMismatch) {
 					t.Fatalf("%d bytes with wrong slots from %d on: %v", size, firstWrong, err)
 				}
-				refused = append(refused, encoded)
 			}
 		}
-
-		// Hosts keep what they have proved, so the files are listed. A second offer must not count on that.
-		s.awaitStatus("the refused files to be listed", func(r api.SwarmReport) bool { return r.Files == int64(len(refused)) })
-		for _, encoded := range refused {
-			offer := api.OfferRequest{Files: []slot.Entry{encoded.Entry}, SkipProof: true}
-			if reply, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer); err != nil || reply.Stored() {
-				t.Errorf("%d bytes, offered again: %v, %v", encoded.Size, reply.Outcomes, err)
-			}
-		}
-		time.Sleep(s.deadline.Grace())
+		time.Sleep(2 * time.Duration(s.deadline))
 		for _, h := range s.hosts {
 			if standing := s.standing(h); standing != api.Good {
 				t.Errorf("a host that was sent wrong slots is %v", standing)
+			}
+		}
+	})
+}
+
+// Hosts keep what they have proved, so a refused file joins its group's list. Once the catalog
+// has been made anew from the lists, nothing shows that it was never committed.
+func TestAListedFileIsADuplicateOnlyIfItIsRightlyEncoded(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		right, wrong := s.pack(load.NewFile(1, 5000)), s.pack(load.NewFile(2, 5000)).Falsify(s.code.N-1)
+		s.must(s.putUnchecked(right))
+		if err := s.putUnchecked(wrong); !errors.Is(err, rogue.ErrMismatch) {
+			t.Fatal(err)
+		}
+		s.awaitWhole(file{cid: wrong.CID})
+		time.Sleep(s.deadline.Grace()) // for the longer list to reach the shelves
+		s.loseCatalog()
+		s.awaitWhole(file{cid: right.CID})
+		for _, encoded := range []rogue.Encoded{right, wrong} {
+			var reply api.OfferReply
+			s.await("an answer to the offer", func() bool {
+				var err error
+				offer := api.OfferRequest{Files: []slot.Entry{encoded.Entry}, SkipProof: true}
+				reply, err = api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer)
+				return err == nil
+			})
+			if reply.Stored() == encoded.Miscoded {
+				t.Errorf("wrongly encoded: %v, and said to be stored: %v", encoded.Miscoded, reply.Stored())
 			}
 		}
 	})

@@ -22,7 +22,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B13](b13b-revoking-a-current-keeper.md) | second half: `revoke` took a current keeper's key, and the steps for a stolen key failed with three keepers | fixed |
 | [B14](b14-wrong-record.md) | one wrong record made a group unreadable for good, with all its hosts sound | fixed |
 | [B15](b15-slot-proved-that-the-disk-never-got.md) | after a failed sync and a restart, a host proved a slot that its disk never got | fixed |
-| [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | **partly fixed** |
+| [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | fixed |
 | [B17](b17-commands-destroyed-files.md) | commands destroyed a user's file or key unasked | fixed |
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **limit** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
@@ -317,4 +317,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B811](b811-dev-waited-on-a-full-swarm.md) | `dev` never became ready on a swarm that was full | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
+| [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |

@@ -1,6 +1,6 @@
 # B16: a readable file with two wrong slots had all its slots written off
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 With slots 9 and 13 of 24 wrongly encoded, a reader got the file 30 times of 30. The keeper's check found all 24 wrong about 8 times of 30, and a written-off slot is never proved or rebuilt.
@@ -10,6 +10,8 @@ A first fix tried 64 random choices of k slots. With six wrong, that missed once
 Hosts check a slot only against the root, so nobody checked that the slots give the file. And nothing could tell which of them were wrong, except by trial.
 
 ## Fix
+- **A keeper refuses a wrongly encoded file at the store,** whatever the client has checked. Hosts give [fingerprints](../fingerprints.md) of their slots, and those must be a codeword.
+  This came last. The rest remains for files that are listed without that check: see [B840](b840-unchecked-encodings.md).
 - **The client checks its encoding before it offers a file** (`client/encode.go`). It decodes each run of k parity blocks, compares that with the data, and checks the padding
   and the content ID. A machine with bad memory gets an error, and its operator keeps the file.
 - **Wrong blocks are located by their syndromes** (`erasure/locate.go`), under both kinds of code. Among m blocks that finds (m−k)/2 wrong ones in any pattern that the tests try, and m−k−1 if their
@@ -23,7 +25,7 @@ If no content is found although most slots are there, all are written off. That 
 
 With exactly k right blocks no decoder can help: any k blocks are some stripe's, so only the content ID tells which, and each choice must be decoded and hashed. Timed over 2,000 choices,
 the default code's 735,471 take 43 s for a file of 1,000 bytes, and 5 min 43 s for each full stripe. A group may have 4,096 junk files, which would cost a keeper two days for 4 MB of an operator's.
-A 16-of-48 code has 2 × 10¹² choices. So that search is not made, and such a file is kept out by the client's check.
+A 16-of-48 code has 2 × 10¹² choices. So that search is not made, and such a file is kept out at the store.
 
 ## Cost
 Measured on one core of a busy machine, under the default code:
@@ -38,7 +40,9 @@ A file of up to 2 MiB is also hashed once more. A stripe that does not give its 
 
 ## Tests
 `client`: `TestAFileThatWasWronglyEncodedIsNotOffered`. `erasure`: `TestRightBlocksAreFoundAmongWrongOnes`. `gather`: `TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots`,
-`TestUnderASmallCodeAFileWithJustKRightSlotsIsReadAndKeepsThem`, `TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`, which is expected to fail.
+`TestUnderASmallCodeAFileWithJustKRightSlotsIsReadAndKeepsThem`, `TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestNoWrongSlotPassesInAFileWithJustKRightOnes`.
+`keeper`: `TestAWronglyEncodedFileIsRefusedAndNoHostIsBlamed`, `TestAListedFileIsADuplicateOnlyIfItIsRightlyEncoded`, `TestAFileWhoseTreeIsNotThatOfItsContentIDIsRefused`, `TestHostsThatLieInTheirFingerprintsDoNotOutlastAStore`.
+The drill's `client-wrong-parity` and `operator-miscode` break the promise `placed` if they are acknowledged.
 
 ## Attacked
 A second reader's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
@@ -48,8 +52,3 @@ The search of every choice was only read by a tester, who found no fault: `holdf
 A tester of the operator's tools then stored files on unchanged nodes with a client that was altered to spoil slots and skip its check: ten files each under 2 of 6, 4 of 10 and 4 of 12, with 2, n−k−1 or n−k slots wrong, by noise or in one same bit.
 The holder of a slot that was wrong in all of them was killed. Every file was read right before and after, exactly the wrong slots were written off, and the sound files of the same group were repaired.
 In an earlier run that host left instead, so nothing had to be rebuilt. `stat` then still called the files `whole`, and `status` did not warn, some 35 s after they were stored.
-
-## Known issue
-Under a code of 12 slots or more, a file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. Under any code the same goes for
-one with fewer wrong slots if hosts of its right ones are away when it is checked. `holdfast` refuses to store a file that it has encoded wrongly, so this takes a client that skips that check.
-`status` warns of the write-off; store the file again with `holdfast put`.

@@ -1,0 +1,15 @@
+# B840: an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it
+
+Status: limit.
+
+A keeper [checks](../fingerprints.md) that a file's n slots are the encoding of the same bytes. Three things lie beyond that check.
+
+- **The bytes may not be those that the content ID names.** The ID is a BLAKE3, and no sum of slots shows a hash. Only reading the whole file does,
+  and no store passes through a keeper. `holdfast` checks this itself before it offers a file. Another client that does not harms only its own store:
+  readers refuse the false copy, and it does not keep the true file out.
+- **A host can cover for a wrong slot of its own,** if the client tells it the fingerprint of the right one. That host is lying, and counts among the n−k.
+  The slots of honest hosts still agree. But a wrong slot cannot be rebuilt, so it is written off when its host goes, and the file stays that much weaker.
+- **Files that 0f04413 acknowledged were not checked,** except by their own client. They are checked if they are offered again.
+
+A file with only k right slots, or with over half of its spare slots wrong in the same bytes, may be unreadable under a code of 12 slots or more, and is then
+written off whole. [B16](b16-two-wrong-slots.md) says why no search can be afforded. `status` warns of the write-off. Store the file again with `holdfast put`.
