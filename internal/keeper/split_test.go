@@ -6,11 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -111,8 +113,33 @@ func TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable(t *testing.T) {
 		s.refuseCalls(k[:2], k[2:])
 		time.Sleep(2 * time.Duration(s.deadline))
 		for i, keeper := range k {
-			if report, err := api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), keeper.peer(), f.cid); err != nil || report.State != api.FileWhole {
+			report, err := api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), keeper.peer(), f.cid)
+			if err != nil || report.State != api.FileWhole {
 				t.Errorf("keeper %d calls the file %q: %v", i, report.State, err)
+			}
+		}
+	})
+}
+
+// The first keeper has itself checked proofs of every slot, before the second took some of the hosts.
+func TestLastProofsDoNotStandStillOnTheHostsOfAKeeperThatCannotBeCalled(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		f, second := s.put(1000), s.network.Keeper()
+		takes := func(h *node) bool {
+			id := h.self.ID()
+			return identity.First(id[:], []identity.ID{s.keeper.self.ID(), second.ID()}) == second.ID()
+		}
+		for !slices.ContainsFunc(s.hosts, takes) {
+			second = s.network.Keeper()
+		}
+		s.startWithClosedPort(s.newNode(second, netip.AddrPortFrom(keeperIP, 0).String()), new(atomic.Bool))
+		time.Sleep(time.Duration(s.deadline))
+		report, err := api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), f.cid)
+		s.must(err)
+		for _, slot := range report.Slots {
+			if age := time.Since(slot.LastProof); age > 5*s.deadline.Grace() {
+				t.Errorf("slot %d was last proved %v ago, which is over a period and a grace", slot.Index, age)
 			}
 		}
 	})

@@ -93,8 +93,8 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
 		if seats.Lacks(c.record, i, c.place.Offset) {
 			proved[i] = time.Time{} // The shelf's proofs leave this slot out.
-		} else if proved[i].IsZero() && state != view.Lost {
-			proved[i] = since
+		} else if proved[i].IsZero() && state != view.Lost || proved[i].Before(since) && state == view.Held {
+			proved[i] = since // The keeper that checked the last proof has restarted, or cannot be called.
 		}
 		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
 			state = view.Suspect
