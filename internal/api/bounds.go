@@ -22,8 +22,13 @@ func (r ReplaceRequest) CheckBounds() error { return group.CheckIndexes(r.Index)
 // CheckBounds implements [rpc.Bounded].
 func (r AbandonRequest) CheckBounds() error { return group.CheckIndexes(r.Failed...) }
 
-// CheckBounds implements [rpc.Bounded].
-func (r ReadRequest) CheckBounds() error { return group.CheckIndexes(r.Target) }
+// CheckBounds implements [rpc.Bounded]. It counts the spans too, which a host holds while the read waits for its turn.
+func (r ReadRequest) CheckBounds() error {
+	if len(r.Spans) > MaxSpans {
+		return errors.New("a read has too many spans")
+	}
+	return group.CheckIndexes(r.Target)
+}
 
 // CheckBounds implements [rpc.Bounded].
 func (o RebuildOrder) CheckBounds() (err error) {

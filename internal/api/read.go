@@ -14,7 +14,7 @@ import (
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
 // more piece: the host's signature of their [Receipt].
-var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, ToRevoked: true}
+var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest, ToRevoked: true}
 
 // AskLoad lets a rebuilder choose its helpers before it reads from any.
 var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true}
@@ -71,6 +71,9 @@ type ReadRequest struct {
 // MaxSpans is the most spans in a read.
 const MaxSpans = 256
 
+// maxReadRequest is in bytes: a span takes at most 41.
+const maxReadRequest = 12 << 10
+
 // Span is some consecutive stripes of one file.
 type Span struct {
 	Offset int64   `cbor:"1,keyasint"`
@@ -78,3 +81,6 @@ type Span struct {
 	From   int64   `cbor:"3,keyasint"`
 	To     int64   `cbor:"4,keyasint"` // To is excluded
 }
+
+// Short implements [rpc.Sized]. One piece is a head, or all that a host has of a small file.
+func (r ReadRequest) Short() bool { return len(r.Spans) == 1 && r.Spans[0].To-r.Spans[0].From == 1 }

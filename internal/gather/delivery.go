@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // errWrong marks a reply that no honest host would send.
@@ -25,6 +26,7 @@ type delivery struct {
 	before  int64     // the inflow's count at the start
 
 	answered atomic.Bool
+	queued   atomic.Int64 // nanoseconds that it waited for its turn at the host; maxQueueWait while it still does
 	got      atomic.Int64
 	heard    atomic.Int64                 // nanoseconds from the start to the last signOfLife bytes
 	evidence atomic.Pointer[api.Evidence] // once the host has signed for its shares
@@ -65,10 +67,12 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	defer r.inflow.requests.Add(-1)
 	defer r.scores.with(host.ID, func(h *hostScore) { h.asked-- })
 
+	ctx = rpc.WhenQueued(ctx, func() { d.queued.Store(int64(maxQueueWait)) })
 	body, err := r.network.read(ctx, host, r.message(q, d.source, stripes))
 	if err != nil {
 		return err
 	}
+	d.queued.Store(min(d.queued.Load(), int64(time.Since(d.started))))
 	defer body.Close()
 	if err := r.readLoad(body, d); err != nil {
 		return err

@@ -41,6 +41,9 @@ const (
 	// silenceTimeout, or has averaged less than minRate.
 	silenceTimeout = 20 * time.Second
 	minRate        = 512 // bytes a second
+	// maxQueueWait is how much of a wait for a turn at a crowded host does not count towards that. It is the time
+	// in which a host with 1 Mbit/s serves a read of 256 KiB on each of its connections. A queued request is late as any other is.
+	maxQueueWait = 30 * time.Minute
 )
 
 // lateness returns how many times its due a request is on course for.
@@ -134,6 +137,13 @@ func (p progress) timedOut(timeout time.Duration, link linkEstimate) bool {
 	// On a crowded link of our own, each request waits for a burst of every other.
 	timeout += 4*link.latency + time.Duration(2*burst/link.rate*float64(time.Second))
 	return p.quiet > timeout || trickle(p.got, p.age-timeout)
+}
+
+// after returns the progress of a request as if it had been sent only once a wait was over.
+func (p progress) after(wait time.Duration) progress {
+	p.age = max(p.age-wait, 0)
+	p.quiet = min(p.quiet, p.age)
+	return p
 }
 
 // crowdedOut reports whether our own link can explain a request's slowness: the link has been at work, and

@@ -246,7 +246,8 @@ func (c *race) review(now time.Time) {
 		p := q.progress(now)
 		q.crowd = max(q.crowd, c.inflow.requests.Load())
 		crowdedOut := c.reader && link.quiet < c.silenceTimeout && p.crowdedOut(q.crowd, c.inflow.received.Load()-q.before)
-		if p.timedOut(c.silenceTimeout+c.paused, link) && !crowdedOut || c.watchdog.givesUpOn(p, c.paused) {
+		served := p.after(time.Duration(q.queued.Load()))
+		if served.timedOut(c.silenceTimeout+c.paused, link) && !crowdedOut || c.watchdog.givesUpOn(p, c.paused) {
 			c.giveUpOn(q.candidate.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue

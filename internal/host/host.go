@@ -10,6 +10,7 @@
 //	read      read.go
 //	repair    rebuild.go
 //	handover  handover.go, successor.go, trash.go
+//	memory    limits.go
 //	keepers   join.go, presence.go, state.go, voucher.go
 package host
 
@@ -39,10 +40,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
-
-// maxIdle connections are enough for the rebuilds under way. In a large swarm the next rebuild has other
-// helpers, and each idle connection costs memory at both ends.
-const maxIdle = 256
 
 // Config describes a host.
 type Config struct {
@@ -158,7 +155,9 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		h.log.Warn("this file system has no sparse files, so the host could not keep to its space; it serves what it has, and takes nothing new")
 	}
 	h.client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
-	h.server = rpc.NewServer(cfg.Self, rpc.ServerOptions{Pacer: h.link, Log: h.log, StallTimeout: h.stallTimeout})
+	h.server = rpc.NewServer(cfg.Self, rpc.ServerOptions{
+		Pacer: h.link, Log: h.log, StallTimeout: h.stallTimeout, MaxConns: maxConns, Turns: readTurns, LargeBudget: largeBudget,
+	})
 	h.keepers = api.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})

@@ -89,8 +89,8 @@ type quota struct {
 	minAge time.Duration
 
 	mu            sync.Mutex
-	uses          map[string][]*usage // by payer, oldest first
-	tooYoungUntil time.Time           // until when no use is old enough to be ended
+	uses          usages
+	tooYoungUntil time.Time // until when no use is old enough to be ended
 }
 
 type usage struct {
@@ -101,7 +101,7 @@ type usage struct {
 }
 
 func (a *quota) init(size int64, minAge time.Duration) {
-	a.room, a.minAge, a.uses = semaphore.NewWeighted(size), minAge, map[string][]*usage{}
+	a.room, a.minAge, a.uses = semaphore.NewWeighted(size), minAge, usages{}
 }
 
 func (a *quota) take(ctx context.Context, u *usage) (release func(), _ error) {
@@ -115,11 +115,11 @@ func (a *quota) take(ctx context.Context, u *usage) (release func(), _ error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	u.since, a.uses[u.payer] = time.Now(), append(a.uses[u.payer], u)
+	a.uses.add(u)
 	return sync.OnceFunc(func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.forget(u)
+		a.uses.forget(u)
 		a.room.Release(u.amount)
 	}), nil
 }
@@ -129,35 +129,50 @@ func (a *quota) evict(amount int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for now := time.Now(); amount > 0 && !now.Before(a.tooYoungUntil); {
-		var victim *usage
-		oldest, most := now, 0.0
-		for _, uses := range a.uses {
-			if uses[0].since.Before(oldest) {
-				oldest = uses[0].since
-			}
-			if now.Sub(uses[0].since) < a.minAge {
-				continue
-			}
-			held := 0.0
-			for _, u := range uses {
-				held += float64(u.amount) * now.Sub(u.since).Seconds()
-			}
-			if held > most {
-				victim, most = uses[0], held
-			}
-		}
+		victim, _, oldest := a.uses.heaviest(now, a.minAge)
 		if victim == nil {
 			a.tooYoungUntil = oldest.Add(a.minAge)
 			return
 		}
-		victim.end(errEvicted)
-		a.forget(victim)
+		a.uses.evict(victim)
 		amount -= victim.amount
 	}
 }
 
-func (a *quota) forget(u *usage) {
-	if a.uses[u.payer] = slices.DeleteFunc(a.uses[u.payer], func(other *usage) bool { return other == u }); len(a.uses[u.payer]) == 0 {
-		delete(a.uses, u.payer)
+// usages holds the calls that share a limit: by payer, oldest first.
+type usages map[string][]*usage
+
+func (all usages) add(u *usage) { u.since, all[u.payer] = time.Now(), append(all[u.payer], u) }
+
+// heaviest returns the oldest call of the payer that has held most for longest, and that payer's sum of amounts
+// times seconds. It passes over payers with no call as old as minAge. It also returns when the oldest of all calls began.
+func (all usages) heaviest(now time.Time, minAge time.Duration) (victim *usage, most float64, oldest time.Time) {
+	oldest = now
+	for _, uses := range all {
+		if uses[0].since.Before(oldest) {
+			oldest = uses[0].since
+		}
+		if now.Sub(uses[0].since) < minAge {
+			continue
+		}
+		held := 0.0
+		for _, u := range uses {
+			held += float64(u.amount) * now.Sub(u.since).Seconds()
+		}
+		if held > most {
+			victim, most = uses[0], held
+		}
+	}
+	return victim, most, oldest
+}
+
+func (all usages) evict(u *usage) {
+	u.end(errEvicted)
+	all.forget(u)
+}
+
+func (all usages) forget(u *usage) {
+	if all[u.payer] = slices.DeleteFunc(all[u.payer], func(other *usage) bool { return other == u }); len(all[u.payer]) == 0 {
+		delete(all, u.payer)
 	}
 }

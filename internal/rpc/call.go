@@ -88,9 +88,9 @@ func (u Upload[Req, Reply]) Do(ctx context.Context, client *Client, to Peer, req
 
 // Do is [Call.Do], with a reply that lasts as long as ctx and must be closed.
 // Only a whole reply ends in [io.EOF]. Its length is the peer's choice: read no
-// more than you expect.
+// more than you expect. At a crowded peer it first waits for its turn; see [WhenQueued].
 func (d Download[Req]) Do(ctx context.Context, client *Client, to Peer, req Req) (io.ReadCloser, error) {
-	res, err := client.call(ctx, Call[Req, None](d).route(), to, req, bytes.NewReader(nil), 0)
+	res, err := client.download(ctx, Call[Req, None](d).route(), to, req)
 	if err != nil {
 		return nil, err
 	}
@@ -130,6 +130,11 @@ func (d Download[Req]) Handle(s *Server, handle func(context.Context, Caller, Re
 		if err := x.decode(&req); err != nil {
 			return err
 		}
+		end, err := x.awaitTurn(req)
+		if err != nil {
+			return err
+		}
+		defer end()
 		return x.stream(func(w io.Writer) error { return handle(x.ctx, x.caller, req, w) })
 	})
 }

@@ -51,6 +51,7 @@ type Client struct {
 	relays     *Relays
 	idle       pool
 	handshakes handshakes
+	backlogs   backlogs
 }
 
 // NewClient returns a client that calls as self.
@@ -179,12 +180,14 @@ func (c *Client) shakeHands(ctx context.Context, tcp net.Conn, to Peer, class Cl
 	if c.watch != nil {
 		tcp = c.watch(tcp)
 	}
-	socket := &socket{Conn: tcp}
+	socket := newSocket(tcp)
 	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
 	}
+	socket.unlimit() // The caller reads no more of a reply than it wants, and for no longer.
+	socket.readsAhead.Store(true)
 	return newConn(&c.idle, to, socket, secure), nil
 }
 

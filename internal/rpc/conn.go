@@ -78,7 +78,7 @@ func (c *conn) sendAndReadHead(ctx context.Context, req *request) (*http.Respons
 	if err := req.meter.writeTo(ctx, c, req.opening); err != nil {
 		return nil, err
 	}
-	head, err := c.readHead()
+	head, err := c.awaitHead(ctx, req)
 	switch {
 	case err != nil:
 		return nil, err

@@ -11,13 +11,14 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // connLimiter is a listener with room for so many connections. When full it still accepts
-// a new one, which may be a keeper's, and closes the least recently used connection of the
+// a new one, which may be a keeper's, and closes the connection that is least missed (see [connState]) of the
 // address that has the most. So a flood evicts only itself. A connection that has shown a
 // keeper's key is neither counted nor evicted.
 type connLimiter struct {
@@ -39,12 +40,26 @@ type inbound struct {
 	*socket
 	limiter *connLimiter
 	ip      netip.Addr
-	caller  *Caller // once it has called
+	caller  *Caller      // once it has called
+	state   atomic.Int32 // a connState
 
 	// Guarded by the limiter.
 	place *list.Element // nil if it does not count
 	seen  uint64
 }
+
+// connState orders the connections of one address for eviction: the lowest state
+// first, and within a state the least recently used.
+type connState int32
+
+const (
+	idle      connState = iota - 2 // between calls
+	queued                         // its download waits for a turn, and will be sent again
+	calling                        // in its handshake, or in a call
+	uploading                      // what it has sent would be wasted
+)
+
+func (c *inbound) setState(s connState) { c.state.Store(int32(s)) }
 
 func newConnLimiter(listener net.Listener, room int) *connLimiter {
 	return &connLimiter{Listener: listener, room: room, conns: map[*inbound]bool{}, byOrigin: map[netip.Prefix]*list.List{}}
@@ -62,7 +77,7 @@ func (g *connLimiter) Accept() (net.Conn, error) {
 		_ = c.SetKeepAlivePeriod(keepAliveAfter) // only a saving
 	}
 	remote, _ := netip.ParseAddrPort(tcp.RemoteAddr().String())
-	arrived := &inbound{socket: &socket{Conn: tcp}, limiter: g, ip: remote.Addr().Unmap()}
+	arrived := &inbound{socket: newSocket(tcp), limiter: g, ip: remote.Addr().Unmap()}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -70,7 +85,7 @@ func (g *connLimiter) Accept() (net.Conn, error) {
 		tcp.Close()
 		return nil, net.ErrClosed
 	}
-	if g.counted >= g.room {
+	for g.counted >= g.room {
 		evicted := g.toEvict()
 		g.uncount(evicted)
 		evicted.Conn.Close()
@@ -99,6 +114,11 @@ func (g *connLimiter) toEvict() (worst *inbound) {
 			worst, size = stalest, fromOrigin.Len()
 		}
 	}
+	for place := worst.place.Next(); place != nil; place = place.Next() {
+		if c := place.Value.(*inbound); c.state.Load() < worst.state.Load() {
+			worst = c
+		}
+	}
 	return worst
 }
 
@@ -123,6 +143,21 @@ func (g *connLimiter) uncount(accepted *inbound) {
 	}
 	g.counted--
 	accepted.place = nil
+}
+
+// exempt keeps a connection from being counted or evicted until recount is called. The caller bounds how many are exempt.
+func (g *connLimiter) exempt(accepted *inbound) (recount func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	counted := accepted.place != nil
+	g.uncount(accepted)
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if counted && g.conns[accepted] {
+			g.count(accepted)
+		}
+	}
 }
 
 // called notes that a connection is in use, and by whom.

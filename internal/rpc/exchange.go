@@ -20,11 +20,12 @@ type exchange struct {
 	request  *http.Request
 	out      http.ResponseWriter
 
-	caller Caller
-	route  route
-	meter  meter
-	unread int64 // bytes of the request's body
-	held   []*largeHold
+	caller  Caller
+	route   route
+	meter   meter
+	unread  int64 // bytes of the request's body
+	decoded bool  // its message has been read, so the rest is an upload
+	held    []*largeHold
 }
 
 func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
@@ -53,11 +54,29 @@ func (x *exchange) Read(p []byte) (int, error) {
 	x.accepted.SetDeadline(time.Now().Add(min(stallTimeout, x.server.opts.StallTimeout())))
 	n, err := x.request.Body.Read(x.meter.limit(p))
 	x.unread -= int64(n)
+	if x.allow(0); x.decoded {
+		x.accepted.setState(uploading)
+	}
 	if err != nil && x.unread > 0 {
 		return n, notEOF(err)
 	}
 	return n, x.meter.receive(x.ctx, n)
 }
+
+// allow renews the connection's allowance of bytes, as what arrived so far has come out of TLS. See [maxUnread].
+func (x *exchange) allow(more int64) {
+	switch x.caller.Role {
+	case identity.Keeper: // A relay reads from the connection by itself.
+		x.accepted.unlimit()
+	case identity.Anyone:
+		x.accepted.allow(min(more, maxOpening))
+	default:
+		x.accepted.allow(min(more, maxSkipped))
+	}
+}
+
+// maxSkipped is the most that net/http reads of a body that its handler has left.
+const maxSkipped = 256 << 10
 
 // decode reads the request's message.
 func (x *exchange) decode(v any) error {
@@ -77,6 +96,7 @@ func (x *exchange) decode(v any) error {
 		}
 		return Errorf(Usage, "%v", err)
 	}
+	x.decoded = true
 	return nil
 }
 
@@ -137,6 +157,7 @@ func (x *exchange) sendWhole(status int, body []byte) {
 // if the request came in one piece.
 func (x *exchange) begin(status int) {
 	if x.unread != 0 {
+		x.allow(x.unread)
 		x.accepted.SetReadDeadline(time.Now().Add(headTimeout))
 		if x.request.ContentLength > maxOpening {
 			x.out.Header().Set("Connection", "close")

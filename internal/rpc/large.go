@@ -6,13 +6,11 @@ import (
 	"sync"
 )
 
-// largeBudget is the bytes of large messages, in and out, that a server holds at once
-// for strangers, and as much again for operators. No one of them may have over half.
-const largeBudget = 256 << 20
-
-// largeMessages shares a [largeBudget] among callers, who may send or read as slowly as they like. When
+// largeMessages shares a budget of bytes among callers, who may send or read as slowly as they like. When
 // it is spent, the one who holds most loses its oldest call, so a caller that stalls shuts out only itself.
 type largeMessages struct {
+	budget int64
+
 	mu     sync.Mutex
 	holds  []*largeHold // oldest first
 	byName map[string]int64
@@ -30,10 +28,10 @@ func (l *largeMessages) take(h *largeHold) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wanted := l.byName[h.name] + h.size
-	if wanted > largeBudget/2 {
+	if wanted > l.budget/2 {
 		return false
 	}
-	for l.total+h.size > largeBudget {
+	for l.total+h.size > l.budget {
 		victim := slices.MaxFunc(l.holds, func(a, b *largeHold) int { return cmp.Compare(l.byName[a.name], l.byName[b.name]) })
 		if l.byName[victim.name] <= wanted {
 			return false

@@ -90,6 +90,18 @@ func readMessage(r io.Reader, size int64, v any, use func()) error {
 	return nil
 }
 
+// maxCertificate is in bytes, and several times the length of a node's.
+const maxCertificate = 2 << 10
+
+// CheckChain refuses a peer that shows anything but one short certificate. A connection keeps
+// its peer's certificates for as long as it lasts, in a form that is ten times their length.
+func CheckChain(state tls.ConnectionState) error {
+	if chain := state.PeerCertificates; len(chain) != 1 || len(chain[0].Raw) > maxCertificate {
+		return errors.New("a node must show one certificate, and a short one")
+	}
+	return nil
+}
+
 // tlsConfig has each end prove its key, and leaves it to verify to judge the
 // key. The usual checks of names, dates and session tickets are all off, so
 // no clock has a say.
@@ -100,8 +112,13 @@ func tlsConfig(self *identity.Self, verify func(tls.ConnectionState) error) *tls
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true,
-		VerifyConnection:            verify,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := CheckChain(state); err != nil || verify == nil {
+				return err
+			}
+			return verify(state)
+		},
 	}
 }

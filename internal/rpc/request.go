@@ -26,7 +26,7 @@ type request struct {
 	message []byte    // if it was too long for the opening
 	body    io.Reader // likewise
 	size    int64     // bytes still to be read from body
-	spent   bool      // body has been read from, so there is no second try
+	spent   bool      // body has been read from, or the call was queued, so there is no second try
 }
 
 func (r *request) prepare(message any, body io.Reader, size int64) error {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,15 +27,24 @@ const (
 	// defaultMaxConns bounds what strangers can make a server hold at about
 	// 4096 × (a TLS connection, a message and a chunk: 170 KiB) = 680 MiB.
 	defaultMaxConns = 4096
+	// defaultLargeBudget is in bytes.
+	defaultLargeBudget = 256 << 20
+	// maxHeaders is several times what a call has. A thousand would fit a head, and take 100 KiB while the call lasts.
+	maxHeaders = 32
 )
 
 // ServerOptions are all optional.
 type ServerOptions struct {
 	Pacer Pacer
 	Log   *slog.Logger
-	// MaxConns bounds the connections from all but keepers. One more closes
-	// the least recently used connection of the address that has the most.
+	// MaxConns bounds the connections from all but keepers, apart from those of downloads
+	// that have a turn. One more closes a connection of the address that has the most.
 	MaxConns int
+	// Turns bounds the downloads that are served at once, for each queue that it names. More wait.
+	Turns map[Queue]int
+	// LargeBudget is the bytes of large messages, in and out, that the server holds at once
+	// for strangers, and as much again for operators. No one of them may have over half.
+	LargeBudget int64
 	// StallTimeout says how long a request's body may stall, if that is to be less
 	// than the usual two minutes.
 	StallTimeout func() time.Duration
@@ -57,6 +67,7 @@ type Server struct {
 	joined   sync.WaitGroup // connections that are being relayed, which net/http no longer follows
 
 	strangers, operators largeMessages
+	turns                map[Queue]*turns
 }
 
 type handler struct {
@@ -75,7 +86,8 @@ func NewServer(self *identity.Self, opts ServerOptions) *Server {
 	if opts.StallTimeout == nil {
 		opts.StallTimeout = func() time.Duration { return stallTimeout }
 	}
-	return &Server{self: self, opts: opts}
+	large := cmp.Or(opts.LargeBudget, defaultLargeBudget)
+	return &Server{self: self, opts: opts, turns: newTurns(opts.Turns), strangers: largeMessages{budget: large}, operators: largeMessages{budget: large}}
 }
 
 // handle replaces any earlier handler of the same path.
@@ -98,15 +110,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ReadHeaderTimeout: headTimeout,
 		IdleTimeout:       stallTimeout,
-		MaxHeaderBytes:    maxHead,
+		MaxHeaderBytes:    1, // net/http adds 4 KiB, which is maxHead
 		ErrorLog:          log.New(httpLog{s.opts.Log}, "", 0),
 		BaseContext:       func(net.Listener) context.Context { return serving },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			conns.Add(1)
 			return context.WithValue(ctx, inboundKey{}, c.(*tls.Conn).NetConn())
 		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateIdle:
+				c.(*tls.Conn).NetConn().(*inbound).setState(idle)
+			case http.StateClosed, http.StateHijacked:
 				conns.Done()
 			}
 		},
@@ -142,12 +157,19 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(x *exchange) error {
+	x.accepted.setState(calling)
+	if len(x.request.Header) > maxHeaders {
+		x.abort()
+	}
 	if theirs := protocolOf(x.request.Header); theirs.Check() != nil {
 		return refuseAsTooOld(theirs)
 	}
 	found, _ := s.handlers.Load(x.request.URL.Path)
 	h, known := found.(*handler)
 	caller, err := x.accepted.identify(s.self.Trust(), x.request.TLS)
+	x.caller.Role = caller.Role
+	x.allow(0)
+	x.accepted.readsAhead.Store(caller.Role != identity.Anyone)
 	leftToHandler := known && h.fromRevoked && caller.Role == identity.Anyone && errors.Is(err, identity.ErrRevoked)
 	if err != nil && !leftToHandler {
 		return Errorf(Denied, "%v", err)

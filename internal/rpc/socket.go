@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"errors"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // socket lies under TLS, and moves a whole chunk with one system call. crypto/tls makes one
@@ -14,10 +17,38 @@ type socket struct {
 	mu   sync.Mutex // TLS may write while it reads
 	held []byte     // not nil while writes are gathered
 
+	allowance  atomic.Int64 // bytes that may still arrive; see [maxUnread]
+	readsAhead atomic.Bool  // off for strangers, who could make it hold a buffer while they stall
+
 	readWasFull bool   // the last read found all the bytes that it had room for
 	buffer      []byte // that ahead lies in
 	ahead       []byte // read, and not yet asked for
 }
+
+// maxUnread is how many bytes a peer may send to TLS before any come out of it: a handshake, and then a
+// record of 16 KiB. TLS itself would gather a handshake message of 256 KiB, at any point of a connection.
+const maxUnread = 24 << 10
+
+// errLongHandshake ends a connection whose peer has sent more than [maxUnread].
+var errLongHandshake = errors.New("the peer's TLS handshake is too long")
+
+func newSocket(tcp net.Conn) *socket {
+	s := &socket{Conn: tcp}
+	s.allow(0)
+	return s
+}
+
+// LimitHandshake is for TLS on a port that a [Server] does not run. It returns a
+// connection that takes no more bytes than a handshake needs, until lift is called.
+func LimitHandshake(tcp net.Conn) (_ net.Conn, lift func()) {
+	s := newSocket(tcp)
+	return s, s.unlimit
+}
+
+// allow lets [maxUnread] bytes arrive from now on, and some more.
+func (s *socket) allow(more int64) { s.allowance.Store(maxUnread + more) }
+
+func (s *socket) unlimit() { s.allowance.Store(math.MaxInt64) }
 
 // burstSize is a chunk, with its framing and a head.
 const burstSize = chunkSize + 2*maxHead
@@ -66,10 +97,18 @@ func (s *socket) flush() (err error) {
 	return err
 }
 
-// Read reads ahead only when bytes are likely to be waiting.
-func (s *socket) Read(p []byte) (n int, err error) {
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.read(p)
+	if n > 0 && s.allowance.Add(-int64(n))+int64(n) <= 0 {
+		return 0, errLongHandshake
+	}
+	return n, err
+}
+
+// read reads ahead only when bytes are likely to be waiting.
+func (s *socket) read(p []byte) (n int, err error) {
 	if len(s.ahead) == 0 {
-		if !s.readWasFull {
+		if !s.readWasFull || !s.readsAhead.Load() {
 			n, err = s.Conn.Read(p)
 			s.readWasFull = n == len(p)
 			return n, err

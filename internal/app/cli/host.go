@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -122,6 +123,9 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	allowTimerSlack()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(fleet.Threads, runtime.GOMAXPROCS(0))) // Each more costs most of a MiB.
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(host.MemoryLimit)
 	}
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{

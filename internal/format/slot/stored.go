@@ -45,6 +45,8 @@ func Open(r io.ReaderAt, at int64) (*Stored, error) {
 	}
 	if l := e.Layout(); l.Span() > frontSize {
 		n = min(n, int(l.bodyAt())) // The start of its body is less than a leaf, and of no use.
+	} else {
+		n = min(n, int(l.Span())) // The rest is other slots, and would be most of a host's garbage.
 	}
 	return &Stored{Entry: e, Index: h.index, shelf: r, at: at, treeHash: h.tree, tag: h.tag, front: slices.Clone((*buf)[:n])}, nil
 }

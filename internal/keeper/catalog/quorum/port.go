@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const handshakeTimeout = 5 * time.Second
@@ -25,6 +26,9 @@ func keepersOnly(self *identity.Self, admit func(identity.Holder) error) *tls.Co
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // We go by the network's key, below, and not by names.
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := rpc.CheckChain(state); err != nil {
+				return err
+			}
 			holder, err := self.Trust().Identify(state.PeerCertificates[0].Raw)
 			switch {
 			case err != nil:
@@ -72,14 +76,16 @@ func (p *port) accept() {
 			continue
 		}
 		g := &trackedConn{conn, p}
+		limited, lift := rpc.LimitHandshake(g)
 		config := keepersOnly(p.self, func(holder identity.Holder) error {
 			p.guests.Store(g, holder)
+			lift()
 			return nil
 		})
 		if p.forClients {
 			requireProtocol(config)
 		}
-		if d := p.current.Load(); d == nil || !d.admit(tls.Server(g, config)) {
+		if d := p.current.Load(); d == nil || !d.admit(tls.Server(limited, config)) {
 			_ = conn.Close()
 		}
 	}

@@ -1,0 +1,57 @@
+package host
+
+import (
+	"bytes"
+	"io"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestACrowdOfReadersIsServedAFewAtATimeAndDelaysNoProof(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 30*time.Minute)
+		s := r.stock(150_000, 150_000)
+		r.cfg.Up = 20e6 / 8
+		r.restart()
+		req := api.ReadRequest{Shelf: s.ID}
+		for _, sl := range s.Slots {
+			req.Spans = append(req.Spans, api.Span{Offset: sl.Offset, Root: [8]byte(sl.Entry.Root[:]), To: 1})
+		}
+
+		const readers, each = 40, 23
+		var crowd sync.WaitGroup
+		for machine := range byte(readers) {
+			reader := rpc.NewClient(r.network.Anyone(), rpc.ClientOptions{Dial: simtest.Sockets(t, netip.AddrFrom4([4]byte{127, 0, 1, machine})).Dial})
+			defer reader.Close()
+			for range each {
+				crowd.Go(func() {
+					body, err := api.ReadShelf.Do(t.Context(), reader, r.peer, req)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					defer body.Close()
+					if got, err := io.ReadAll(body); err != nil || !bytes.HasSuffix(got, s.Slots[1].Body) {
+						t.Errorf("a reader got %d bytes, and %v", len(got), err)
+					}
+				})
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if serving, turns := r.host.Readings().Reads, readTurns[rpc.Queue{Class: rpc.Read}]; serving > turns || serving < turns/2 {
+			t.Errorf("%d of %d reads are being served, want at most %d", serving, readers*each, turns)
+		}
+		began := time.Now()
+		r.reply()
+		if r.wantProofs(s, "+++"); time.Since(began) > 100*time.Millisecond {
+			t.Errorf("a heartbeat and a challenge took %v", time.Since(began))
+		}
+		crowd.Wait()
+	})
+}
