@@ -6,7 +6,7 @@
 // and traffic counts its bytes.
 //
 //	store     upload.go, confirm.go, fingerprint.go, orders.go
-//	prove     prove.go, verify.go, check.go, scrub.go
+//	prove     prove.go, prooflimit.go, verify.go, check.go, scrub.go
 //	read      read.go
 //	repair    rebuild.go
 //	handover  handover.go, successor.go, trash.go
@@ -99,6 +99,7 @@ type Host struct {
 	besideMu sync.Mutex // held from the note of a shelf in state.Beside until it exists
 
 	uploads    *uploadLimiter
+	proving    proofLimiter
 	verifies   verifyQueue
 	confirms   *confirmQueue
 	checker    *checker
@@ -130,6 +131,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		state:     loadState(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
 		uploads:   newUploadLimiter(),
+		proving:   newProofLimiter(),
 		verifies:  newVerifyQueue(),
 		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
@@ -174,7 +176,7 @@ func (h *Host) route() {
 	api.GiveVoucher.Handle(h.server, h.takeVoucher)
 	api.PingProbe.Handle(h.server, h.pingProbe)
 	api.Echo.Handle(h.server, echo)
-	api.Prove.Handle(h.server, h.prove)
+	api.Prove.Handle(h.server, h.proveToKeeper)
 	api.Verify.Handle(h.server, h.verify)
 	api.Confirm.Handle(h.server, h.confirm)
 	api.OpenShelf.Handle(h.server, h.openShelf)

@@ -9,6 +9,7 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	connections from others    maxConns × 60 KiB         45
 //	reads being served         208 turns × 260 KiB       53
 //	uploads                    maxUploads × 200 KiB      19
+//	answers to keepers         2 × maxProving × 10 KiB   20
 //	rebuilds                   see package rebuild       18
 //	connections to others      2 × maxIdle × 50 KiB      25
 //	operators' large messages  largeBudget               32

@@ -55,3 +55,34 @@ func TestACrowdOfReadersIsServedAFewAtATimeAndDelaysNoProof(t *testing.T) {
 		crowd.Wait()
 	})
 }
+
+func TestAHostHoldsFewAnswersHoweverManySlotsAreChallenged(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 30*time.Minute)
+		s := r.stock(1000)
+		r.cfg.Up = 20e6 / 8
+		r.restart()
+		const challenges = 16
+		began, took := time.Now(), make(chan time.Duration, challenges)
+		for range challenges {
+			go func() {
+				if _, err := order(r, api.Prove, api.Challenge{Shelf: s.ID, Offsets: make([]int64, api.MaxChallenge)}); err != nil {
+					t.Error(err)
+				}
+				took <- time.Since(began)
+			}()
+		}
+		time.Sleep(100 * time.Millisecond)
+		if r.wantProofs(s, "++"); time.Since(began) > 200*time.Millisecond {
+			t.Errorf("a short challenge was answered after %v", time.Since(began))
+		}
+		// Answers that are held together share the link, and end together.
+		first, last := <-took, time.Duration(0)
+		for range challenges - 1 {
+			last = <-took
+		}
+		if first > last/3 {
+			t.Errorf("the first answer took %v, and the last %v", first, last)
+		}
+	})
+}
