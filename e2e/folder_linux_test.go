@@ -37,8 +37,11 @@ func TestANodeWhoseFolderGoesWritesNothingAndExits(t *testing.T) {
 		if process.Wait(); process.ProcessState.ExitCode() != failed || !strings.Contains(log.String(), "the folder has gone") {
 			t.Errorf("%s: %v\n%s", dir, process.ProcessState, log)
 		}
-		// A keeper's etcd goes by paths, and may still have been making its files.
-		if written, _ := os.ReadDir(dir); len(written) > 0 && node.args[0] == "host" {
+		pattern := "*"
+		if node.args[0] == "keeper" {
+			pattern = "data/[^e]*" // Its etcd goes by paths, and may still have been making its folder.
+		}
+		if written, _ := filepath.Glob(filepath.Join(dir, pattern)); len(written) > 0 {
 			t.Errorf("%s now has %v", dir, written)
 		}
 	}

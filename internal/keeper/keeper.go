@@ -45,6 +45,9 @@ const maxCallers = 6_000
 // Config is what a keeper needs to start.
 type Config = node.Config
 
+// IndexDir is the folder in a keeper's DataDir that IndexFS stands in for.
+const IndexDir = "index"
+
 // ErrRestart is how [Keeper.Run] ends when its etcd has failed. That keeps its files locked, so the
 // caller must replace the process.
 var ErrRestart = fitness.ErrRestart
@@ -139,7 +142,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		return err
 	}
 	defer disconnect()
-	n.Catalog, err = catalog.Open(filepath.Join(n.DataDir, "index"), catalog.Options{
+	n.Catalog, err = catalog.Open(filepath.Join(n.DataDir, IndexDir), catalog.Options{
 		Etcd: etcd, Self: n.Peer(), Deadline: n.Deadline, Log: n.Log, Trust: n.Self.Trust(), FS: n.IndexFS,
 		OnGroup: func(rec *group.Record) { k.groups.Note(rec); n.News.Raise() },
 		OnHost:  func(h catalog.Host) { k.members.Note(h); n.News.Raise() },

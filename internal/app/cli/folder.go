@@ -24,7 +24,7 @@ var errUnmounted = errors.New("no disk is mounted")
 // inFolder runs a node in its folder, which it makes if need be and locks. The node does not
 // start while its disk is not mounted. If the folder goes or is replaced, the node is stopped with an
 // error, so that whatever supervises it starts it again.
-func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data disk.FS) error) error {
+func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data *disk.Pinned) error) error {
 	mounts := mountsOf(network)
 	if err := makeFolder(dir, mounts); err != nil {
 		return err

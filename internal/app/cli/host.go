@@ -111,7 +111,7 @@ func completeHost(settings *config.Host, invitation string) error {
 }
 
 func runHostFolder(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
-	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data disk.FS) error {
+	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data *disk.Pinned) error {
 		if settings.Count > 0 {
 			return runHosts(ctx, dir, settings, log)
 		}

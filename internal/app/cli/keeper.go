@@ -42,7 +42,7 @@ func newKeeper() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadKeeper(*dir)
 		if errors.Is(err, fs.ErrNotExist) {
-			return usagef("%s is not a keeper's folder: copy one that `holdfast init` made", *dir)
+			return usagef("%s is not a keeper's folder: mount its disk, or copy one that `holdfast init` made", *dir)
 		} else if err != nil {
 			return usagef("%v", err)
 		}
@@ -89,8 +89,8 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
 	}
 
-	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data disk.FS) error {
-		cfg.FS = data
+	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data *disk.Pinned) error {
+		cfg.FS, cfg.IndexFS = data, data.Sub(keeper.IndexDir)
 		return serveKeeper(ctx, dir, cfg, settings, metricsAddr, log)
 	})
 }

@@ -19,17 +19,22 @@ var ErrGone = errors.New("the folder has gone or been replaced")
 //
 // The folder may be erased or swapped for another on the same disk, and is then seen for what it has become.
 type Pinned struct {
-	dir        dir
-	anchor     string
-	anchorInfo fs.FileInfo
-	diskInfo   fs.FileInfo // of something on the folder's disk
-	gone       atomic.Pointer[error]
+	dir dir
+	*pin
+}
+
+// pin is what a [Pinned] folder shares with those in it.
+type pin struct {
+	path, anchor string
+	anchorInfo   fs.FileInfo
+	diskInfo     fs.FileInfo // of something on the folder's disk
+	gone         atomic.Pointer[error]
 }
 
 // Pin returns the folder at path, for as long as it is on the disk that it is on now and anchor
 // names the same file. The caller must keep that file open, so that no other can take its identity.
 func Pin(path, anchor string) (_ *Pinned, err error) {
-	p := &Pinned{dir: dir{path, os.O_RDWR}, anchor: anchor}
+	p := &Pinned{dir: dir{path, os.O_RDWR}, pin: &pin{path: path, anchor: anchor}}
 	if p.anchorInfo, err = os.Stat(anchor); err != nil {
 		return nil, err
 	}
@@ -38,6 +43,9 @@ func Pin(path, anchor string) (_ *Pinned, err error) {
 	}
 	return p, p.Check() // Windows reads a file's identity only when it is first compared.
 }
+
+// Sub returns a folder in this one, which goes when this one does.
+func (p *Pinned) Sub(name string) *Pinned { return &Pinned{dir{p.dir.join(name), os.O_RDWR}, p.pin} }
 
 // statOrParent describes a folder, or the one in which it would be made. A link that leads nowhere is an error.
 func statOrParent(path string) (fs.FileInfo, error) {
@@ -70,10 +78,10 @@ func (p *Pinned) change() error {
 	} else if err == nil && !os.SameFile(now, p.anchorInfo) {
 		return fmt.Errorf("%s is another file now", p.anchor)
 	}
-	if now, err := statOrParent(p.dir.path); IsLasting(err) {
+	if now, err := statOrParent(p.path); IsLasting(err) {
 		return err
 	} else if err == nil && !sameDisk(now, p.diskInfo) {
-		return fmt.Errorf("%s leads to another disk now", p.dir.path)
+		return fmt.Errorf("%s leads to another disk now", p.path)
 	}
 	return nil
 }
