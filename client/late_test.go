@@ -66,3 +66,28 @@ func TestAReaderWithADeadlineWaitsForHostsToJoinALostCatalog(t *testing.T) {
 		wantCode(t, c.Get(ctx, loc.Place.Entry.CID, io.Discard), "")
 	})
 }
+
+// B805: the keeper names the same hosts each time, and they had all been tried.
+func TestAReaderTriesItsHostsAgainWhileAKeeperWaitsForOthers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarm(t, 1, testN)
+		c := s.client(patient, WithDialer(rpctest.Dial(t)))
+		loc := s.location(s.mustPut(c, randomFile(small)))
+		s.answerWith(func(int, bool) api.Whereabouts {
+			return api.Whereabouts{Locations: []api.Location{loc}, Incomplete: true}
+		})
+		back := time.Now().Add(5 * time.Second)
+		for _, host := range s.hosts {
+			serve := s.readShelf(host, nil)
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				if time.Now().Before(back) {
+					return rpc.Errorf(rpc.Unavailable, "not yet")
+				}
+				return serve(ctx, from, req, w)
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		wantCode(t, c.Get(ctx, loc.Place.Entry.CID, io.Discard), "")
+	})
+}

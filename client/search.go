@@ -157,6 +157,9 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 		crowded := !heard && s.client.gatherer.Received()-received > busyLinkBytes
 		switch {
 		case incomplete && s.miss == nil && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
+			if !anyNew && s.tooFew { // This can last until the deadline, so the hosts that failed must get other tries.
+				s.tried, s.pooled = nil, 0
+			}
 		case anyNew:
 			s.failedRounds++
 		case s.miss != nil || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
