@@ -124,14 +124,54 @@ func TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair(t *testing.T)
 	}
 }
 
-// A host never frees a slot that it has proved, and the junk lies where the file's slot must go.
-func TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins(t *testing.T) {
+// blockRepair has a key leave the same junk on every free host, where the file's first slot must go, and under a label
+// that claims to be from lost history. The key is then removed, and the first seat is lost.
+func (s stored) blockRepair() (junk file) {
+	id, thief, junk := s.shelfOf(s.f, 0), s.network.Keeper(), s.newFile(1000)
+	s.awaitSealed(s.holders[0], id)
+	stop(s.keeper, s.holders[0])
+	for _, h := range s.spare {
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(thief, group.Label{Mark: group.Mark{Generation: 1}, Shelf: id, Code: s.code, Host: h.self.ID()}))
+		s.must(err)
+		s.plantAt(h, id, thief, junk, 0)
+	}
+	s.removeKey(thief, s.holders[0])
+	s.start(s.keeper)
+	s.awaitWarning("not yet repaired")
+	if s.stillLost() == nil {
+		s.Fatal("the junk holds up no repair")
+	}
+	return junk
+}
+
+// No keeper may free the junk by itself, since a host has proved it.
+func TestTheAdminCanPurgeJunkThatLiesInALostSlotsPlace(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		s.leaveStrays(0, s.code, true)
-		s.awaitWarning("not yet repaired")
-		knownbug.Shows(t, "B89", s.stillLost())
-		s.awaitFile(s.f)
+		s.blockRepair()
+		admin := rpctest.Client(t, s.network.Admin)
+		plan, err := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil)
+		if s.must(err); len(plan.Items) != len(s.spare) {
+			t.Fatalf("the plan is %+v", plan)
+		}
+		for _, item := range plan.Items {
+			_, err := api.OrderPurge.Do(t.Context(), admin, s.keeper.peer(), identity.Sign(s.network.Admin, item))
+			s.must(err)
+		}
+		s.must(s.stillLost())
+		s.awaitAllWell(s.f)
+	})
+}
+
+// The junk may then be a slot of an acknowledged file, whose other hosts are away.
+func TestJunkInALostSlotsPlaceIsSparedAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		junk := s.blockRepair()
+		s.loseCatalogWithout()
+		if time.Sleep(time.Duration(s.deadline)); s.isPurgeable(junk.cid) {
+			t.Error("a purge would take it")
+		}
 		s.addHost()
 		s.awaitWhole(s.f, s.holders[0])
 	})

@@ -1,6 +1,6 @@
-# B89: what a stolen keeper's key has signed stops repair or stores, even after its removal
+# B89: after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins
 
-Status: partly fixed.
+Status: limit.
 
 ## How it showed
 An attack on the guards against a stolen key found these. None destroys a byte, and `status` warns of each, but each breaks P4 or P28, and a file that is not repaired is lost in time.
@@ -19,13 +19,15 @@ A signed list counted whether or not any shelf had proved it, and nothing took a
 - **A removed key's lists count for nothing.** Their files are listed as k shelves prove them, so those that it stored honestly are, from the trash too. Its labels count only under a code that the signed set names.
 - **`purge --absent` strikes out what it listed before its removal.** A file is absent if it would lack k slots even if every silent host had its own. Nothing is freed, no older seal lists the file
   again, and k proofs do. This takes the admin, as no keeper can tell junk from a file that is truly lost, which must stay counted and never be denied.
-  A revoked host's proof does not save a file that lies beyond the end of any shelf of several files, which is 512 MiB by default, and that an unrevoked host lacks. The key's own hosts could else keep huge junk listed, and its group from being repaired.
+  The key's own hosts can keep huge junk listed by proving it. The admin revokes them, and names that junk with `--junk` ([B630](b630-true-file-beyond-a-lowered-shelf-size.md)).
 - **An empty shelf with a void label gives way** to one of its own seat. A stray of another seat holds up no repair since B130.
+- **`purge` takes junk that blocks a repair,** though the group is not whole (`trash/blocking.go`). That is an unlisted slot of a stray shelf which lies in a listed file's place, while that shelf's seat needs repair.
+  The slot goes to the trash, and the shelf stays. No keeper may do this by itself. The same slot on many hosts counts once, or the key could make its junk look like a file that k hosts keep.
 
-## What is left
-Junk in the very place of the lost slot, on every free host. The host would have to free a slot that it has proved, with no successor. That slot may be of a file that the key stored honestly in
-a history that the catalog has lost, so neither the host nor `purge` frees it.
-Junk that k of the key's hosts prove, and that ends within those 512 MiB, also stays listed. It is just what an operator could have stored, and holds up a repair only while no free host has room for such a shelf.
+## Why the rest is a limit
+After a lost catalog, junk whose label is from the lost history looks exactly like a slot of a file that was acknowledged then, and whose other hosts are away. To free it could lose that file, so `purge` spares it.
+The repair then waits for one new host, and at the target three join each minute.
+Junk that k of the key's hosts prove, and that ends within the largest shelf, 512 MiB by default, also stays listed. It is just what an operator could have stored, and holds up a repair only while no free host has room for such a shelf.
 
 ## What was tried
 We had the keeper list the group's files in a new group, as a rescue does, once every free host had said that the place was taken. In the test the file was then whole within the deadline, in three runs of three.
@@ -34,13 +36,12 @@ since their word cannot be checked. It was not kept.
 
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
-If `--shelf-size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a true file that only revoked hosts still have, and their proofs do not list it again ([B630](b630-true-file-beyond-a-lowered-shelf-size.md)).
 There is a new signed statement, and a new field in a group's record.
 
 ## Tests
 In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
 `TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
-Expected failure: `TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins`.
+For junk in a lost slot's place, `TestTheAdminCanPurgeJunkThatLiesInALostSlotsPlace` and `TestJunkInALostSlotsPlaceIsSparedAfterALostCatalog`.
 A second reader checked that `addJunk` and `plantOn` do what they did before they were split.
 
 ## Attacked
@@ -51,5 +52,5 @@ A tester of the rule for files beyond any shelf's end had two true files struck 
 The code that gives out places showed that tester no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
 
 ## Known issue
-Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, it is not rebuilt until a new host joins, even after the key's removal.
-The files stay readable, and `status` warns. Add a host if a repair waits for one.
+Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, `status` warns that it is not repaired, and `holdfast purge` frees the place.
+If the catalog has ever been lost, `purge` may spare the junk: then add one host.

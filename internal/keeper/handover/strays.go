@@ -28,7 +28,7 @@ const maxStrays = 2048
 type StrayNote struct {
 	seen     time.Time
 	Seatless bool // else it is noted only for its unlisted slots
-	unlisted int  // its kept slots that no packing list names
+	Unlisted int  // its kept slots that no packing list names
 	Stuck    bool // it has slots that no successor can take
 	headless bool // it has lost its head, and so is in no inventory
 }
@@ -45,7 +45,7 @@ func (s *Service) NoteStrays(notes StrayNotes, h catalog.Host, holdings []api.Ho
 			continue
 		}
 		if seatless := rec.IndexOf(h.Num) != held.Shelf.Index; seatless || held.Unlisted > 0 {
-			notes[held.Shelf] = StrayNote{seen: time.Now(), Seatless: seatless, unlisted: min(max(held.Unlisted, 0), group.MaxFiles)}
+			notes[held.Shelf] = StrayNote{seen: time.Now(), Seatless: seatless, Unlisted: min(max(held.Unlisted, 0), group.MaxFiles)}
 		}
 	}
 }
@@ -62,7 +62,7 @@ func (t *strayTable) replace(host identity.ID, notes map[group.ShelfID]StrayNote
 		if note, listed := notes[shelf]; old.headless && !listed {
 			notes[shelf] = old
 		} else if old.Stuck && note.Seatless {
-			note.Stuck, note.unlisted = true, max(note.unlisted, old.unlisted)
+			note.Stuck, note.Unlisted = true, max(note.Unlisted, old.Unlisted)
 			notes[shelf] = note
 		}
 	}
@@ -80,7 +80,7 @@ func (t *strayTable) markStuck(host identity.ID, label group.Label, slots int, n
 	notes := t.of(host)
 	old, known := notes[shelf]
 	if known || len(notes) < maxStrays {
-		notes[shelf] = StrayNote{seen: now, Seatless: true, Stuck: true, headless: headless, unlisted: max(old.unlisted, slots)}
+		notes[shelf] = StrayNote{seen: now, Seatless: true, Stuck: true, headless: headless, Unlisted: max(old.Unlisted, slots)}
 	}
 	return !old.Stuck
 }
@@ -143,7 +143,7 @@ func (s *Service) Count() (c members.StrayCounts) {
 		if note.Stuck {
 			c.Stuck++
 		}
-		c.UnlistedSlots += int64(note.unlisted)
+		c.UnlistedSlots += int64(note.Unlisted)
 	})
 	return c
 }

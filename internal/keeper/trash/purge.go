@@ -44,7 +44,7 @@ func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []grou
 	}
 	var candidates []candidate
 	s.handover.EachStray(func(h catalog.Host, shelf group.ShelfID, note handover.StrayNote) {
-		if (note.Stuck || !note.Seatless) && (len(groups) == 0 || slices.Contains(groups, shelf.Group)) {
+		if (note.Stuck || note.Unlisted > 0) && (len(groups) == 0 || slices.Contains(groups, shelf.Group)) {
 			candidates = append(candidates, candidate{h.Num, shelf})
 		}
 	})
@@ -79,13 +79,19 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 	if err != nil {
 		return p, err
 	}
-	if p.Label, p.Stray = stray.Label, rec.IndexOf(h.Num) != shelf.Index; p.Stray {
-		if err = s.handover.CheckWhole(rec); err == nil {
-			var reply api.DropReply
-			reply, err = s.handover.HandOverShelf(ctx, stray, rec)
-			p.Slots, p.Nonce = reply.Lacking, reply.PurgeNonce
+	p.Label, p.Stray = stray.Label, rec.IndexOf(h.Num) != shelf.Index
+	switch notWhole := s.handover.CheckWhole(rec); {
+	case notWhole != nil && !p.Stray:
+		err = notWhole
+	case notWhole != nil:
+		if p, err = s.blockingSlotsOn(ctx, h, stray.Label); len(p.Slots) == 0 {
+			err = notWhole
 		}
-	} else if err = s.handover.CheckWhole(rec); err == nil {
+	case p.Stray:
+		var reply api.DropReply
+		reply, err = s.handover.HandOverShelf(ctx, stray, rec)
+		p.Slots, p.Nonce = reply.Lacking, reply.PurgeNonce
+	default:
 		var d api.Description
 		d, err = api.Describe.Do(ctx, s.Client, h.Peer, shelf)
 		p.Slots, p.Nonce = d.Unlisted, d.PurgeNonce
@@ -106,7 +112,11 @@ func (s *Service) isOnlyCopy(shelf group.Label, p group.Place) bool {
 	keeping := slices.DeleteFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return !u.Places.Has(p) })
 	forgotten := slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Forgotten })
 	unrecorded := s.Catalog.IsCut(h.Num) && !slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Host == h.Num })
-	return (forgotten || unrecorded || len(keeping) >= p.Entry.Code.K) && !s.groups.HasWholeCopy(p.Entry)
+	acknowledged := forgotten || len(keeping) >= p.Entry.Code.K
+	if acknowledged && s.blocksRepair(shelf, p) {
+		acknowledged = s.mayBeAcknowledged(p, keeping, forgotten)
+	}
+	return (acknowledged || unrecorded) && !s.groups.HasWholeCopy(p.Entry)
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
@@ -152,14 +162,15 @@ func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signe
 	}
 	h, enrolled := s.Catalog.HostByID(p.Label.Host)
 	rec, known := s.Catalog.Group(p.Label.Shelf.Group)
-	if !enrolled || !known || rec.Stage == group.Open || p.Stray == (rec.IndexOf(h.Num) == p.Label.Shelf.Index) {
+	unblocks := s.onlyUnblocks(p)
+	if !enrolled || !known || rec.Stage == group.Open || !unblocks && p.Stray == (rec.IndexOf(h.Num) == p.Label.Shelf.Index) {
 		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the shelf has changed since it was shown")
 	} else if err := s.checkUnlisted(ctx, p); err != nil {
 		return rpc.None{}, err
 	}
 	if p.Stray {
 		err = s.purgeStray(ctx, h, rec, p.Label.Shelf, signed)
-	} else if err = s.handover.CheckWhole(rec); err == nil { // Hosts that are away may have the file's other slots.
+	} else if err = s.handover.CheckWhole(rec); err == nil || unblocks { // Hosts that are away may have the file's other slots.
 		_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: signed})
 	}
 	if err == nil {
