@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -18,8 +19,8 @@ var (
 	ListPurgeable = rpc.Call[[]group.ID, Purgeable]{Path: "/v1/purgeable", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
 	// OrderPurge returns once the host has obeyed.
 	OrderPurge = rpc.Call[identity.Signed[Purge], rpc.None]{Path: "/v1/purge", From: identity.Admin, Class: rpc.Control, Limit: 1 << 20}
-	// ListAbsent returns the listed files that the hosts do not have, in the groups named or else in all.
-	ListAbsent = rpc.Call[[]group.ID, Absent]{Path: "/v1/absent", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
+	// ListAbsent returns the listed files that the hosts do not have.
+	ListAbsent = rpc.Call[AbsentRequest, Absent]{Path: "/v1/absent", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
 	// OrderStrike is a Conflict if the hosts may have one of the files after all.
 	OrderStrike = rpc.Call[identity.Signed[Strike], rpc.None]{Path: "/v1/strike", From: identity.Admin, Class: rpc.Control, Limit: 1 << 20}
 )
@@ -106,8 +107,9 @@ type Purgeable struct {
 // Strike is the network key's word that some files, which the hosts do not have, may leave their group's
 // packing list. It frees nothing, and a file that k shelves prove later is listed again.
 type Strike struct {
-	Group group.ID   `cbor:"1,keyasint"`
-	Files group.List `cbor:"2,keyasint"`
+	Group group.ID         `cbor:"1,keyasint"`
+	Files group.List       `cbor:"2,keyasint"`
+	Junk  []slot.ContentID `cbor:"3,keyasint,omitempty"` // as in [AbsentRequest]
 }
 
 // Purpose implements [identity.Statement].
@@ -116,12 +118,22 @@ func (Strike) Purpose() string { return "holdfast strike v1" }
 // ByAdmin implements [identity.AdminStatement].
 func (Strike) ByAdmin() {}
 
+// AbsentRequest asks what the admin could strike out.
+type AbsentRequest struct {
+	Groups []group.ID `cbor:"1,keyasint"` // none means all
+	// Junk has those of [Absent.Suspects] that the admin knows to be made up. Revoked hosts' proofs do not keep them listed.
+	Junk []slot.ContentID `cbor:"2,keyasint"`
+}
+
 // Absent is what the admin could strike out.
 type Absent struct {
 	Items   []Strike `cbor:"1,keyasint"`
 	Omitted int      `cbor:"2,keyasint"` // groups that could not be looked at now, or did not fit
 	// Unheard are hosts that did not answer, and but for which more files would be absent.
 	Unheard []identity.ID `cbor:"3,keyasint"`
+	// Suspects are files that would be absent but for revoked hosts, and that lie beyond the end of any shelf.
+	// A stolen key may have planted them, or shelves may once have been larger.
+	Suspects []slot.ContentID `cbor:"4,keyasint"`
 }
 
 // The most in a [Purgeable] or an [Absent].

@@ -22,8 +22,8 @@ import (
 
 // These tests are of what a stolen key puts in the catalog before it is removed.
 
-func (s *swarm) listAbsent() (plan api.Absent, err error) {
-	return api.ListAbsent.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), nil)
+func (s *swarm) listAbsent(junk ...slot.ContentID) (plan api.Absent, err error) {
+	return api.ListAbsent.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), api.AbsentRequest{Junk: junk})
 }
 
 func (s *swarm) tryToStrike(order api.Strike) error {

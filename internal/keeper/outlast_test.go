@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -292,7 +291,20 @@ func TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut(t *testing.T)
 			t.Fatal("the junk holds up no repair")
 		}
 		s.awaitComplete()
-		s.strikeAbsent(1)
+		plan, err := s.listAbsent()
+		if s.must(err); len(plan.Items) > 0 || len(plan.Suspects) != 1 || plan.Suspects[0] != junk.cid {
+			t.Fatalf("before the junk is named, the plan is %+v", plan)
+		}
+		named := []slot.ContentID{junk.cid, s.f.cid} // To name a true file by mistake does it no harm.
+		if plan, err = s.listAbsent(named...); err != nil || len(plan.Items) != 1 || len(plan.Items[0].Files) != 1 {
+			t.Fatalf("the plan is %+v, %v", plan, err)
+		}
+		order := plan.Items[0]
+		if s.tryToStrike(order) == nil {
+			t.Fatal("an order that names no junk was obeyed")
+		}
+		order.Junk = named
+		s.must(s.tryToStrike(order))
 		s.awaitWhole(s.f, s.holders[0])
 		time.Sleep(2 * time.Duration(s.deadline))
 		s.wantOnlyTheFile()
@@ -333,78 +345,17 @@ func newStoredFarOut(t *testing.T) stored {
 	return s
 }
 
-// removeAKeeper lets files be taken for planted, and waits until the hosts have shown their shelves again.
-func (s stored) removeAKeeper() {
-	s.remove(s.network.Keeper())
-	time.Sleep(s.deadline.Grace())
-	s.awaitComplete()
-}
-
-// wouldStrike returns an error if the admin is offered any file to strike out.
-func (s stored) wouldStrike() error {
-	plan, err := s.listAbsent()
-	if s.must(err); len(plan.Items) > 0 {
-		return errors.New("a file that k running hosts prove is found absent")
-	}
-	return nil
-}
-
+// It looks just like junk that a removed key has planted: revoked hosts prove it, and the one other holder lacks it.
 func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
-		s.must(s.wouldStrike())
-		s.removeAKeeper()
-		s.must(s.wouldStrike())
-	})
-}
-
-// Such is a shelf that a repair has not finished.
-func TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStoredFarOut(t)
-		s.removeAKeeper()
-		h, key, unfinished := s.startHost(s.network.Anyone()), s.keeper.self, s.shelfOf(s.f, 1)
-		restartWith := func(space int64) {
-			stop(h)
-			h.space = space
-			s.start(h)
-			time.Sleep(s.deadline.Grace())
-		}
-		restartWith(1) // so that no repair comes to it
-		stop(s.keeper)
-		restartWith(0)
-		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: s.markOf(h), Shelf: unfinished, Code: s.code, Host: h.self.ID(), Assigned: true}))
-		s.must(err)
-		s.plantAt(h, unfinished, key, s.newFile(1000), 0)
-		restartWith(1)
-		s.start(s.keeper)
+		s.remove(s.network.Keeper())
+		time.Sleep(s.deadline.Grace())
 		s.awaitComplete()
-		for range 8 {
-			time.Sleep(s.deadline.Grace() / 4)
-			s.must(s.wouldStrike())
+		s.overwrite(s.holders[0], shelf.Name(s.shelfOf(s.f, 0))+".shelf", shelf.SlotsAt+farOut, make([]byte, 2*slot.Align))
+		if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {
+			t.Errorf("absent: %+v, %v", plan, err)
 		}
-	})
-}
-
-// loseFarOut has the one unrevoked holder lose its slot.
-func (s stored) loseFarOut() {
-	s.overwrite(s.holders[0], shelf.Name(s.shelfOf(s.f, 0))+".shelf", shelf.SlotsAt+farOut, make([]byte, 2*slot.Align))
-}
-
-func TestNoFileIsTakenForPlantedWhileEveryKeeperIsTrusted(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStoredFarOut(t)
-		s.loseFarOut()
-		s.must(s.wouldStrike())
-	})
-}
-
-func TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStoredFarOut(t)
-		s.removeAKeeper()
-		s.loseFarOut()
-		knownbug.Shows(t, "B630", s.wouldStrike())
 	})
 }
 

@@ -17,8 +17,7 @@ Only the holder of a seat counts for that (`trash/absent.go`).
 Such junk stays listed until an unrevoked holder of one of its group's seats answers.
 
 ## Tests
-`TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted` in `keeper` fails without the fix. On real processes nothing was struck out, and all seven files were read.
-The test removes a keeper first, since B630's later rule would otherwise let it pass without this fix. A second reader found that.
+The fix of [B630](b630-true-file-beyond-a-lowered-shelf-size.md) has since removed the guess that this fix narrowed. `TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `internal/keeper` covers both.
 
 ## Attacked
 By a tester who wrote none of the fix, on real processes. The revoked hosts were off for 40 s during the rebuild, and `purge --absent --yes` was then run 55 times. Nothing was struck out, and all seven files were read.

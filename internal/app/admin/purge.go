@@ -91,18 +91,21 @@ func (n *Network) sendPurge(ctx context.Context, client *rpc.Client, keepers *ap
 	return err
 }
 
-// PlanStrike asks a keeper which listed files the hosts do not have, in some groups or else in
-// all. It saves the answer for [Network.Strike], and changes nothing.
-func (n *Network) PlanStrike(ctx context.Context, groups []group.ID) (plan api.Absent, _ error) {
+// PlanStrike asks a keeper which listed files the hosts do not have.
+// It saves the answer for [Network.Strike], and changes nothing.
+func (n *Network) PlanStrike(ctx context.Context, req api.AbsentRequest) (plan api.Absent, _ error) {
 	if err := n.forgetPlan(); err != nil {
 		return plan, err
 	}
 	err := n.retryOrder(ctx, "the keepers cannot say which files are absent", func(keepers *api.Keepers) (err error) {
-		plan, err = api.Ask(ctx, keepers, api.ListAbsent, groups)
+		plan, err = api.Ask(ctx, keepers, api.ListAbsent, req)
 		return err
 	})
 	if err != nil {
 		return plan, err
+	}
+	for i := range plan.Items {
+		plan.Items[i].Junk = req.Junk // This is the admin's word, whatever the keeper put there.
 	}
 	return plan, config.WriteFile(n.planFile(), codec.MustMarshal(savedPlan{Absent: true, Strikes: plan.Items}))
 }

@@ -17,7 +17,7 @@ import (
 
 func newPurge() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "purge --dir DIR [--absent] [GROUP... | --yes]",
+		Use:   "purge --dir DIR [--absent [--junk CID]] [GROUP... | --yes]",
 		Short: "Free the slots that no handover can",
 		Long: `Free the slots that hosts have proved and no packing list names, in some groups or in
 all. Most are of stores that were abandoned. Without --yes this only shows them, and
@@ -41,12 +41,15 @@ unavailable for good, and never not_found.`,
 	// lost looks the same, so it ends not_found for good. Turn it on after a stolen key's removal, as the runbook says. The gain was
 	// not measured. See journal/bugs/b89-false-records-outlast-a-key.md.
 	absent := cmd.Flags().Bool("absent", false, "strike out the listed files that the hosts do not have")
+	junk := cmd.Flags().StringSlice("junk", nil, "with --absent: a content `ID` to strike out though revoked hosts prove it")
 	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) (err error) {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		if *yes && len(args) > 0 {
 			return usagef("--yes frees what was last shown: name the groups in that run")
+		} else if len(*junk) > 0 && (*yes || !*absent) {
+			return usagef("--junk goes with --absent, in the run without --yes")
 		} else if *yes && *absent {
 			return carryOutStrike(ctx, cmd, network)
 		} else if *yes {
@@ -59,7 +62,7 @@ unavailable for good, and never not_found.`,
 			}
 		}
 		if *absent {
-			return showStrike(ctx, cmd, network, groups)
+			return showStrike(ctx, cmd, network, groups, *junk)
 		}
 		return showPurge(ctx, cmd, network, groups)
 	})

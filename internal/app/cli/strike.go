@@ -38,8 +38,14 @@ func (l strikeLine) String() string {
 	return text.String()
 }
 
-func showStrike(ctx context.Context, cmd *cobra.Command, network *admin.Network, groups []group.ID) error {
-	plan, err := network.PlanStrike(ctx, groups)
+func showStrike(ctx context.Context, cmd *cobra.Command, network *admin.Network, groups []group.ID, junk []string) error {
+	req := api.AbsentRequest{Groups: groups, Junk: make([]slot.ContentID, len(junk))}
+	for i, text := range junk {
+		if err := req.Junk[i].UnmarshalText([]byte(text)); err != nil {
+			return usagef("--junk: %v", err)
+		}
+	}
+	plan, err := network.PlanStrike(ctx, req)
 	if err != nil {
 		return err
 	}
@@ -54,6 +60,10 @@ func showStrike(ctx context.Context, cmd *cobra.Command, network *admin.Network,
 	}
 	if len(plan.Unheard) > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Some files stay listed because these hosts may have them, and do not answer: %v\n", plan.Unheard)
+	}
+	if len(plan.Suspects) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "These files lie beyond the end of any shelf, and stay listed only because revoked hosts prove them: %v\n"+
+			"If no operator has stored one of them, run this again and name it with --junk.\n", plan.Suspects)
 	}
 	if len(plan.Items) == 0 {
 		fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to strike out.")

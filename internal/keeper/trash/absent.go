@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -22,22 +23,22 @@ import (
 //
 // A file is absent if it would lack k slots even if every host that does not answer had its own. After a lost catalog
 // a seat may be vacant only because its host is away, so it then counts as one that does not answer.
-// A revoked host counts only if it answers. Nor does it count for a file that seems to have been planted: one that lies
-// beyond the end of any shelf, and that the unrevoked holder of a seat lacks. The place alone is no sign, as shelves may once have been larger.
-// Nor is a shelf with no seat, which a repair may not have finished. And nothing counts as planted until the admin may have shut a keeper out.
+// A revoked host counts only if it answers. A thief's hosts may prove junk beyond the end of any shelf, which makes the
+// group too large to rebuild. But a true file lies there too if shelves were once larger. So revoked hosts' proofs
+// of such a file are passed over only if the admin names it as junk.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
 
 // listAbsent searches the groups that seem to have lost a file.
-func (s *Service) listAbsent(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Absent, _ error) {
+func (s *Service) listAbsent(ctx context.Context, _ rpc.Caller, req api.AbsentRequest) (found api.Absent, _ error) {
 	if err := s.checkComplete(ctx); err != nil {
 		return found, err
 	}
 	var ids []group.ID
 	v := s.View()
 	for rec := range s.Catalog.Groups() {
-		if (len(groups) == 0 || slices.Contains(groups, rec.ID)) && len(seats.Needs(rec, v.Holder)) > 0 {
+		if (len(req.Groups) == 0 || slices.Contains(req.Groups, rec.ID)) && len(seats.Needs(rec, v.Holder)) > 0 {
 			ids = append(ids, rec.ID)
 		}
 	}
@@ -49,20 +50,20 @@ func (s *Service) listAbsent(ctx context.Context, _ rpc.Caller, groups []group.I
 	files := 0
 	return found, task.EachOf(ids, groupsAtOnce, func(id group.ID) error {
 		rec, list, err := s.sealedList(searching, id)
-		var absent group.List
-		var unheard []identity.ID
+		var a absence
 		if err == nil {
-			absent, unheard = s.absentAmong(searching, rec, seats.LostFiles(rec, list, seats.Needs(rec, v.Holder)))
+			a = s.absentAmong(searching, rec, seats.LostFiles(rec, list, seats.Needs(rec, v.Holder)), req.Junk)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil || searching.Err() != nil || files+len(absent) > api.MaxPurgeSlots {
+		if err != nil || searching.Err() != nil || files+len(a.files)+len(found.Suspects)+len(a.suspects) > api.MaxPurgeSlots {
 			found.Omitted++
 			return nil
-		} else if len(absent) > 0 {
-			found.Items, files = append(found.Items, api.Strike{Group: id, Files: absent}), files+len(absent)
+		} else if len(a.files) > 0 {
+			found.Items, files = append(found.Items, api.Strike{Group: id, Files: a.files}), files+len(a.files)
 		}
-		for _, host := range unheard {
+		found.Suspects = append(found.Suspects, a.suspects...)
+		for _, host := range a.unheard {
 			if len(found.Unheard) < api.MaxPurgeShelves && !slices.Contains(found.Unheard, host) {
 				found.Unheard = append(found.Unheard, host)
 			}
@@ -81,16 +82,22 @@ func (s *Service) sealedList(ctx context.Context, id group.ID) (*group.Record, g
 	return nil, nil, node.ErrNoList
 }
 
-// absentAmong asks every shelf that the catalog knows of about some of a group's files, and returns those
-// that are absent. If the silence of some hosts is all that saves another file, it returns those hosts too.
-func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files group.List) (absent group.List, unheard []identity.ID) {
+// absence is what a group's shelves have shown of some of its files.
+type absence struct {
+	files    group.List       // those that are absent
+	unheard  []identity.ID    // hosts whose silence is all that saves another
+	suspects []slot.ContentID // see [api.Absent.Suspects]
+}
+
+// absentAmong asks every shelf that the catalog knows of about some of a group's files.
+func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files group.List, junk []slot.ContentID) (a absence) {
 	if len(files) == 0 {
-		return nil, nil
+		return a
 	}
 	v := s.View()
 	sources, spares := s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true)), s.Catalog.SparesIn(rec.ID)
 	held, unanswered := make([]group.List, len(sources)), make([]group.List, len(sources))
-	revoked, seated := make([]bool, len(sources)), make([]bool, len(sources))
+	revoked := make([]bool, len(sources))
 	task.Each(len(sources), func(i int) {
 		asking, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 		defer cancel()
@@ -99,7 +106,6 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		q.Strict = true
 		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, q)
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
-		seated[i] = source.Index < len(rec.Seats) && rec.Seats[source.Index].Host == host.Num
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
 			read := s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
 			held[i], unanswered[i] = read.Served, slices.SortedFunc(slices.Values(slices.Concat(read.Unanswered, read.Unreadable)), group.ByOffset)
@@ -108,42 +114,43 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
 		}
 	})
-	forgotten, afterTheft := v.Forgotten(s.Self.Trust()), mayHaveShutOutKeeper(s.Self.Trust())
+	forgotten := v.Forgotten(s.Self.Trust())
 	for _, p := range files {
-		var exist, mayExist group.Indexes
+		var exist, mayExist, unrevoked group.Indexes
 		var silent []identity.ID
 		for index, seat := range rec.Seats {
 			if seat.Host == group.Vacant && len(forgotten) > 0 {
 				mayExist.Add(index)
+				unrevoked.Add(index)
 				silent = slices.Clip(forgotten)
 			}
 		}
-		planted := false // Such junk makes the shelves too long for any other host.
-		for i := range sources {
-			planted = planted || afterTheft && s.recovery.IsBeyondAnyShelf(p) && seated[i] && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
-		}
 		for i, source := range sources {
-			if held[i].Has(p) && !(planted && revoked[i]) {
+			if held[i].Has(p) {
 				exist.Add(source.Index)
-				mayExist.Add(source.Index)
 			} else if unanswered[i].Has(p) {
-				mayExist.Add(source.Index)
 				silent = append(silent, source.Peer.ID)
+			} else {
+				continue
+			}
+			if mayExist.Add(source.Index); !revoked[i] {
+				unrevoked.Add(source.Index)
 			}
 		}
-		if n := mayExist.Count(); n < rec.Code.K && !s.servesOtherCopies(rec.ID, p, n) {
-			absent = append(absent, p)
-		} else if exist.Count() < rec.Code.K {
-			unheard = silent
+		suspect := unrevoked.Count() < rec.Code.K && s.recovery.IsBeyondAnyShelf(p)
+		if suspect && slices.Contains(junk, p.Entry.CID) {
+			mayExist, suspect = unrevoked, false
+		}
+		switch n := mayExist.Count(); {
+		case n < rec.Code.K && !s.servesOtherCopies(rec.ID, p, n):
+			a.files = append(a.files, p)
+		case exist.Count() < rec.Code.K:
+			a.unheard = silent
+		case suspect:
+			a.suspects = append(a.suspects, p.Entry.CID)
 		}
 	}
-	return absent, unheard
-}
-
-// mayHaveShutOutKeeper reports whether the admin may have removed or revoked a keeper. A set does not say whom earlier ones named.
-func mayHaveShutOutKeeper(trust *identity.Trust) bool {
-	set := trust.Set()
-	return set.Number > 1 || slices.ContainsFunc(set.Keepers, trust.Revoked)
+	return a
 }
 
 // servesOtherCopies reports whether a copy that has only so many slots must stay listed. Those slots may make up k
@@ -173,7 +180,7 @@ func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Sign
 	files := slices.DeleteFunc(order.Files, func(p group.Place) bool { return !list.Has(p) })
 	if len(files) == 0 {
 		return rpc.None{}, nil // An earlier try has done it.
-	} else if absent, _ := s.absentAmong(ctx, rec, files); len(absent) < len(files) {
+	} else if absent := s.absentAmong(ctx, rec, files, order.Junk).files; len(absent) < len(files) {
 		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the hosts may have %d of those files", len(files)-len(absent))
 	} else if err := s.Catalog.RecordLoss(ctx, s.Catalog.Generation().Number, catalog.FilesStruck); err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
