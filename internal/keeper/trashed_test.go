@@ -130,7 +130,7 @@ func TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving(t *testing.T) {
 	})
 }
 
-// refuseShelves has hosts refuse labels until they are willing, as one of an earlier version does while it is leaving.
+// refuseShelves has hosts refuse labels until they are willing, as one does whose disk is read-only.
 func (s *swarm) refuseShelves(hosts ...*node) (willing *atomic.Bool) {
 	willing = new(atomic.Bool)
 	for _, h := range hosts {
@@ -516,7 +516,7 @@ func TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack(t *testing.T
 		time.Sleep(time.Duration(s.deadline))
 		s.endWait()
 		time.Sleep(s.deadline.Grace())
-		knownbug.Shows(t, "B382", s.client.Get(t.Context(), f.cid, new(bytes.Buffer)))
+		s.wantGet(client.Unavailable)
 
 		willing.Store(true)
 		s.awaitWhole(f)
@@ -547,25 +547,34 @@ func TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver(t *testing.T) {
 	})
 }
 
-func TestAnEmptyShelfOfALostGroupUnderARevokedLabelIsNeverSuperseded(t *testing.T) {
+// leaveWithRevokedLabel returns an error if an empty shelf of an unknown group, under a revoked keeper's label, keeps its host from leaving.
+func (s stored) leaveWithRevokedLabel() error {
+	h, key, shelf := s.spare[0], s.network.Keeper(), group.ShelfID{Group: group.NewID()}
+	_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: s.markOf(h), Shelf: shelf, Code: s.code, Host: h.self.ID()}))
+	s.must(err)
+	h.stop()
+	s.removeKey(key, h)
+	s.revoke(key.ID())
+	h.leaving = true
+	s.start(h)
+	time.Sleep(time.Duration(s.deadline))
+	a, err := api.AccountOf.Do(s.Context(), rpctest.Client(s.T, h.self), s.keeper.peer(), api.AccountRequest{Shelves: []group.ShelfID{shelf}})
+	s.must(err)
+	if _, gone := askAsKeeper(s.swarm, api.Describe, h, shelf); rpc.CodeOf(gone) != rpc.NotFound && a.Superseded == 0 {
+		return rpc.Errorf(rpc.Conflict, "an empty shelf keeps its host from leaving")
+	}
+	return nil
+}
+
+func TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
-		h, key, shelf := s.spare[0], s.network.Keeper(), group.ShelfID{Group: group.NewID()}
-		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: s.markOf(h), Shelf: shelf, Code: s.code, Host: h.self.ID()}))
-		s.must(err)
-		h.stop()
-		s.removeKey(key, h)
-		s.revoke(key.ID())
-		h.leaving = true
-		s.start(h)
-		time.Sleep(time.Duration(s.deadline))
-		a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, h.self), s.keeper.peer(), api.AccountRequest{Shelves: []group.ShelfID{shelf}})
-		s.must(err)
-		if _, gone := askAsKeeper(s.swarm, api.Describe, h, shelf); gone == nil && a.Superseded == 0 {
-			err = rpc.Errorf(rpc.Conflict, "an empty shelf keeps its host from leaving")
-		}
-		knownbug.Shows(t, "B381", err)
+		s := storeIn(newClosedSwarm(t))
+		s.must(s.leaveWithRevokedLabel())
 	})
+}
+
+func TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B381", newStored(t).leaveWithRevokedLabel()) })
 }
 
 func TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain(t *testing.T) {

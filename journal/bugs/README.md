@@ -66,7 +66,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
-| [B89](b89-false-records-outlast-a-key.md) | what a stolen keeper's key has signed stops repair or stores, even after its removal | **partly fixed** |
+| [B89](b89-false-records-outlast-a-key.md) | after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins | **limit** |
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgot the losses that a full catalog had refused | fixed |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
 | [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
@@ -173,7 +173,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B374](b374-remove-took-the-files-beside-a-linked-config.md) | `put --remove` took the files beside a config that was named through a link | fixed |
 | [B380](b380-trash-of-a-group-that-a-backup-lists.md) | a backup that listed some of a group's files hid the rest in the trash | fixed |
 | [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) | a shelf of a lost group under a revoked label keeps its host from leaving | **partly fixed** |
-| [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | **partly fixed** |
+| [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | fixed |
 | [B383](b383-untrash-after-a-wrong-clock.md) | after one `untrash` from a clock that was ahead, and a lost catalog, hosts ignored the next | fixed |
 | [B384](b384-overrule-unconfirmed-prints-no-steps.md) | `keeper announce --overrule` did not print the four steps if it timed out | fixed |
 | [B390](b390-a-passing-read-error-counted-as-damage.md) | a read error that passed cost a lone member its catalog | fixed |
@@ -235,7 +235,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B611](b611-a-read-error-made-trash-seem-needless.md) | a passing read error made `host leave` call a needed host safe to delete | fixed |
 | [B620](b620-the-judge-took-an-exchange-for-a-robbery.md) | the drill's judge took the undoing of a ring for a robbery | fixed |
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
-| [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | **partly fixed** |
+| [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | fixed |
 | [B640](b640-trash-gave-way-while-untrash-moved-it.md) | a purged file gave up its room while `untrash` was moving its slot | fixed |
 | [B641](b641-trash-gives-way-to-a-repair-that-cannot-fit.md) | old trash gives way to a repair that cannot fit | **open** |
 | [B642](b642-host-leave-outlasted-its-timeout.md) | `host leave` outlasted its `--timeout` while keepers came and went | fixed |
@@ -312,6 +312,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B801](b801-hosts-were-listed-under-ipv6-alone.md) | hosts with IPv4 and IPv6 were listed under IPv6 alone | fixed |
 | [B803](b803-a-restore-merged-two-names.md) | a restore exited 0 with one file for two names | fixed |
 | [B804](b804-a-raised-k-denied-a-file.md) | after k was raised, an acknowledged file could be `not_found` | fixed |
+| [B805](b805-get-never-tried-its-hosts-again.md) | `get --timeout` never tried its hosts again while a keeper was waiting for others | fixed |
 | [B809](b809-nginx-cut-off-a-slow-download.md) | a slow download through nginx was cut off | fixed |
 | [B810](b810-ipfs-formats-and-upnp-error-729.md) | the gateway ignored IPFS's formats, and a host gave up at UPnP's error 729 | fixed |
 | [B811](b811-dev-waited-on-a-full-swarm.md) | `dev` never became ready on a swarm that was full | fixed |

@@ -1,6 +1,6 @@
 # B381: a shelf of a lost group under a revoked label keeps its host from leaving
 
-Status: partly fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a tester of that fix. On real processes, a keeper's key was revoked and the catalog lost while four leaving hosts were off. They came back, and every file was stored again.
@@ -13,18 +13,20 @@ A revoked label makes no record of its group ([B250](b250-revoked-while-hosts-we
 Such a shelf is *superseded* once every file that any host is recorded to keep in its group has a whole copy in another (`report/account.go`). A leaving host that has only superseded shelves is safe to switch off.
 Nothing is dropped, and no record is made, which would let a revoked key fill the catalog.
 
+On an invited host a revoked keeper's label now counts as a removed keeper's does, so its group gets a record, and the shelf can be dropped like any other.
+
 ## What is left
 Trash of an unknown group whose head is damaged. Nothing says which files it has, so no keeper can tell that they have other copies, and to call it safe would break P42.
 
-An empty shelf, and one with a slot of a store that failed. The catalog has no record of the first, just as of a shelf whose list cannot be read. The second's file can never be stored again, and no keeper can tell it from one that was acknowledged.
+On a guest, an empty shelf, and one with a slot of a store that failed. The catalog has no record of the first, just as of a shelf whose list cannot be read. The second's file can never be stored again, and no keeper can tell it from one that was acknowledged.
 
 ## Cost
 A host's account has a new field, and the volunteer's command must be of this version to use it. For these shelves the volunteer has the keeper's word, and no successor's proof, as it has for the trash.
 A host that stays keeps them, and they take its room.
 
 ## Tests
-`TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
-Expected failures: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` and `TestAnEmptyShelfOfALostGroupUnderARevokedLabelIsNeverSuperseded` in `keeper`.
+`TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` and `TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
+Expected failures: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` and `TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave` in `keeper`.
 A second reader checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked
@@ -35,5 +37,5 @@ The command of 3a3fd73 still read the account. But if the hosts had gone off whi
 Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 
 ## Known issue
-After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it if such a group has a revoked keeper's label, and its shelf is empty or has a slot of a store that failed. No file is harmed.
+After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it on a guest, if such a group has a revoked keeper's label, and its shelf is empty or has a slot of a store that failed. No file is harmed.
 Once `status` names no acknowledged file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.
