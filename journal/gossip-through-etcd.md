@@ -39,7 +39,7 @@ At the default deadline that slows them only beyond 220 bytes a host.
 `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` kills a holder under nine splits, and the repair meets its deadline in all. With the old rules removed and no posts, it missed the deadline in seven, in one run.
 
 On real processes, with all calls among three keepers dropped for 145 s at a deadline of 60 s, ten hosts were silenced or damaged, and the slowest repair took 13 s.
-That run broke P13 in 428 of 16,390 cases: `stat` gave as `last_proof` an old proof that the answering keeper had checked itself, as it could not ask for the newer ones. It now gives the later of that and the earliest that gossip allows.
+That run broke P13 in 428 of 16,390 cases: `stat` gave as `last_proof` an old proof that the answering keeper had checked itself, as it could not ask for the newer ones. It now gives the later of that and the earliest that gossip allows. The same seed and one more then kept every promise.
 
 The first version started its task at every tick, even with nothing to post. The end of a task wakes the keeper, so an idle keeper then ticked four times a second. It showed only because the test of B744, which depends on timing, stopped failing.
 
