@@ -91,10 +91,10 @@ func (th *thief) rob(ctx context.Context, victim rpc.Peer) error {
 	return err
 }
 
-// This follows "A key is stolen" in the runbook.
+// This follows "A key is stolen" in the runbook. Only in an open network can a thief take every shelf.
 func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	t.Parallel()
-	d := startDev(t, swarm.Options{Hosts: 8, K: 2, N: 4, Deadline: deadline})
+	d := startDev(t, swarm.Options{Hosts: 8, K: 2, N: 4, Deadline: deadline, Open: true})
 	files := someFiles(30, 1000, 100<<10, 2<<20, 2<<20+1)
 	d.put(files...)
 	want(t, done, "keeper", "add", "--dir", d.networkDir(), "127.0.0.1:1")

@@ -74,8 +74,8 @@ var (
 )
 
 // maxPingReply is the limit of the usual answer to a ping, which has about 20 bytes for
-// each shelf that is damaged or being built.
-const maxPingReply = 16 << 10
+// each shelf that is damaged or being built, and may have a signed set of up to 18 KB.
+const maxPingReply = 24 << 10
 
 // withRevoked is the limit of a small message that carries an [identity.Revoked].
 const withRevoked = rpc.SmallMessage + identity.MaxRevoked

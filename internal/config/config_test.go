@@ -25,12 +25,12 @@ func invitationTo(admin *identity.Self) Invitation {
 
 func TestAnInvitationWithAnySlipIsRefused(t *testing.T) {
 	text := invitation.Encode()
-	if got, err := LoadInvitation(text); err != nil || !reflect.DeepEqual(got, invitation) {
+	if got, _, err := LoadInvitation(text); err != nil || !reflect.DeepEqual(got, invitation) {
 		t.Fatalf("got %v, %v", got, err)
 	}
 	for i := range text {
 		for _, slip := range []string{text[:i], text[:i] + string(text[i]^1) + text[i+1:]} {
-			if _, err := decodeInvitation(slip); err == nil {
+			if _, _, err := decodeInvitation(slip); err == nil {
 				t.Errorf("accepted %s", slip)
 			}
 		}
@@ -95,8 +95,8 @@ func FuzzInvitation(f *testing.F) {
 	body, _, _ := strings.Cut(strings.TrimPrefix(invitation.Encode(), invitationPrefix), ".")
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body string) {
-		if first, err := decodeInvitation(invitationPrefix + body + checksum(body)); err == nil {
-			if second, err := decodeInvitation(first.Encode()); err != nil || !reflect.DeepEqual(first, second) {
+		if first, _, err := decodeInvitation(invitationPrefix + body + checksum(body)); err == nil {
+			if second, _, err := decodeInvitation(first.Encode()); err != nil || !reflect.DeepEqual(first, second) {
 				t.Errorf("%v became %v, %v", first, second, err)
 			}
 		}
@@ -127,7 +127,7 @@ func TestANetworkOfTheFirstVersionCanBeJoined(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, err = LoadInvitation(string(text))
+	_, _, err = LoadInvitation(string(text))
 	if err != nil && !strings.Contains(err.Error(), "which version to run") {
 		t.Errorf("the refusal does not give its reason: %v", err)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"regexp"
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -12,7 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Invitation is all that it takes to read from a network or to host for it.
+// Invitation is all that it takes to read from a network or to host for it as a guest.
 // It holds no secret.
 type Invitation struct {
 	Network identity.Network `toml:"network" cbor:"1,keyasint"`
@@ -23,38 +25,73 @@ type Invitation struct {
 
 const invitationPrefix = "holdfast1:"
 
-// Encode returns the invitation as one word, with a checksum, fit to be pasted.
-func (v Invitation) Encode() string {
-	body := base64.RawURLEncoding.EncodeToString(codec.MustMarshal(v))
+// privateNotice is the first line of a private invitation's file.
+const privateNotice = "# This invitation is private: whoever has it can add hosts that are trusted with most of each file. Publish guest-invitation.txt instead.\n"
+
+// encodedInvitation is what an invitation's word holds.
+type encodedInvitation struct {
+	Network identity.Network          `cbor:"1,keyasint"`
+	Keepers []rpc.Peer                `cbor:"2,keyasint"`
+	Set     identity.SignedSet        `cbor:"3,keyasint"`
+	Secret  identity.InvitationSecret `cbor:"4,keyasint,omitempty"` // of a private invitation
+}
+
+// Encode returns a guest's invitation as one word, with a checksum, fit to be pasted.
+func (v Invitation) Encode() string { return v.encodeWith(nil) }
+
+func (v Invitation) encodeWith(secret identity.InvitationSecret) string {
+	body := base64.RawURLEncoding.EncodeToString(codec.MustMarshal(encodedInvitation{v.Network, v.Keepers, v.Set, secret}))
 	return invitationPrefix + body + checksum(body)
 }
 
 func checksum(body string) string { return fmt.Sprintf(".%08x", crc32.ChecksumIEEE([]byte(body))) }
 
-// LoadInvitation reads an encoded invitation, or the file that holds one.
-func LoadInvitation(textOrPath string) (Invitation, error) {
-	if strings.HasPrefix(textOrPath, invitationPrefix) {
+// Save writes a guest's invitation, which may be published.
+func (v Invitation) Save(path string) error { return WriteFile(path, []byte(v.Encode()+"\n")) }
+
+// SavePrivate writes a private invitation, under a line that says that it is one.
+func (v Invitation) SavePrivate(path string, secret identity.InvitationSecret) error {
+	return WriteFile(path, []byte(privateNotice+v.encodeWith(secret)+"\n"))
+}
+
+// LoadInvitation reads an encoded invitation, or the file that holds one. The secret is nil unless the
+// invitation is private. It is returned apart, since an [Invitation] is saved in hosts' and clients' settings.
+func LoadInvitation(textOrPath string) (Invitation, identity.InvitationSecret, error) {
+	if strings.Contains(textOrPath, invitationPrefix) {
 		return decodeInvitation(textOrPath)
 	}
 	text, err := readFile(textOrPath)
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && encodedRun.MatchString(textOrPath) {
+		err = failure.Err // The "path" is an invitation that has lost its start, and must not reach a log.
+	}
 	if err != nil {
-		return Invitation{}, fmt.Errorf("an invitation begins with %q, or is a file: %w", invitationPrefix, err)
+		return Invitation{}, nil, fmt.Errorf("an invitation begins with %q, or is a file: %w", invitationPrefix, err)
 	}
 	return decodeInvitation(string(text))
 }
 
-func decodeInvitation(text string) (v Invitation, err error) {
-	text, ok := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
+var (
+	encodedRun   = regexp.MustCompile(`[\w-]{100}`)
+	commentLines = regexp.MustCompile(`(?m)^#.*\n`)
+)
+
+func decodeInvitation(text string) (Invitation, identity.InvitationSecret, error) {
+	text, ok := strings.CutPrefix(strings.TrimSpace(commentLines.ReplaceAllString(text, "")), invitationPrefix)
 	body, _, _ := strings.Cut(text, ".")
 	encoded, err := base64.RawURLEncoding.DecodeString(body)
+	var e encodedInvitation
 	if !ok {
-		return Invitation{}, fmt.Errorf("that file is no invitation, which begins with %q: ask for the network's invitation.txt", invitationPrefix)
+		return Invitation{}, nil, fmt.Errorf("that is no invitation, which begins with %q: ask for the network's invitation.txt or guest-invitation.txt", invitationPrefix)
 	} else if err != nil || text != body+checksum(body) {
-		return Invitation{}, errors.New("the invitation is damaged or cut short: copy it again")
-	} else if codec.Unmarshal(encoded, &v) != nil { // The checksum shows that it is as it was written.
-		return Invitation{}, errors.New("the invitation is whole, but was made by a version of holdfast that this one cannot work with: ask the network's admin which version to run")
+		return Invitation{}, nil, errors.New("the invitation is damaged or cut short: copy it again")
+	} else if codec.Unmarshal(encoded, &e) != nil { // The checksum shows that it is as it was written.
+		return Invitation{}, nil, errors.New("the invitation is whole, but was made by a version of holdfast that this one cannot work with: ask the network's admin which version to run")
 	}
-	return v, v.validate()
+	v := Invitation{Network: e.Network, Keepers: e.Keepers, Set: e.Set}
+	if err = v.validate(); err == nil && e.Secret != nil {
+		_, err = e.Secret.Open(v.Network)
+	}
+	return v, e.Secret, err
 }
 
 func (v Invitation) validate() error {

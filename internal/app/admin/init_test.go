@@ -10,7 +10,7 @@ import (
 )
 
 func TestInitReplacesNoFile(t *testing.T) {
-	for _, name := range []string{"key.pem", "recovery-key.pem", "operator.toml", "reader.toml", "invitation.txt"} {
+	for _, name := range []string{"key.pem", "recovery-key.pem", "operator.toml", "reader.toml", "invitation.txt", "guest-invitation.txt"} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, name)
 		if err := os.WriteFile(path, []byte("somebody's"), 0o600); err != nil {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -36,6 +37,11 @@ type record struct {
 	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set
 	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
 	Pending   *pending             `toml:"pending,omitempty"`
+
+	// A record that has none of these is of an open network.
+	Closed             bool                    `toml:"closed,omitempty"`
+	RevokedInvitations []identity.InvitationID `toml:"revoked_invitations,omitempty"` // in rising order
+	Invitations        []PrivateInvitation     `toml:"invitations,omitempty"`
 }
 
 type keeper struct {
@@ -46,14 +52,23 @@ type keeper struct {
 func (k keeper) folder() string { return fmt.Sprint("keeper-", k.Number) }
 
 // Init makes a network in dir, with a keeper at each address. The first
-// members of them embed etcd; zero means as many as is of use.
+// members of them embed etcd; zero means as many as is of use. Most seats are for invited hosts.
 func Init(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
+	return create(dir, record{Settings: settings.Pinned(), Members: members, Closed: true}, addrs)
+}
+
+// InitOpen is [Init] for a network in which guests may take any seat.
+func InitOpen(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
+	return create(dir, record{Settings: settings.Pinned(), Members: members}, addrs)
+}
+
+func create(dir string, r record, addrs []string) (*Network, error) {
 	if Exists(dir) {
 		return nil, usagef("%s already holds a network, whose key must not be lost: choose another --dir", dir)
 	}
 	self, recoveryKey := identity.NewNetworkKeys()
-	n := &Network{dir: dir, self: self, record: record{Settings: settings.Pinned(), Members: members}}
-	if members == 0 {
+	n := &Network{dir: dir, self: self, record: r}
+	if r.Members == 0 {
 		n.record.Members = usefulMembers(len(addrs))
 	}
 	keys := make([]*identity.Self, len(addrs))
@@ -63,7 +78,7 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%v", err)
 	}
-	for _, path := range []string{config.KeyFile(dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile()} {
+	for _, path := range []string{config.KeyFile(dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile(), n.GuestInvitationFile()} {
 		if _, err := os.Lstat(path); err == nil {
 			return nil, usagef("%s exists, and would be replaced: choose another --dir", path)
 		}
@@ -80,6 +95,9 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 		}
 	}
 	if err := n.noteUnfounded(); err != nil {
+		return nil, err
+	}
+	if _, err := n.recordInvitation(FirstInvitation); err != nil {
 		return nil, err
 	}
 	n.signSet()
@@ -105,6 +123,7 @@ func Open(dir string) (n *Network, err error) {
 	} else if err != nil {
 		return nil, usagef("%v", err)
 	}
+	slices.Sort(n.record.RevokedInvitations) // No node would accept a set that had them in another order.
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%s: %v", recordFile(dir), err)
 	}
@@ -121,13 +140,13 @@ func Open(dir string) (n *Network, err error) {
 
 // writeInvitations writes the files that tell hosts and readers of the keepers.
 func (n *Network) writeInvitations() error {
-	if err := config.WriteFile(n.InvitationFile(), []byte(n.Invitation().Encode()+"\n")); err != nil {
+	if err := n.writeHostInvitations(); err != nil {
 		return err
 	}
 	return config.Client{Invitation: n.Invitation()}.Save(n.ReaderConfig())
 }
 
-// Invitation returns what hosts and readers need.
+// Invitation returns what guests and readers need.
 func (n *Network) Invitation() config.Invitation {
 	invitation := config.Invitation{Network: n.self.Network(), Set: n.signedSet()}
 	for _, k := range n.record.Keepers {
@@ -154,9 +173,6 @@ func (n *Network) ConfigOf(name string) string { return filepath.Join(n.dir, nam
 // RecoveryKeyFile returns where [Init] left the recovery key, for the admin to take offline.
 // Nothing reads that file.
 func (n *Network) RecoveryKeyFile() string { return filepath.Join(n.dir, "recovery-key.pem") }
-
-// InvitationFile returns the path of the encoded invitation.
-func (n *Network) InvitationFile() string { return filepath.Join(n.dir, "invitation.txt") }
 
 func recordFile(dir string) string { return filepath.Join(dir, "network.toml") }
 

@@ -46,7 +46,8 @@ func (n *Network) currentSet() identity.Set {
 // signSet signs the next set, if the last no longer describes the record, which must be valid.
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
-	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline {
+	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline ||
+		next.Closed != last.Closed || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) {
 		n.signAfter(last.Number)
 	}
 }
@@ -63,6 +64,7 @@ func (n *Network) signAfter(number uint64) {
 func (n *Network) describeSet() identity.Set {
 	network, _ := n.record.Settings.Network()
 	set := identity.Set{Code: network.Code, Deadline: network.Deadline, Members: n.record.Members}
+	set.Closed, set.RevokedInvitations = n.record.Closed, n.record.RevokedInvitations
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)
 	}
@@ -83,6 +85,14 @@ func (n *Network) ConfirmCurrent(ctx context.Context) error {
 	}
 	return rpc.Errorf(rpc.Unavailable, "no keeper answers, so nothing shows that %s is the newest copy of the network's folder, and an older one could bring "+
 		"a removed keeper back. Nothing has changed: start a keeper, or give --offline if you are sure of this copy", n.dir)
+}
+
+// RequireCurrent is [Network.ConfirmCurrent] for a command that can do nothing without the keepers.
+func (n *Network) RequireCurrent(ctx context.Context) error {
+	if newest, answered := n.awaitSet(ctx); answered {
+		return n.checkOwn(newest)
+	}
+	return api.ErrNoKeeper
 }
 
 func (n *Network) checkOwn(newest *identity.Trust) error {
@@ -120,13 +130,15 @@ func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identit
 }
 
 // Overrule signs this folder's keepers and settings again, under a higher number
-// than any that the keepers know of.
+// than any that the keepers know of. The network stays closed if the other copy closed it, and what that revoked stays revoked.
 func (n *Network) Overrule(ctx context.Context) error {
 	newest := n.askForSet(ctx, helloTimeout)
 	if !n.isForeign(newest) {
 		return nil
 	}
 	n.record.Overruled = newest.Set().Number
+	n.record.Closed = n.record.Closed || newest.Set().Closed
+	n.record.revoke(newest.Set().RevokedInvitations...)
 	n.signAfter(max(n.record.Overruled, n.SetNumber()))
 	n.record.Sets = slices.Insert(n.record.Sets, len(n.record.Sets)-1, newest.SignedSet()) // to know its keepers' keys again
 	ours, theirs := n.currentSet(), newest.Set()

@@ -33,7 +33,7 @@ func TestEachChangeSignsOneSet(t *testing.T) {
 	} {
 		must(0, step.do())
 		n = must(Open(dir))
-		invitation := must(config.LoadInvitation(n.InvitationFile()))
+		invitation := loadInvitation(n.InvitationFile())
 		set := must(invitation.Set.Open(invitation.Network))
 		if int(set.Number) != step.number || set.LeastK() != step.leastK || len(set.Keepers) != len(invitation.Keepers) {
 			t.Errorf("after %s, the set is %+v", step.what, set)
@@ -149,7 +149,7 @@ func TestAChangeThatIsNotRecordedIsInNoInvitation(t *testing.T) {
 	must(0, os.Remove(record))
 	must(0, os.Rename(aside, record))
 
-	if !must(config.LoadInvitation(n.InvitationFile())).Set.Equal(must(Open(dir)).signedSet()) {
+	if !loadInvitation(n.InvitationFile()).Set.Equal(must(Open(dir)).signedSet()) {
 		t.Error("the invitation has a set that the folder has no record of")
 	}
 }

@@ -76,7 +76,7 @@ func TestAnyLaterCommandFinishesAChangeOfKeepersThatWasCutOff(t *testing.T) {
 			}
 			network, err = admin.Open(dir)
 			must(err)
-			written, err := config.LoadInvitation(invitation)
+			written, _, err := config.LoadInvitation(invitation)
 			must(err)
 			if set := network.Invitation().Set; !self.Trust().SignedSet().Equal(set) || !written.Set.Equal(set) {
 				t.Errorf("the swarm has the new set: %v; the invitation has it: %v", self.Trust().SignedSet().Equal(set), written.Set.Equal(set))

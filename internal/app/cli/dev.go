@@ -14,7 +14,8 @@ func newDev() *cobra.Command {
 
 Once it can take stores, or is too full to, DIR/swarm.json lists them.
 A node that dies stays dead.
-Run on the same DIR again, it resumes that swarm, changed by any flags given.`,
+Run on the same DIR again, it resumes that swarm, changed by any flags given.
+Its hosts are invited. DIR/network has both invitations, for more hosts.`,
 		Example: "  holdfast dev --dir swarm --deadline 1m",
 		Args:    cobra.NoArgs,
 	}
@@ -25,6 +26,7 @@ Run on the same DIR again, it resumes that swarm, changed by any flags given.`,
 	cmd.Flags().Var(&o.Link, "link", "each host's upload and download limit (default none)")
 	cmd.Flags().Var(&o.HostSpace, "host-space", "the most disk that each host takes (default no limit)")
 	addSettingsFlags(cmd.Flags(), &o.Settings)
+	open := addOpenFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		saved, err := devswarm.LoadOptions(*dir)
@@ -32,6 +34,7 @@ Run on the same DIR again, it resumes that swarm, changed by any flags given.`,
 			return usagef("%v", err)
 		}
 		applySavedFlags(cmd, func() { o = saved })
+		o.Open = *open
 		log := newLog(cmd)
 		return devswarm.Run(cmd.Context(), *dir, o, log, func(swarm devswarm.Listing) {
 			log.Info("ready; interrupt to stop", "gateway", swarm.Gateway, "dashboard", swarm.Dashboard)

@@ -34,18 +34,22 @@ func newHost() *cobra.Command {
 		Short: "Run a host, which lends this machine's disk to a network",
 		Long: `Run a host, which lends this machine's disk to a network.
 
+A host that joins with a private invitation is invited, and may take any seat. It
+keeps a voucher for its own key, and not the invitation. Any other host is a guest,
+until it is started with --join and a private invitation.
+
 Flags are saved in DIR, so the next start needs only --dir. With --count, each
 host is a process with a folder under DIR, the next port, and limits of its own.
 
 A host behind a router asks it to forward the port, by UPnP, unless it is given
 --no-upnp or --count, or HOLDFAST_UPNP is "off". Stop it with Ctrl-C at any time.`,
-		Example: `  holdfast host --dir holdfast --join holdfast1:... --space 150GB --link 100mbit
+		Example: `  holdfast host --dir holdfast --join invitation.txt --space 150GB --link 100mbit
   holdfast host --dir hosts --join invitation.txt --count 40 --regions 10`,
 		Args: cobra.NoArgs,
 	}
 	dir, settings := addDirFlag(cmd, "the host's `folder`"), config.Host{Listen: fmt.Sprint(":", config.HostPort)}
 	flags := cmd.Flags()
-	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it")
+	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it; give a private one as a file, since other users can see arguments")
 	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
 	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
 	// --no-upnp keeps the host from changing the router. It is off because many volunteers could not be reached without a
@@ -70,16 +74,22 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 			applySavedFlags(cmd, func() { settings = saved })
 			if (saved.Count == 0) != (settings.Count == 0) {
 				return usagef("a folder is for one host or for a --count of them, and %s cannot change: choose another --dir", *dir)
+			} else if err := checkMoreHosts(*dir, saved.Count, settings.Count, *invitation); err != nil {
+				return err
 			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return usagef("%v", err)
 		} else if *invitation == "" {
 			return usagef("%s holds no host yet: give the network's invitation with --join", *dir)
 		}
-		if err := completeHost(&settings, *invitation); err != nil {
+		secret, err := takeInvitation(&settings, *invitation)
+		if err == nil {
+			err = completeHost(&settings)
+		}
+		if err != nil {
 			return usagef("%v", err)
 		}
-		return runHostFolder(cmd.Context(), *dir, settings, newLog(cmd))
+		return runHostFolder(cmd.Context(), *dir, settings, secret, newLog(cmd))
 	}
 	cmd.AddCommand(newHostStatus(), newHostLeave())
 	return cmd
@@ -88,18 +98,24 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 // leastSpace catches a forgotten unit, which would send all of a host's shelves away.
 const leastSpace = 100_000
 
-// completeHost takes up an invitation, if there is one, and fills in ports.
-func completeHost(settings *config.Host, invitation string) error {
-	if invitation != "" {
-		invited, err := config.LoadInvitation(invitation)
-		if err != nil {
-			return err
-		}
-		if len(settings.Keepers) > 0 && invited.Network != settings.Network {
-			return fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
-		}
-		settings.Invitation = invited
+// takeInvitation puts an invitation, if there is one, into the settings. It returns the secret of a private one.
+func takeInvitation(settings *config.Host, invitation string) (identity.InvitationSecret, error) {
+	if invitation == "" {
+		return nil, nil
 	}
+	invited, secret, err := config.LoadInvitation(invitation)
+	if err != nil {
+		return nil, err
+	}
+	if len(settings.Keepers) > 0 && invited.Network != settings.Network {
+		return nil, fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
+	}
+	settings.Invitation = invited
+	return secret, nil
+}
+
+// completeHost fills in ports, and checks the settings.
+func completeHost(settings *config.Host) error {
 	if settings.Space > 0 && settings.Space < leastSpace {
 		return fmt.Errorf("--space %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Space))
 	}
@@ -110,16 +126,16 @@ func completeHost(settings *config.Host, invitation string) error {
 	return settings.Validate()
 }
 
-func runHostFolder(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
+func runHostFolder(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
 	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data *disk.Pinned) error {
 		if settings.Count > 0 {
-			return runHosts(ctx, dir, settings, log)
+			return runHosts(ctx, dir, settings, secret, log)
 		}
-		return runHost(ctx, dir, data, settings, log)
+		return runHost(ctx, dir, data, settings, secret, log)
 	})
 }
 
-func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host, log *slog.Logger) (err error) {
+func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) (err error) {
 	allowTimerSlack()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(fleet.Threads, runtime.GOMAXPROCS(0))) // Each more costs most of a MiB.
@@ -143,6 +159,8 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	if err != nil {
 		return err
 	}
+	cfg.Vouchers = hostVouchers(dir, cfg.Self, secret, log)
+	cfg.SaveVouchers = func(all identity.Vouchers) error { return config.SaveVouchers(dir, all) }
 	listener, source, err := listen(settings.Listen)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -20,7 +21,7 @@ const restartInterval = 5 * time.Second
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left. Each may have a disk of its own, so one
 // that fails is started again once its disk is there. One that was stopped or killed stays so.
-func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
+func runHosts(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
 	saved, err := saveHost(dir, settings, log)
 	if err != nil {
 		return err
@@ -40,7 +41,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.L
 		if err != nil {
 			return err
 		}
-		hosts[i] = &childHost{dir: config.NthDir(dir, i), settings: nth, fleet: processes, log: log}
+		hosts[i] = &childHost{dir: config.NthDir(dir, i), settings: nth, secret: secret, fleet: processes, log: log}
 		if err := hosts[i].start(); errors.Is(err, errUnmounted) {
 			log.Error("this host waits for its disk", "error", err)
 		} else if err != nil {
@@ -64,6 +65,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.L
 type childHost struct {
 	dir      string
 	settings config.Host
+	secret   identity.InvitationSecret // of the private invitation that this run was given, if any
 	fleet    *fleet.Fleet
 	log      *slog.Logger
 
@@ -104,6 +106,7 @@ func (h *childHost) start() (err error) {
 		h.log.Warn("this host starts with the flags that it had before, except for --space", "dir", h.dir)
 		command = append(command, "--space", h.settings.Space.String())
 	}
+	inviteFolder(h.dir, h.settings.Network, h.secret, h.log)
 	process, err := h.fleet.Start(h.dir, command, fleet.FewThreads)
 	if err != nil {
 		return err

@@ -16,26 +16,55 @@ func newInit() *cobra.Command {
 		Use:   "init --dir DIR KEEPER-ADDRESS...",
 		Short: "Make a network",
 		Long: fmt.Sprintf(`Make a network: its key, a recovery key, a folder for each keeper, a first
-operator's config, a reader's config and an invitation for hosts.
+operator's config, a reader's config and two invitations for hosts.
 
-A keeper's address is a name or an IP, and a port (%d if there is none). The
+A host that joins with invitation.txt is invited, so keep that file private. One that
+joins with guest-invitation.txt is a guest, and that file may be published. Guests get
+only half of the seats that a file can spare: 8 of 24.
+
+With --open, guests may take any seat.
+%[2]s
+A keeper's address is a name or an IP, and a port (%[1]d if there is none). The
 first 1, 3 or 5 keepers are members: they hold the catalog, and also take the two
-ports after their own, which only other keepers need to reach.`, config.KeeperPort),
+ports after their own, which only other keepers need to reach.`, config.KeeperPort, openLimits),
 		Example: "  holdfast init --dir network k1.example.org k2.example.org k3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	dir, settings := addDirFlag(cmd, "the `folder` to make"), config.DefaultSettings
 	members := cmd.Flags().Int("members", 0, "keepers that hold the catalog: 1, 3 or 5 (default: as many as can)")
 	addSettingsFlags(cmd.Flags(), &settings)
+	open := addOpenFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
-		network, err := admin.Init(*dir, settings, addrs, *members)
+		initNetwork := admin.Init
+		if *open {
+			initNetwork = admin.InitOpen
+		}
+		network, err := initNetwork(*dir, settings, addrs, *members)
 		if err != nil {
 			return err
+		}
+		if *open {
+			fmt.Fprint(cmd.ErrOrStderr(), openLimits)
 		}
 		return printNetwork(cmd, *dir, network)
 	}
 	return cmd
+}
+
+// openLimits is what an admin accepts by opening a network.
+const openLimits = `An open network can lose files in three ways that a closed one cannot:
+  - Keys are free. Someone who runs enough hosts, on enough addresses, can come to hold
+    most of a file's slots, and then delete them (B44).
+  - Whoever steals one keeper's key can move every slot of a file to hosts of their own (B48).
+  - If the catalog is lost and a keeper's key is revoked, files that only that key had
+    signed for are no longer repaired (B250).
+To close it later, run ` + "`holdfast invitation hosts --close`.\n"
+
+func addOpenFlag(cmd *cobra.Command) *bool {
+	// --open lets guests hold all of the bytes, and not only a third. It is off because of openLimits. Turn it on only if
+	// every machine that can reach the keepers is trusted, or too few hosts can be invited. See journal/invited-seats.md.
+	return cmd.Flags().Bool("open", false, "let guests take any seat, so that strangers or one stolen keeper's key can destroy files")
 }
 
 // keeperLine says where a keeper's folder is, and where it belongs.
@@ -61,10 +90,11 @@ func printNetwork(cmd *cobra.Command, dir string, network *admin.Network) error 
 		Network    string       `json:"network"`
 		Recovery   string       `json:"recovery_key"`
 		Keepers    []keeperLine `json:"keepers"`
-		Invitation string       `json:"invitation"`
+		Invitation string       `json:"invitation"` // its file, so that the secret reaches no log
+		Guest      string       `json:"guest_invitation"`
 		Config     string       `json:"config"`
 		Reader     string       `json:"reader"`
-	}{invitation.Network.ID().String(), network.RecoveryKeyFile(), nil, invitation.Encode(), network.OperatorConfig(), network.ReaderConfig()}
+	}{invitation.Network.ID().String(), network.RecoveryKeyFile(), nil, network.InvitationFile(), invitation.Encode(), network.OperatorConfig(), network.ReaderConfig()}
 
 	var commands strings.Builder
 	for i := range invitation.Keepers {
@@ -79,10 +109,13 @@ and cannot be made again.
 
 Copy each keeper's folder to its machine, and run:
 %[3]s
-Volunteers join with this, which is no secret:
+Volunteers whom you trust join with this file. Keep it private:
   holdfast host --dir DIR --join %s
 
-Store with %s, or give out %s, which can only fetch:
+Anyone else joins as a guest with this, which is no secret, and is also in %[9]s:
+  holdfast host --dir DIR --join %[8]s
+
+Store with %[5]s, or give out %s, which can only fetch:
   holdfast put --config %[5]s FILE
-`, invitation.Network.Short(), config.KeyFile(dir), &commands, line.Invitation, line.Config, line.Reader, line.Recovery)
+`, invitation.Network.Short(), config.KeyFile(dir), &commands, line.Invitation, line.Config, line.Reader, line.Recovery, line.Guest, network.GuestInvitationFile())
 }

@@ -20,6 +20,9 @@ type Options struct {
 	Settings  config.Settings `toml:"settings"`
 	Block     Block           `toml:"addresses"` // chosen on the first run
 	Network   string          `toml:"network"`   // the ID of the one that the first run made
+
+	// Open lets guests take any seat from now on. The network's own folder remembers that.
+	Open bool `toml:"-"`
 }
 
 // DefaultOptions have twice the hosts that a file needs, and regions small

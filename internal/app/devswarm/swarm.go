@@ -150,7 +150,11 @@ func (s *swarm) foundNetwork() (err error) {
 	if err := s.save(s.dir); err != nil { // so that no network is without its block
 		return err
 	}
-	s.network, err = admin.Init(s.networkDir(), s.Settings, addrs, 0)
+	initNetwork := admin.Init
+	if s.Open {
+		initNetwork = admin.InitOpen
+	}
+	s.network, err = initNetwork(s.networkDir(), s.Settings, addrs, 0)
 	s.founded = true
 	return err
 }
@@ -161,6 +165,11 @@ func (s *swarm) resumeNetwork() error {
 	}
 	for i := len(s.network.Invitation().Keepers); i < s.Keepers; i++ {
 		if _, err := s.network.AddKeeper(s.Block.keeper(i).String()); err != nil {
+			return err
+		}
+	}
+	if s.Open {
+		if err := s.network.SetClosed(false); err != nil {
 			return err
 		}
 	}

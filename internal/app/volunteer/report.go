@@ -29,6 +29,7 @@ type Report struct {
 	Used    int64       `json:"bytes_used"` // of the disk, the trash included
 	Trash   int64       `json:"bytes_trash"`
 	Space   int64       `json:"space"` // zero for no limit
+	Admission
 
 	Running *host.Status `json:"running"` // nil if it is not
 	Account *api.Account `json:"account"` // nil if the keepers gave none
@@ -72,6 +73,15 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
 	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, api.AccountRequest{Shelves: usage.Shelves, Trashed: usage.Trashed}))
+	if r.Account != nil { // A stopped host has not heard whether its invitation has been revoked.
+		asking, cancel := context.WithTimeout(ctx, askTime)
+		defer cancel()
+		_, _ = keepers.Welcome(asking)
+	}
+	vouchers, err := config.LoadVouchers(string(f), self)
+	if r.Admission = admissionOf(vouchers, self.Trust().Set()); err != nil {
+		r.Warnings = append(r.Warnings, err.Error()+". Start the host with --join and a private invitation")
+	}
 	if r.Leaving && !r.Safe && r.Account != nil && r.Account.Seats == 0 {
 		r.NotHandedOver = namesOf(usage.Shelves)
 	}

@@ -112,6 +112,7 @@ func (r Report) Describe(now time.Time) string {
 		standing = r.Account.Standing
 	}
 	line("Standing", "%s: %s", standing, r.Why)
+	line("Joined", "%s", r.Admission.describe())
 	line("Holds", "%s", r.holdings())
 	line("Space", "%s", r.space())
 	if s != nil {

@@ -82,7 +82,7 @@ func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error
 	for i := range addrs {
 		addrs[i] = r.addr(i).String()
 	}
-	if r.admin, err = admin.Init(filepath.Join(r.dir, "network"), s, addrs, members); err != nil {
+	if r.admin, err = admin.InitOpen(filepath.Join(r.dir, "network"), s, addrs, members); err != nil {
 		return nil, err
 	}
 	for i := range keepers {

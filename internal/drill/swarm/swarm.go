@@ -31,6 +31,7 @@ type Options struct {
 	HostSpace, ShelfSize    unit.Size
 	Code                    string
 	K, N, Helpers           int
+	Open                    bool // guests may take any seat
 }
 
 func (o Options) argv() []string {
@@ -51,6 +52,9 @@ func (o Options) argv() []string {
 	add("--k", o.K != 0, o.K)
 	add("--n", o.N != 0, o.N)
 	add("--helpers", o.Helpers != 0, o.Helpers)
+	if o.Open {
+		argv = append(argv, "--open")
+	}
 	return argv
 }
 

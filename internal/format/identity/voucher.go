@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -86,15 +87,24 @@ func openInvitation(cert []byte, network Network) (Invitation, error) {
 // make any number of invited hosts, so it belongs only in a private invitation's file.
 type InvitationSecret []byte
 
-// NewInvitation makes and certifies an invitation's key. Only one that the [Admin] made is accepted.
-func NewInvitation(admin *Self, name string) (InvitationSecret, error) {
+// NewInvitation derives and certifies an invitation's key. Only one that the [Admin] made is accepted.
+// Each name stands for a series of keys, and this is the first that is not revoked. So every copy of the
+// network's folder arrives at the same invitation, and can revoke one that another copy made.
+func NewInvitation(admin *Self, name string, revoked ...InvitationID) (InvitationSecret, error) {
 	if err := CheckInvitationName(name); err != nil {
 		return nil, err
 	}
-	pair := newSelf(Anyone, Grant{})
-	v := Invitation{Key: pair.ID(), Name: name}
-	return slices.Concat(pair.key.Seed(), v.Key[:], Signature(admin, v), []byte(name)), nil
+	for serial := 0; ; serial++ {
+		seed := admin.Secret(fmt.Sprintf("holdfast invitation key v1 %d %s", serial, name))
+		v := Invitation{Key: idOf(ed25519.NewKeyFromSeed(seed[:])), Name: name}
+		if v.ID() != 0 && !slices.Contains(revoked, v.ID()) {
+			return slices.Concat(seed[:], v.Key[:], Signature(admin, v), []byte(name)), nil
+		}
+	}
 }
+
+// ID returns that of the invitation. The secret must come from [NewInvitation], or have been opened.
+func (s InvitationSecret) ID() InvitationID { return Invitation{Key: idOf(s.key())}.ID() }
 
 // Format keeps the secret out of logs and errors.
 func (InvitationSecret) Format(f fmt.State, _ rune) { fmt.Fprint(f, "(secret)") }
@@ -125,11 +135,8 @@ func (s InvitationSecret) Vouch(network Network, host ID) (Voucher, error) {
 // make one. A host without one is a guest. It is never changed in place.
 type Voucher []byte
 
-// MaxVoucher is the most bytes in a [Voucher].
-const MaxVoucher = ed25519.SignatureSize + certificateHead + maxInvitationName
-
 // Open returns the invitation that vouches for a host, revoked or not. It checks two signatures, so those
-// who ask often keep the ID, and ask [Set.Honours].
+// who ask often use [Trust.Invited], or keep the ID and ask [Set.Honours].
 func (v Voucher) Open(network Network, host ID) (Invitation, error) {
 	if len(v) < ed25519.SignatureSize {
 		return Invitation{}, fmt.Errorf("host %s has no voucher", host.Short())
@@ -144,13 +151,15 @@ func (v Voucher) Open(network Network, host ID) (Invitation, error) {
 // Equal reports whether two vouchers are the same.
 func (v Voucher) Equal(other Voucher) bool { return bytes.Equal(v, other) }
 
-// InvitationOf returns the invitation that a host is invited by. It is zero for a guest: a host whose
-// voucher is missing, false, another's, or of a revoked invitation.
-func (s Set) InvitationOf(network Network, host ID, v Voucher) InvitationID {
-	if invitation, err := v.Open(network, host); err == nil && s.Honours(invitation.ID()) {
-		return invitation.ID()
-	}
-	return 0
+// MarshalText implements [encoding.TextMarshaler].
+func (v Voucher) MarshalText() ([]byte, error) {
+	return base64.RawURLEncoding.AppendEncode(nil, v), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (v *Voucher) UnmarshalText(text []byte) (err error) {
+	*v, err = base64.RawURLEncoding.AppendDecode(nil, text)
+	return err
 }
 
 // Honours reports whether an invitation's hosts are invited: it is neither zero nor revoked.

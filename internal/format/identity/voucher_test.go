@@ -27,8 +27,8 @@ func TestOnlyAVoucherThatTheNetworksKeyBacksInvitesAHost(t *testing.T) {
 	admin := NewNetwork()
 	network := admin.Network()
 	host := NewAnyone(network).ID()
-	good := voucherFor(t, admin, host)
-	if invitation, err := good.Open(network, host); err != nil || invitation.Name != "friends" || (Set{}).InvitationOf(network, host, good) != invitation.ID() {
+	good, trust := voucherFor(t, admin, host), NewTrust(network)
+	if invitation, err := good.Open(network, host); err != nil || invitation.Name != "friends" || !trust.Invited(host, good) {
 		t.Fatalf("the good voucher: %+v, %v", invitation, err)
 	}
 
@@ -46,9 +46,12 @@ func TestOnlyAVoucherThatTheNetworksKeyBacksInvitesAHost(t *testing.T) {
 		bad = append(bad, flipped, good[:i])
 	}
 	for i, voucher := range bad {
-		if id := (Set{}).InvitationOf(network, host, voucher); id != 0 {
-			t.Errorf("bad voucher %d is of invitation %v", i, id)
+		if trust.Invited(host, voucher) {
+			t.Errorf("bad voucher %d invites the host", i)
 		}
+	}
+	if trust.Invited(NewAnyone(network).ID(), good) {
+		t.Error("a voucher that has been checked once invites another host too")
 	}
 }
 

@@ -34,10 +34,10 @@ func HostsPerInvitation(hosts []Host) map[identity.InvitationID]int {
 // leastInvitations is how many invitations must be in use for each to be limited.
 const leastInvitations = 3
 
-// perInvitation returns [Limits.PerInvitation] for a swarm. An invitation can leak, so it gets no more seats
+// PerInvitation returns [Limits.PerInvitation] for a swarm. An invitation can leak, so it gets no more seats
 // than a file can spare. Under a code with little redundancy that takes more than three invitations:
 // at 12 of 16, three could never fill the 14 invited seats, however many hosts they had.
-func perInvitation(code erasure.Code, hosts []Host) int {
+func PerInvitation(code erasure.Code, hosts []Host) int {
 	inUse, spare := len(HostsPerInvitation(hosts)), code.N-code.K
 	if inUse < leastInvitations || inUse*spare < InvitedSeats(code) {
 		return 0

@@ -2,21 +2,20 @@ package rpctest
 
 import "github.com/ferrowood/holdfast/internal/format/identity"
 
-// Voucher returns a host's voucher from the invitation with a name, which is made on first use.
+// Voucher returns a host's voucher from the invitation with a name.
 func (n Network) Voucher(invitation string, host identity.ID) identity.Voucher {
-	fresh, err := identity.NewInvitation(n.Admin, invitation)
+	secret, err := identity.NewInvitation(n.Admin, invitation)
 	if err != nil {
 		panic(err)
 	}
-	secret, _ := n.invitations.LoadOrStore(invitation, fresh)
-	voucher, err := secret.(identity.InvitationSecret).Vouch(n.Admin.Network(), host)
+	voucher, err := secret.Vouch(n.Admin.Network(), host)
 	if err != nil {
 		panic(err)
 	}
 	return voucher
 }
 
-// InvitationID returns the ID of the invitation with a name, which is made on first use.
+// InvitationID returns the ID of the invitation with a name.
 func (n Network) InvitationID(invitation string) identity.InvitationID {
 	return n.Voucher(invitation, identity.ID{}).Peek().ID()
 }

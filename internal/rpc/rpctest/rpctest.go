@@ -25,7 +25,6 @@ type Network struct {
 	// These go into the sets that are signed from now on.
 	Closed             bool
 	RevokedInvitations []identity.InvitationID
-	invitations        *sync.Map // their secrets, by name
 }
 
 // maxKeepers is how many keepers one test may ask for.
@@ -36,7 +35,7 @@ func NewNetwork() Network { return NetworkOf(identity.NewNetwork()) }
 
 // NetworkOf returns the network of an admin's key, which may have some keepers already.
 func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
-	n := Network{Admin: admin, keepers: slices.Clone(keepers), issued: new(atomic.Int32), invitations: new(sync.Map)}
+	n := Network{Admin: admin, keepers: slices.Clone(keepers), issued: new(atomic.Int32)}
 	n.issued.Store(int32(len(keepers)))
 	for range maxKeepers {
 		n.keepers = append(n.keepers, n.Admin.Issue(identity.Keeper, identity.Grant{}))
