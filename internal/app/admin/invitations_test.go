@@ -79,3 +79,23 @@ func TestACensusSaysWhenStoresWouldStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAListOfHostsToInviteEndsWithItsInvitation(t *testing.T) {
+	listener := rpctest.Listen(t)
+	n := must(Init(t.TempDir(), config.DefaultSettings, []string{listener.Addr().String()}, 1))
+	keeper := rpctest.StartOn(t, must(config.LoadKey(n.KeeperDir(0))), listener, rpc.ServerOptions{}).Server
+	api.Status.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) {
+		return api.SwarmReport{Hosts: []api.HostReport{{ID: identity.ID{1}, Standing: api.Good}, {ID: identity.ID{2}, Standing: api.Banned}}}, nil
+	})
+	req := InviteRequest{Name: FirstInvitation}
+	if _, _, err := n.PlanInviting(t.Context(), req); err != nil {
+		t.Fatal(err)
+	}
+	if guests := must(n.plannedGuests(req)); !slices.Equal(guests, []identity.ID{{1}}) {
+		t.Errorf("the plan has %v", guests)
+	}
+	must(0, n.RevokeInvitation(must(n.FindInvitation(FirstInvitation))))
+	if _, err := n.plannedGuests(req); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("after the revocation: %v", err)
+	}
+}

@@ -40,6 +40,8 @@ type InviteRequest struct {
 type invitePlan struct {
 	Request InviteRequest `cbor:"1,keyasint"`
 	Guests  []identity.ID `cbor:"2,keyasint"`
+	// Invitation ends the plan when it is revoked. Otherwise an old plan could invite the same hosts again, unseen.
+	Invitation identity.InvitationID `cbor:"3,keyasint"`
 }
 
 func (n *Network) invitePlanFile() string { return filepath.Join(n.dir, "invite-plan") }
@@ -55,7 +57,7 @@ func (n *Network) PlanInviting(ctx context.Context, req InviteRequest) (guests [
 	if err != nil {
 		return nil, Census{}, err
 	}
-	plan := invitePlan{Request: req}
+	plan := invitePlan{Request: req, Invitation: secret.ID()}
 	for i, h := range hosts {
 		if h.InvitationID == 0 && inSwarm(h) && (len(req.Only) == 0 || slices.Contains(req.Only, h.ID)) {
 			guests, plan.Guests, hosts[i].InvitationID = append(guests, h), append(plan.Guests, h.ID), secret.ID()
@@ -115,7 +117,8 @@ func (n *Network) plannedGuests(req InviteRequest) ([]identity.ID, error) {
 	}
 	var plan invitePlan
 	err = codec.Unmarshal(saved, &plan)
-	if shown := plan.Request; err != nil || shown.Name != req.Name || shown.Close != req.Close || !slices.Equal(shown.Only, req.Only) {
+	if shown := plan.Request; err != nil || !n.currentSet().Honours(plan.Invitation) ||
+		shown.Name != req.Name || shown.Close != req.Close || !slices.Equal(shown.Only, req.Only) {
 		return nil, usagef("--yes invites the hosts that were last shown: first run the same command without it")
 	}
 	return plan.Guests, nil

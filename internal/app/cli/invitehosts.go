@@ -68,9 +68,9 @@ func showInviting(ctx context.Context, cmd *cobra.Command, network *admin.Networ
 		}
 	}
 	out := cmd.ErrOrStderr()
-	fmt.Fprintf(out, "These %d guests would be invited, under the invitation %s.\n", len(guests), req.Name)
+	fmt.Fprintf(out, "These %d guests would be invited, under the private invitation %s, whose file is %s.\n", len(guests), req.Name, network.InvitationFileOf(req.Name))
 	if req.Close && !network.Closed() {
-		fmt.Fprintf(out, "The network would be closed. A new host would be a guest unless it joined with a private invitation, such as %s.\n", network.InvitationFileOf(req.Name))
+		fmt.Fprintln(out, "The network would be closed. A new host would be a guest unless it joined with a private invitation.")
 	}
 	fmt.Fprintf(out, "%sNothing has changed. To do exactly this, run the command again with --yes.\n", describeCensus(census))
 	return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
-func voucherFor(t *testing.T, admin *Self, host ID) Voucher {
+func voucherFor(t testing.TB, admin *Self, host ID) Voucher {
 	t.Helper()
 	secret, err := NewInvitation(admin, "friends")
 	if err != nil {
@@ -96,4 +96,20 @@ func TestNamesOfInvitations(t *testing.T) {
 			t.Errorf("%q was taken", name)
 		}
 	}
+}
+
+func BenchmarkCheckingAVoucher(b *testing.B) {
+	admin := NewNetwork()
+	host := NewAnyone(admin.Network()).ID()
+	voucher := voucherFor(b, admin, host)
+	b.Run("the first time", func(b *testing.B) {
+		for b.Loop() {
+			voucher.Open(admin.Network(), host)
+		}
+	})
+	b.Run("again", func(b *testing.B) {
+		for b.Loop() {
+			admin.Trust().Invited(host, voucher)
+		}
+	})
 }
