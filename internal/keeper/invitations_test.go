@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -102,6 +103,21 @@ func TestAJoinWithAnotherHostsVoucherIsRefused(t *testing.T) {
 		_, err := api.Join.Do(t.Context(), rpctest.Client(t, guest.self), s.keeper.peer(), api.JoinRequest{Addr: guest.addr, Voucher: s.hosts[0].vouchers[0]})
 		if rpc.CodeOf(err) != rpc.Denied {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestASwarmWithNoInvitedHostLeftIsStillRepaired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newClosedSwarm(t)
+		f := s.put(ownGroup)
+		lost := s.awaitWhole(f)[0]
+		s.revokeInvitation(2, firstInvitation)
+		s.awaitInvitation(lost, "")
+		lost.stop()
+		began := time.Now()
+		if s.awaitWhole(f, lost); time.Since(began) > time.Duration(s.deadline) {
+			t.Errorf("the repair took %v", time.Since(began))
 		}
 	})
 }

@@ -131,3 +131,10 @@ func TestTwoNewInvitationsBesideAnOldOneStopNoStore(t *testing.T) {
 		t.Errorf("%d groups were filled under %+v", filled, Guarded(code, hosts))
 	}
 }
+
+// A limit of zero would have status call every group crowded.
+func TestWithNoInvitedHostAMachineMayStillHaveOneSeat(t *testing.T) {
+	if l := Tightest(erasure.Code{K: 1, N: 2}, []Host{{Num: 1, Machine: "a", Guest: true}, {Num: 2, Machine: "b", Guest: true}}); l.PerMachine != 1 {
+		t.Errorf("the limit is %d", l.PerMachine)
+	}
+}

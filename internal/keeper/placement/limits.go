@@ -100,7 +100,7 @@ func tightest(code erasure.Code, all []Host, least int) Limits {
 	if len(hosts) < code.N && len(all) >= code.N {
 		seats = len(hosts)
 	}
-	l := Limits{PerMachine: leastPerMachine(hosts, seats), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
+	l := Limits{PerMachine: max(1, leastPerMachine(hosts, seats)), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
 	l, _ = l.loosenToFill(code, hosts, seats)
 	if l.PerInvitation = limit; anyGuests {
 		l.InvitedSeats = InvitedSeats(code)
@@ -119,7 +119,7 @@ func tightest(code erasure.Code, all []Host, least int) Limits {
 
 // owedTo returns how many of a group's seats the older hosts can be relied on to fill, and how many
 // they could fill with one owner's seats on each machine.
-func owedTo(code erasure.Code, older []Host, PerInvitation int) (owed, withRoom int) {
+func owedTo(code erasure.Code, older []Host, perInvitation int) (owed, withRoom int) {
 	olderWithRoom := slices.DeleteFunc(slices.Clone(older), func(h Host) bool { return h.Full })
 	// Old keys on one machine must not be owed most of a group either.
 	spare, keys, atMost := code.N-code.K, 0, 0
@@ -129,10 +129,10 @@ func owedTo(code erasure.Code, older []Host, PerInvitation int) (owed, withRoom 
 	// A third of the older hosts may be silent or busy, and a store still find enough. But the k seats
 	// that keep a file are owed to as few as n, and on few machines, up to n−k for each.
 	owed = max(withRoom*2/3, min(code.K, atMost, max(keys*2/3, keys-spare)))
-	if PerInvitation > 0 { // They cannot be owed more than their invitations may have.
+	if perInvitation > 0 { // They cannot be owed more than their invitations may have.
 		allowed := 0
 		for _, size := range HostsPerInvitation(olderWithRoom) {
-			allowed += min(size*2/3, PerInvitation)
+			allowed += min(size*2/3, perInvitation)
 		}
 		owed = min(owed, allowed)
 	}
