@@ -350,7 +350,20 @@ class Judge:
         keepers_well = at_least(len(w.keepers) // 2 + 1, w.long_works.values())
         if (hosts_well and covers(keepers_well, when) and covers(w.room, lately) and not w.during("any", "flood", "storm") & lately
                 and not self.cut_short(call) and (call["via"] == "cli" or covers(w.long_up["g1"], when)) and not w.setup["link"]):
-            self.hold([28], all(file["acked"] and not file.get("code") for file in call["files"]), "a store failed with the hosts well and a quorum", lambda: self.tell(call))
+            stored = all(file["acked"] and not file.get("code") for file in call["files"])
+            self.hold([28], stored, "a store failed with the hosts well and a quorum", lambda: self.tell(call), None if stored else self.half_away(call))
+
+    def half_away(self, call: dict) -> str | None:
+        """The keepers refused for fear of a rival, and hosts with over half of the seats have been away since the catalog was lost."""
+        w = self.w
+        if "The old keepers may be running" not in call.get("error", ""):
+            return None
+        for lost, _ in runs(w.catalog_lost & span(0, call["t0"])):
+            then, since = span(lost, lost), inside(lost, call["t0"])
+            seats = {(c.group, index, h) for slots in w.copies.values() for index, slot in slots.items() for h, c in slot.items() if c.maybe & then}
+            if 2 * sum(not w.long_up[h] & since for *_, h in seats) > len(seats):
+                return "half-away"
+        return None
 
     def check_denial(self, call, file):
         """Returns whether the call is about a file that was acknowledged before it began."""
