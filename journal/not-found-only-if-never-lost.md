@@ -53,4 +53,9 @@ The last round of inventories in `end-wait`, the cover for unread trash and give
 Witnesses stay, since a keeper that is cut off and replaced has never lost its catalog either.
 
 ## Tests
-`history_test.go` in `internal/keeper` and in `internal/keeper/catalog`, and `e2e/notfound_test.go`. The drill's `remembered` no longer excuses a denial after a lost catalog, and the black-box check has lost its excuse `admins-word`.
+`history_test.go` in `internal/keeper` and in `internal/keeper/catalog`, and `e2e/notfound_test.go`. The black-box check has lost its excuse `admins-word`.
+
+The drill's `remembered` used to excuse a denial whenever the catalog and the file's slots had both been destroyed. We first removed that excuse whole, which was wrong: seed 720 puts every keeper and every host back on an old disk at once,
+and nothing can tell that from a restart. So that one case, the limit of B55, is still excused.
+
+The upgrade was also run on real processes, from three networks that 0f04413 had made. A healthy one kept exit 3, one that had lost its catalog went from exit 3 to exit 4, and one that had never been founded was founded by `end-wait`.

@@ -21,7 +21,7 @@ func checkTrueBytes(h *history, f *Finding) {
 func checkRemembered(h *history, f *Finding) {
 	for _, r := range h.Fetches {
 		acks := h.acksBefore(r)
-		if len(acks) == 0 {
+		if len(acks) == 0 || h.leftNoTrace(acks, r.Span) {
 			continue
 		}
 		// Nothing is left of a file that only a lying keeper took, once its every slot is gone.
@@ -33,6 +33,16 @@ func checkRemembered(h *history, f *Finding) {
 			f.violate(r.Span, "the %s said not_found of %s, acknowledged at %s: %s", r.Via, r.CID, h.at(acks[0].To), r.Error)
 		}
 	}
+}
+
+// leftNoTrace reports whether the whole swarm has gone back to before a file was stored: the catalog, every slot, and
+// every host that has run since. Nothing can then tell that from a restart, which is the limit that B55 states.
+func (h *history) leftNoTrace(acks []ack, fetch record.Span) bool {
+	since := record.Span{From: acks[len(acks)-1].From, To: fetch.To}
+	remembers := func(host string) bool {
+		return !h.under(host, record.Forgets).Touches(since) && since.Minus(h.under(host, record.Down)).Length() > 0
+	}
+	return h.catalogLost(since) && !slices.ContainsFunc(h.hosts, remembers) && h.soundSlots(acks, fetch) == 0
 }
 
 // erasedUnseen reports whether the drill had destroyed every slot of a store by t, and before

@@ -140,6 +140,8 @@ var cases = []struct {
 		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
 		s.fetch(63, failed(record.NotFound))
 	}},
+	{"not found after every node has gone back", "", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d", "e") }},
+	{"or all but one host, which has a later mark", "remembered", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d") }},
 	{"not found, of a file that a lying keeper took and whose slots were all erased at once", "", func(s *story) {
 		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
 		s.eraseAll("a", "b", "c").fetch(61, failed(record.NotFound))
@@ -986,6 +988,14 @@ func (s *story) deniedWhileAway(hosts ...string) {
 	}
 	s.fault("k", 21, 22, down, record.Forgets)
 	s.fetch(40, failed(record.NotFound))
+}
+
+func (s *story) deniedAfterRollback(nodes ...string) {
+	s.eraseAll("a", "b", "c")
+	for _, node := range nodes {
+		s.fault(node, 21, 22, down, record.Forgets)
+	}
+	s.fetch(61, failed(record.NotFound))
 }
 
 func (s *story) eraseAll(hosts ...string) *story {
