@@ -86,6 +86,7 @@ func create(dir string, r record, addrs []string) (*Network, error) {
 	if err := config.SaveKey(dir, n.self); err != nil {
 		return nil, err
 	}
+	config.MakeLockFolder(dir)
 	if err := config.WriteFile(n.RecoveryKeyFile(), recoveryKey); err != nil {
 		return nil, err
 	}
