@@ -116,7 +116,7 @@ func encodeWith(ctx context.Context, encode encoder, code erasure.Code, file io.
 
 // bodiesAreContent checks a small file's data blocks against its content ID, as a replay does for a large one.
 func (c *encodedFile) bodiesAreContent() bool {
-	verifier, err := slot.NewVerifier(c.entry.CID, c.entry.Size, c.tree)
+	verifier, err := slot.NewVerifier(c.entry, c.tree)
 	layout, k := c.entry.Layout(), c.entry.Code.K
 	data := borrow(int(min(c.entry.Size, erasure.StripeSize)))
 	defer giveBack(data)

@@ -359,7 +359,7 @@ func soundSources(loc api.Location) (n int) {
 // worthTrying reports whether loc is of this file, and has a source that no
 // failed location had, or had only as silent.
 func (s *search) worthTrying(loc api.Location) bool {
-	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Validate() != nil {
+	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Kind != slot.File || entry.Validate() != nil {
 		return false
 	}
 	return !slices.ContainsFunc(s.tried, func(old api.Location) bool { return covers(old, loc) })

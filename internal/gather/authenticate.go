@@ -20,7 +20,7 @@ func (g *Gatherer) Authenticate(ctx context.Context, loc api.Location, seen io.W
 	encoded := make(chan error)
 	go func() {
 		var err error
-		head, err = slot.Encode(entry.Code, r, entry.Size, nil)
+		head, err = slot.EncodeAs(entry, r, nil)
 		r.CloseWithError(err)
 		encoded <- err
 	}()

@@ -90,7 +90,7 @@ type encoder struct {
 
 func newEncoder(f *file) *encoder {
 	e := &encoder{file: f}
-	e.verifier, _ = slot.NewVerifier(f.Entry.CID, f.Entry.Size, f.head().Tree)
+	e.verifier, _ = slot.NewVerifier(f.Entry, f.head().Tree)
 	for range f.Entry.Code.N {
 		e.slots = append(e.slots, merkle.NewHasher(f.layout.Body(), nil))
 	}

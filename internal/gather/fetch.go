@@ -90,7 +90,7 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 	defer beside.Wait()
 	defer cancel()
 	f.shareHeads(ctx, f.file)
-	if f.needsTree() {
+	if f.file.layout.HasTree() {
 		beside.Go(func() { f.file.head() })
 	}
 
@@ -143,19 +143,16 @@ func (f *fetch) width() int {
 	return lookahead
 }
 
-// needsTree reports whether it takes more than the content ID to check a stripe.
-func (f *fetch) needsTree() bool { return f.file.layout.Stripes() > 1 }
-
 func (f *fetch) newVerifier() (*slot.Verifier, error) {
 	var tree []byte
-	if f.needsTree() {
+	if f.file.layout.HasTree() {
 		head := f.file.head()
 		if head == nil {
 			return nil, errNoHead
 		}
 		tree = head.Tree
 	}
-	v, err := slot.NewVerifier(f.file.Entry.CID, f.file.Entry.Size, tree)
+	v, err := slot.NewVerifier(f.file.Entry, tree)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFalse, err)
 	}

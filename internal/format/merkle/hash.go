@@ -37,6 +37,9 @@ func Node(part []byte, offset int64) [HashSize]byte { return finish(overData(par
 // has two nodes or more.
 func Root(nodes []byte) [HashSize]byte { return finish(overNodes(nodes), true) }
 
+// NodeAbove returns the node above one or more neighbours, which must make a whole subtree of some longer data.
+func NodeAbove(nodes []byte) [HashSize]byte { return unwords(merge(nodes)) }
+
 // Draw returns a number below n that nobody can foresee without knowing all of
 // message, which has at most 64 bytes. It is the first eight bytes of the keyed
 // BLAKE3, modulo n.

@@ -180,13 +180,14 @@ func TestProvedReaderGoesOnPastABadBlock(t *testing.T) {
 func TestVerifierRefusesAllButTheContent(t *testing.T) {
 	const stripe = erasure.StripeSize
 	f, other := encode(rs(8, 24), randomBytes(2*stripe+10)), encode(rs(8, 24), randomBytes(2*stripe+11))
-	v, shortened := must(NewVerifier(f.CID, f.Size, f.Tree)), must(NewVerifier(f.CID, f.Size-1, f.Tree))
+	sized := func(size int64) Entry { return Entry{CID: f.CID, Code: f.Code, Size: size} }
+	v, shortened := must(NewVerifier(f.Entry, f.Tree)), must(NewVerifier(sized(f.Size-1), f.Tree))
 	refusal := func(_ *Verifier, err error) error { return err }
 	for name, err := range map[string]error{
-		"another file's tree":       refusal(NewVerifier(f.CID, f.Size, other.Tree)),
-		"no tree":                   refusal(NewVerifier(f.CID, f.Size, nil)),
-		"a claim that it is empty":  refusal(NewVerifier(f.CID, 0, nil)),
-		"a claim that it is short":  must(NewVerifier(f.CID, 10, nil)).Check(0, f.data[:10]),
+		"another file's tree":       refusal(NewVerifier(f.Entry, other.Tree)),
+		"no tree":                   refusal(NewVerifier(f.Entry, nil)),
+		"a claim that it is empty":  refusal(NewVerifier(sized(0), nil)),
+		"a claim that it is short":  must(NewVerifier(sized(10), nil)).Check(0, f.data[:10]),
 		"a claim of one byte less":  shortened.Check(2, f.data[2*stripe:f.Size-1]),
 		"another file's stripe":     v.Check(0, other.data[:stripe]),
 		"a stripe in another place": v.Check(1, f.data[:stripe]),

@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -14,7 +15,19 @@ import (
 // change nor keep. The head is computed from those very bytes, so it describes
 // what was emitted even if the file changes meanwhile.
 func Encode(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byte) error) (Head, error) {
-	e, err := newEncoder(Entry{Size: size, Code: code})
+	return EncodeAs(Entry{Size: size, Code: code}, r, emit)
+}
+
+// EncodeAs is [Encode] for a file, a part or a list of parts. It takes all but the ID and the root from entry.
+func EncodeAs(entry Entry, r io.Reader, emit func(blocks [][]byte) error) (Head, error) {
+	if entry.Kind == Version {
+		return Head{}, errors.New("only its signer can encode a version of a name")
+	}
+	return encodeEntry(entry, r, emit)
+}
+
+func encodeEntry(entry Entry, r io.Reader, emit func(blocks [][]byte) error) (Head, error) {
+	e, err := newEncoder(entry)
 	if err != nil {
 		return Head{}, err
 	}
@@ -34,7 +47,7 @@ func Encode(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byt
 // It hashes only the file's own bytes, a quarter of the work, since the blocks
 // follow from them. A stripe that has changed is [ErrNotContent], and is not emitted.
 func Replay(entry Entry, tree []byte, r io.Reader, emit func(blocks [][]byte) error) error {
-	verifier, err := NewVerifier(entry.CID, entry.Size, tree)
+	verifier, err := NewVerifier(entry, tree)
 	if err != nil {
 		return err
 	}
@@ -107,10 +120,10 @@ func newEncoder(entry Entry) (*encoder, error) {
 }
 
 func (e *encoder) hash(stripe int64, data []byte, blocks [][]byte) error {
-	if stripes(e.head.Size) == 1 {
-		e.head.CID = merkle.Sum(data)
+	if !e.head.Layout().HasTree() {
+		e.head.CID = e.head.idOfBytes(data)
 	} else {
-		node := merkle.Node(data, stripe*erasure.StripeSize)
+		node := e.head.stripeNode(stripe, data)
 		e.head.Tree = append(e.head.Tree, node[:]...)
 	}
 	for j, block := range blocks {
@@ -126,14 +139,16 @@ func (e *encoder) finish() (_ Head, err error) {
 	switch {
 	case h.Size == 0:
 		h.CID = merkle.Sum(nil)
+	case h.Kind == Version:
+		h.Tree = append(h.Tree, zeros[:signatureBlockSize]...)
 	case len(h.Tree) > 0:
-		h.CID = merkle.Root(h.Tree)
+		h.CID = h.idOfTree(h.Tree)
 	}
 	for i, body := range e.bodies {
 		if h.Roots[i], err = body.Sum(); err != nil {
 			return Head{}, err
 		}
 	}
-	h.Root = h.rootOver(h.appendRoots(nil), merkle.Sum(h.Tree))
+	h.Root = h.rootWithTree(h.Tree)
 	return h, nil
 }

@@ -4,6 +4,7 @@
 package slot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -24,7 +25,7 @@ var (
 	ErrDamaged = errors.New("bytes do not match their hash")
 )
 
-// MaxFileSize is the size of the largest file, in bytes.
+// MaxFileSize is the size of the largest file that one entry holds, in bytes.
 const MaxFileSize = 4 << 30
 
 // Hash is a BLAKE3 digest.
@@ -55,22 +56,26 @@ type Seed [16]byte
 // UnmarshalCBOR refuses bytes of another length.
 func (s *Seed) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(item, s[:]) }
 
-// Entry is what the catalog knows of a file.
+// Entry is what the catalog knows of a file, or of anything else that is stored as one.
 type Entry struct {
-	CID  ContentID
-	Size int64
-	Code erasure.Code
-	Root Hash // commits to the fields above, the file's tree and the n slot roots
+	Kind Kind
+	// Param is a part's start or a list's part size, both in stripes, or a version's number. A file has zero.
+	Param uint32
+	CID   ContentID
+	Size  int64
+	Code  erasure.Code
+	Root  Hash // commits to the fields above, the file's tree and the n slot roots
 }
 
 const (
 	// EntrySize is the length of an encoded entry.
 	EntrySize = claimSize + merkle.HashSize
-	// claimSize is the length of all but the root: version, kind, k, n and d,
-	// then symbol, size and content ID.
+	// claimSize is the length of all but the root: the entry's kind, the code's kind, k, n and d, then
+	// symbol, size and content ID. In all but a file, the upper half of the size's eight bytes is the parameter.
 	claimSize = 5 + 4 + 8 + merkle.HashSize
 
-	version     = 1
+	// fileByte begins the entry of a [File]. Any other kind is written as it is.
+	fileByte    = 1
 	rootPurpose = "holdfast root v1"
 )
 
@@ -83,7 +88,7 @@ func (e Entry) Validate() error {
 	if e.Size > MaxFileSize {
 		return ErrTooLarge
 	}
-	return e.Code.Validate()
+	return cmp.Or(e.validateKind(), e.Code.Validate())
 }
 
 // Append appends the [EntrySize] bytes that encode a valid entry.
@@ -91,9 +96,9 @@ func (e Entry) Append(dst []byte) []byte { return append(e.appendClaim(dst), e.R
 
 func (e Entry) appendClaim(dst []byte) []byte {
 	c := e.Code
-	dst = append(dst, version, byte(c.Kind), byte(c.K), byte(c.N), byte(c.D))
+	dst = append(dst, cmp.Or(byte(e.Kind), fileByte), byte(c.Kind), byte(c.K), byte(c.N), byte(c.D))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(c.Symbol))
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(e.Size))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(e.Size)|uint64(e.Param)<<32)
 	return append(dst, e.CID[:]...)
 }
 
@@ -102,8 +107,8 @@ func DecodeEntry(b []byte) (Entry, error) {
 	if len(b) != EntrySize {
 		return Entry{}, fmt.Errorf("entry of %d bytes, not %d", len(b), EntrySize)
 	}
-	if b[0] != version {
-		return Entry{}, fmt.Errorf("entry of format %d: this version reads format %d", b[0], version)
+	if !isKnownKind(b[0]) {
+		return Entry{}, fmt.Errorf("entry of kind %d, which this version does not know", b[0])
 	}
 	e := entryOf(b)
 	if err := e.Validate(); err != nil {
@@ -112,8 +117,12 @@ func DecodeEntry(b []byte) (Entry, error) {
 	return e, nil
 }
 
+func isKnownKind(b byte) bool {
+	return b == fileByte || Kind(b) == Part || Kind(b) == PartList || Kind(b) == Version
+}
+
 func entryOf(b []byte) Entry {
-	return Entry{
+	e := Entry{
 		Code: erasure.Code{
 			Kind: erasure.Kind(b[1]), K: int(b[2]), N: int(b[3]), D: int(b[4]),
 			Symbol: int(binary.LittleEndian.Uint32(b[5:])),
@@ -122,21 +131,25 @@ func entryOf(b []byte) Entry {
 		CID:  ContentID(b[17:]),
 		Root: Hash(b[claimSize:]),
 	}
+	if b[0] != fileByte {
+		e.Kind, e.Param, e.Size = Kind(b[0]), uint32(e.Size>>32), int64(uint32(e.Size))
+	}
+	return e
 }
 
 // MarshalCBOR gives the bytes of [Entry.Append] as a byte string, so that an entry has
-// one encoding, and its version is in every message.
+// one encoding, and its kind is in every message.
 func (e Entry) MarshalCBOR() ([]byte, error) {
 	var encoded [EntrySize]byte
 	return codec.AppendBytes(make([]byte, 0, 2+EntrySize), e.Append(encoded[:0])), nil
 }
 
-// UnmarshalCBOR leaves an entry of a later version zero, which fails [Entry.Validate].
+// UnmarshalCBOR leaves an entry of an unknown kind zero, which fails [Entry.Validate].
 // It returns no error for that, since the rest of the message may be of use.
 func (e *Entry) UnmarshalCBOR(item []byte) error {
 	var b codec.Borrowed
 	err := b.UnmarshalCBOR(item)
-	if *e = (Entry{}); len(b) == EntrySize && b[0] == version {
+	if *e = (Entry{}); len(b) == EntrySize && isKnownKind(b[0]) {
 		*e = entryOf(b)
 	}
 	return err

@@ -17,7 +17,9 @@ func FuzzParseContentID(f *testing.F) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	f.Add(sampleFile().Entry.Append(nil))
+	for _, slot := range samples(f, "slots") {
+		f.Add(slot[headAt:rootsAt])
+	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		e, err := DecodeEntry(b)
 		if err != nil {
@@ -36,6 +38,17 @@ func FuzzReadHead(f *testing.F) {
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if _, err := ReadHead(bytes.NewReader(b), h.Entry); (err == nil) != bytes.HasPrefix(b, good) {
+			t.Errorf("wrong verdict: %v", err)
+		}
+	})
+}
+
+func FuzzOpenVersion(f *testing.F) {
+	network, good := frozenNetwork(), must(must(Open(shelved(samples(f, "slots")["good-version.bin"]), shelfStart)).Head())
+	f.Add(good.Tree)
+	f.Add(good.Tree[1:])
+	f.Fuzz(func(t *testing.T, tree []byte) {
+		if _, err := (Head{good.Entry, good.Roots, tree}).OpenVersion(network); (err == nil) != bytes.Equal(tree, good.Tree) {
 			t.Errorf("wrong verdict: %v", err)
 		}
 	})

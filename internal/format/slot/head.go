@@ -14,7 +14,7 @@ import (
 type Head struct {
 	Entry
 	Roots []Hash // the BLAKE3 of each slot's body
-	Tree  []byte // the node of the file's BLAKE3 tree above each stripe, if it has several
+	Tree  []byte // the node of the file's BLAKE3 tree above each stripe, if it has several; then a version's signature block
 }
 
 // Encode returns the [Layout.Head] bytes that [ReadHead] reads.
@@ -30,6 +30,9 @@ func (h Head) appendRoots(dst []byte) []byte {
 	}
 	return dst
 }
+
+// rootWithTree returns the root that h must have if its tree is the given one.
+func (h Head) rootWithTree(tree []byte) Hash { return h.rootOver(h.appendRoots(nil), merkle.Sum(tree)) }
 
 // ReadHead reads the head of the file that want describes, and no byte more.
 // Any other head is [ErrDamaged].

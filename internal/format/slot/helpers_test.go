@@ -41,13 +41,16 @@ func randomBytes(size int) []byte {
 
 func encode(code erasure.Code, data []byte) file {
 	f := file{data: data, bodies: make([][]byte, code.N)}
-	f.Head = must(Encode(code, bytes.NewReader(data), int64(len(data)), func(blocks [][]byte) error {
-		for i, block := range blocks {
-			f.bodies[i] = append(f.bodies[i], block...)
-		}
-		return nil
-	}))
+	f.Head = must(Encode(code, bytes.NewReader(data), int64(len(data)), f.collect))
 	return f
+}
+
+// collect adds a stripe's blocks to the bodies.
+func (f file) collect(blocks [][]byte) error {
+	for i, block := range blocks {
+		f.bodies[i] = append(f.bodies[i], block...)
+	}
+	return nil
 }
 
 // shelve writes one of f's slots to a new disk.

@@ -17,12 +17,13 @@ const Align = 4096
 // of which the entry, roots and tree are its head. The outboards are the host's
 // own: they let it prove a cell of the file's tree, and one of the body.
 type Layout struct {
-	code erasure.Code
-	size int64
+	code   erasure.Code
+	size   int64
+	signed bool // its tree ends with a signature block
 }
 
 // Layout returns the layout of a valid entry's slots.
-func (e Entry) Layout() Layout { return Layout{code: e.Code, size: e.Size} }
+func (e Entry) Layout() Layout { return Layout{code: e.Code, size: e.Size, signed: e.Kind == Version} }
 
 // Stripes returns the number of stripes. An empty file has none.
 func (l Layout) Stripes() int64 { return stripes(l.size) }
@@ -57,7 +58,21 @@ func (l Layout) Span() int64 { return (l.bodyAt() + l.Body() + Align - 1) / Alig
 func (l Layout) BodyAt() int64 { return l.bodyAt() }
 
 func (l Layout) roots() int64 { return int64(l.code.N) * merkle.HashSize }
-func (l Layout) tree() int64  { return treeSize(l.size) }
+
+// HasTree reports whether it takes the head, and not just the entry, to check a stripe.
+func (l Layout) HasTree() bool { return l.tree() > 0 }
+
+// tree returns the length of a file's tree: a node for each stripe, unless there is only one, whose
+// hash is the content ID itself. A version's ID is no hash of its bytes, so it has that node too.
+func (l Layout) tree() int64 {
+	switch {
+	case l.signed:
+		return l.Stripes()*merkle.HashSize + signatureBlockSize
+	case l.size <= erasure.StripeSize:
+		return 0
+	}
+	return l.Stripes() * merkle.HashSize
+}
 
 // Positions within a slot on a shelf.
 const (
@@ -75,13 +90,4 @@ func stripes(size int64) int64 { return (size + erasure.StripeSize - 1) / erasur
 func stripe(size, i int64) (offset int64, length int) {
 	offset = i * erasure.StripeSize
 	return offset, int(min(erasure.StripeSize, size-offset))
-}
-
-// treeSize returns the length of a file's tree: a node for each stripe, unless
-// there is only one, whose hash is the content ID itself.
-func treeSize(size int64) int64 {
-	if size <= erasure.StripeSize {
-		return 0
-	}
-	return stripes(size) * merkle.HashSize
 }

@@ -29,7 +29,7 @@ func plainCompress(cv [8]uint32, block []byte, counter int, flags uint32) [8]uin
 	}
 	copy(v[:], cv[:])
 	copy(v[8:], plainIV[:4])
-	v[12], v[14], v[15] = uint32(counter), uint32(len(block)), flags
+	v[12], v[13], v[14], v[15] = uint32(counter), uint32(counter>>32), uint32(len(block)), flags
 	for range 7 {
 		for i := range 8 {
 			slant := i / 4 // Four columns, then four diagonals.
@@ -70,10 +70,16 @@ type plainTree struct {
 	heights [][][]byte
 }
 
-func newPlainTree(data []byte) plainTree {
+func plainParent(pair [][]byte) []byte {
+	return must(binary.Append(nil, le, plainCompress(plainIV, slices.Concat(pair...), 0, parent)))
+}
+
+func newPlainTree(data []byte) plainTree { return newPlainTreeFrom(data, 0) }
+
+func newPlainTreeFrom(data []byte, firstCell int) plainTree {
 	var nodes [][]byte
 	for cell := range slices.Chunk(data, 1024) {
-		nodes = append(nodes, plainCell(cell, len(nodes)))
+		nodes = append(nodes, plainCell(cell, firstCell+len(nodes)))
 	}
 	t := plainTree{data: data}
 	for len(nodes) > 1 {
@@ -82,7 +88,7 @@ func newPlainTree(data []byte) plainTree {
 		for pair := range slices.Chunk(nodes, 2) {
 			node := pair[0]
 			if len(pair) == 2 {
-				node = must(binary.Append(nil, le, plainCompress(plainIV, slices.Concat(pair...), 0, parent)))
+				node = plainParent(pair)
 			}
 			above = append(above, node)
 		}

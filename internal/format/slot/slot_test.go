@@ -80,7 +80,7 @@ func TestLastKProvedSlotsGiveAnyRangeBack(t *testing.T) {
 			}
 			readers[i] = NewProvedReader(&stream, f.Head, i, from, to)
 		}
-		verifier := must(NewVerifier(f.CID, f.Size, f.Tree))
+		verifier := must(NewVerifier(f.Entry, f.Tree))
 		for stripe := from; stripe < to; stripe++ {
 			blocks := make([][]byte, code.N)
 			for i, r := range readers {

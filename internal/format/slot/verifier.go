@@ -15,22 +15,24 @@ var ErrNotContent = errors.New("bytes do not match the content ID")
 // trusts neither keeper nor host: a stripe that passes is that part of that
 // file, whatever size and tree were claimed. The size itself is certain only
 // once the last stripe has passed. It is safe for concurrent use.
+//
+// What passes is of the entry's [Kind], which the caller must have asked for. A version
+// passes if it matches its tree, which only [Head.OpenVersion] ties to the ID.
 type Verifier struct {
-	cid  ContentID
-	size int64
-	tree []byte
+	entry Entry
+	tree  []byte
 }
 
-// NewVerifier takes the tree from a [Head]. If that does not lead to cid the
+// NewVerifier takes the tree from a [Head]. If that does not lead to the entry's ID the
 // error is [ErrNotContent]: the entry is a false one.
-func NewVerifier(cid ContentID, size int64, tree []byte) (*Verifier, error) {
+func NewVerifier(e Entry, tree []byte) (*Verifier, error) {
 	switch {
-	case size < 0 || size > MaxFileSize || int64(len(tree)) != treeSize(size),
-		size == 0 && cid != merkle.Sum(nil),
-		len(tree) > 0 && cid != merkle.Root(tree):
-		return nil, fmt.Errorf("tree of a file of %d bytes: %w", size, ErrNotContent)
+	case e.Validate() != nil || int64(len(tree)) != e.Layout().tree(),
+		e.Size == 0 && e.CID != e.idOfBytes(nil),
+		len(tree) > 0 && e.CID != e.idOfTree(tree):
+		return nil, fmt.Errorf("tree of a file of %d bytes: %w", e.Size, ErrNotContent)
 	}
-	return &Verifier{cid: cid, size: size, tree: tree}, nil
+	return &Verifier{entry: e, tree: tree}, nil
 }
 
 // Check returns [ErrNotContent] unless data is stripe i, without its padding.
@@ -42,12 +44,12 @@ func (v *Verifier) Check(i int64, data []byte) error {
 }
 
 func (v *Verifier) matches(i int64, data []byte) bool {
-	offset, length := stripe(v.size, i)
+	_, length := stripe(v.entry.Size, i)
 	switch {
-	case i < 0 || i >= stripes(v.size) || len(data) != length:
+	case i < 0 || i >= stripes(v.entry.Size) || len(data) != length:
 		return false
 	case len(v.tree) == 0:
-		return merkle.Sum(data) == v.cid
+		return v.entry.idOfBytes(data) == v.entry.CID
 	}
-	return merkle.Node(data, offset) == Hash(v.tree[i*merkle.HashSize:])
+	return v.entry.stripeNode(i, data) == Hash(v.tree[i*merkle.HashSize:])
 }

@@ -29,6 +29,9 @@ type record struct {
 	Seal   *identity.Signed[group.Seal] `cbor:"3,keyasint"`
 	List   int                          `cbor:"4,keyasint"` // which of the two areas has the packing list, once sealed
 	Clean  bool                         `cbor:"5,keyasint"` // no slot can be torn; see [wholeness]
+	// OtherKinds is set before the shelf takes an entry that is no [slot.File]. Release 0f04413 would
+	// take such a slot for garbage, and might free it. The negative key makes it leave the shelf alone.
+	OtherKinds bool `cbor:"-1,keyasint,omitempty"`
 }
 
 func (r record) encode() ([]byte, error) {
@@ -57,6 +60,7 @@ type Head struct {
 	serial      uint64
 	list        int // its area
 	clean       bool
+	otherKinds  bool
 	copy        int  // the one that this was read from
 	copiesMatch bool // the other copy is the same
 }
@@ -66,7 +70,7 @@ func (h Head) Sealed() bool { return h.SignedSeal != nil }
 
 // next returns a record to follow h.
 func (h Head) next() record {
-	return record{Serial: h.serial + 1, Label: h.SignedLabel, Seal: h.SignedSeal, List: h.list, Clean: h.clean}
+	return record{Serial: h.serial + 1, Label: h.SignedLabel, Seal: h.SignedSeal, List: h.list, Clean: h.clean, OtherKinds: h.otherKinds}
 }
 
 // decodeHead reads one copy of a head.
@@ -79,7 +83,7 @@ func decodeHead(p []byte) (h Head, ok bool) {
 	if end > digestAt || codec.Unmarshal(p[bodyAt:end], &r) != nil {
 		return Head{}, false
 	}
-	h = Head{SignedLabel: r.Label, SignedSeal: r.Seal, serial: r.Serial, list: r.List, clean: r.Clean}
+	h = Head{SignedLabel: r.Label, SignedSeal: r.Seal, serial: r.Serial, list: r.List, clean: r.Clean, otherKinds: r.OtherKinds}
 	var err error
 	if h.Label, err = r.Label.Peek(); err == nil && h.Sealed() {
 		h.Seal, err = r.Seal.Peek()
@@ -157,6 +161,7 @@ func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label) 
 	later := label.Compare(head.Label) > 0 || head.SignedLabel.Void(s.store.trust)
 	switch {
 	case errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnknownVersion):
+		head.otherKinds = true // The head that was lost may have said so.
 	case err != nil:
 		return err
 	case label.Code != head.Label.Code:

@@ -2,9 +2,12 @@ package shelf
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -55,4 +58,36 @@ func TestALaterLayoutIsRefusedAndItsShelfKept(t *testing.T) {
 	_, err := r.store.Drop(label, succeeded)
 	r.want(ErrUnknownVersion, err)
 	r.wantSlots(0)
+}
+
+// Release 0f04413 leaves a shelf alone if it cannot decode the head. It knew no negative key.
+func TestAShelfIsClosedToTheFirstReleaseBeforeItTakesAPart(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000).putAll()
+	wantHead := func(want error) {
+		t.Helper()
+		for at := range int64(headCopies) {
+			p := make([]byte, page)
+			must(r.shelf.file.ReadAt(p, at*page))
+			r.want(want, codec.Unmarshal(p[bodyAt:][:binary.LittleEndian.Uint16(p[len(magic):])], new(struct{})))
+		}
+	}
+	wantHead(nil)
+
+	r.Add(slot.PartAt(slot.DefaultPartSize), 600_000)
+	r.Add(slot.ListOfParts(slot.DefaultPartSize), 64)
+	finish := r.startPut(r.Slots[1])
+	wantHead(codec.ErrRequiredField)
+	r.want(nil, finish())
+	r.want(nil, r.put(r.Slots[2]))
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0, 1, 2)))
+	r = r.restart(r.fs, Options{})
+	r.scrub()
+	r.wantPlaces(r.List(0, 1, 2))
+	r.wantSlots(0, 1, 2)
+	wantHead(codec.ErrRequiredField)
+
+	r.rot(100)
+	r.rot(page + 100)
+	r.want(nil, r.store.Create(r.SignedLabel(3)))
+	wantHead(codec.ErrRequiredField)
 }

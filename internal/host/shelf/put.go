@@ -52,7 +52,7 @@ func (w *writer) receive(upload io.Reader) error {
 		return err
 	}
 	// The root covers the file's tree, but does not show that it leads to the content ID. No reader would take one that does not.
-	if _, err := slot.NewVerifier(head.CID, head.Size, head.Tree); err != nil {
+	if _, err := slot.NewVerifier(head.Entry, head.Tree); err != nil {
 		return err
 	}
 	if !w.empty {
@@ -237,7 +237,7 @@ func (s *Shelf) admit(places group.List, rebuild bool) (*placeLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l, s.markDirty(head)
+	return l, s.markDirty(head, places...)
 }
 
 // makeWay decides whether a slot may be written at a place that nobody else is

@@ -3,6 +3,7 @@ package shelf
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -82,14 +83,15 @@ func (s *Shelf) ensureWhole(r io.ReaderAt, p group.Place) error {
 }
 
 // markDirty returns once the head durably says that the shelf is not clean. It must
-// come before any change to a slot. The caller holds s.order.
-func (s *Shelf) markDirty(head Head) error {
-	if !head.clean && head.copiesMatch { // If the copies differ, the newer one may not be durable.
+// come before any change to a slot, and is given the places that are about to be written. The caller holds s.order.
+func (s *Shelf) markDirty(head Head, adding ...group.Place) error {
+	otherKinds := head.otherKinds || slices.ContainsFunc(adding, func(p group.Place) bool { return p.Entry.Kind != slot.File })
+	if !head.clean && head.copiesMatch && head.otherKinds == otherKinds { // If the copies differ, the newer one may not be durable.
 		return nil
 	}
 	s.allWhole() // Remember in memory that the shelf was clean.
 	r := head.next()
-	r.Clean = false
+	r.Clean, r.OtherKinds = false, otherKinds
 	return s.writeHead(head, r)
 }
 

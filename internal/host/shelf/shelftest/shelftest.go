@@ -63,20 +63,28 @@ func New(keeper *identity.Self, host identity.ID, sizes ...int64) *Shelf {
 		panic(err)
 	}
 	s := &Shelf{ID: group.ShelfID{Group: group.NewID(), Index: Index}, Code: code, Keeper: keeper, Host: host}
-	var offset int64
-	for i, size := range sizes {
-		var body []byte
-		head, err := slot.Encode(code, io.LimitReader(rand.NewChaCha8([32]byte{byte(i)}), size), size, func(blocks [][]byte) error {
-			body = append(body, blocks[Index]...)
-			return nil
-		})
-		if err != nil {
-			panic(err)
-		}
-		s.Slots = append(s.Slots, Slot{group.Place{Offset: offset, Entry: head.Entry}, head, body})
-		offset = s.Slots[i].End()
+	for _, size := range sizes {
+		s.Add(slot.Entry{}, size)
 	}
 	return s
+}
+
+// Add furnishes one more slot, of the kind and with the parameter of an entry.
+func (s *Shelf) Add(entry slot.Entry, size int64) {
+	var body []byte
+	entry.Code, entry.Size = s.Code, size
+	head, err := slot.EncodeAs(entry, rand.NewChaCha8([32]byte{byte(len(s.Slots))}), func(blocks [][]byte) error {
+		body = append(body, blocks[Index]...)
+		return nil
+	})
+	if err != nil {
+		panic(err)
+	}
+	var offset int64
+	if len(s.Slots) > 0 {
+		offset = s.Slots[len(s.Slots)-1].End()
+	}
+	s.Slots = append(s.Slots, Slot{group.Place{Offset: offset, Entry: head.Entry}, head, body})
 }
 
 // Label returns the shelf's label of some order, which is also its revision.
