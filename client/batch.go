@@ -79,7 +79,7 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 	if b.offered.Store(s.admitted); len(files) == 1 {
 		return
 	}
-	b.tried = s.client.newStore(nil)
+	b.tried = s.client.newStore(putOptionsOf(nil))
 	b.tried.files, b.tried.timing = files, s.timing
 	if keeper, reply, err := b.tried.offerToAny(ctx); err == nil {
 		_ = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.

@@ -36,8 +36,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// MaxFileSize is the size of the largest file, in bytes.
-const MaxFileSize = slot.MaxFileSize
+// MaxFileSize is the size of the largest file, in bytes: 64 TiB.
+const MaxFileSize = slot.MaxParts * slot.DefaultPartSize
 
 type (
 	// ContentID names a file by the BLAKE3 of its bytes. As text it is a CIDv1.
@@ -49,6 +49,8 @@ type (
 	FileReport = api.FileReport
 	// RootReport is the health of one of several roots under a content ID.
 	RootReport = api.RootReport
+	// PartReport is the health of one part of a large file.
+	PartReport = api.PartReport
 	// SlotReport is the health of one of a file's slots.
 	SlotReport = api.SlotReport
 	// SwarmReport is the health of the swarm.

@@ -108,7 +108,7 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, data := newSwarm(t, 2, 3*testN), randomFile(small)
-			file, err := encodeFile(t.Context(), s.code, bytes.NewReader(data), small)
+			file, err := encodeFile(t.Context(), slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -130,7 +130,7 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 func TestASenderStaysWithItsKeeperAfterOneFailedChallenge(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, data := newSwarm(t, 2, testN+1), randomFile(small)
-		file, err := encodeFile(t.Context(), s.code, bytes.NewReader(data), small)
+		file, err := encodeFile(t.Context(), slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data))
 		if err != nil {
 			t.Fatal(err)
 		}

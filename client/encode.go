@@ -76,18 +76,18 @@ func (c *Client) shareFor(e slot.Entry) int64 {
 	return max(memoryFor(e), min(memoryBudget*int64(e.Code.N+1)/int64(c.maxConns), memoryBudget))
 }
 
-// An encoder is [slot.Encode].
-type encoder func(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byte) error) (slot.Head, error)
+// An encoder is [slot.EncodeAs].
+type encoder func(entry slot.Entry, r io.Reader, emit func(blocks [][]byte) error) (slot.Head, error)
 
-// encodeFile reads a file for the first time, to find its content ID and root.
-func encodeFile(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
-	return encodeWith(ctx, slot.Encode, code, file, size)
+// encodeFile reads a file for the first time, to find the content ID and the root that its entry lacks.
+func encodeFile(ctx context.Context, entry slot.Entry, file io.ReaderAt) (*encodedFile, error) {
+	return encodeWith(ctx, slot.EncodeAs, entry, file)
 }
 
 // encodeWith checks what the encoder makes. The keeper checks that the slots agree with each other, but nobody
 // else checks that they give this file. A machine with bad memory could be acknowledged for other bytes.
-func encodeWith(ctx context.Context, encode encoder, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
-	c := &encodedFile{entry: slot.Entry{Size: size, Code: code}, file: file}
+func encodeWith(ctx context.Context, encode encoder, entry slot.Entry, file io.ReaderAt) (*encodedFile, error) {
+	c, code := &encodedFile{entry: entry, file: file}, entry.Code
 	if isSmall(c.entry) {
 		body := int(c.entry.Layout().Body())
 		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
@@ -96,7 +96,7 @@ func encodeWith(ctx context.Context, encode encoder, code erasure.Code, file io.
 		}
 	}
 	var stripe int64
-	head, err := encode(code, c.reader(ctx), size, func(blocks [][]byte) error {
+	head, err := encode(entry, c.reader(ctx), func(blocks [][]byte) error {
 		for i := range c.bodies {
 			c.bodies[i] = append(c.bodies[i], blocks[i]...)
 		}

@@ -12,9 +12,9 @@ import (
 
 // flipping returns an encoder that gets one bit of one block of the last stripe wrong.
 func flipping(index int) encoder {
-	return func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
-		left := slot.Entry{Size: size, Code: code}.Layout().Stripes()
-		return slot.Encode(code, r, size, func(blocks [][]byte) error {
+	return func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
+		left := entry.Layout().Stripes()
+		return slot.EncodeAs(entry, r, func(blocks [][]byte) error {
 			if left--; left == 0 {
 				blocks[index][len(blocks[index])-1] ^= 1
 			}
@@ -24,12 +24,12 @@ func flipping(index int) encoder {
 }
 
 func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
-	wrongPadding := func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
-		coder, _ := erasure.For(code)
-		return flipping(code.K-1)(code, r, size, func(blocks [][]byte) error { return errors.Join(coder.Encode(blocks), emit(blocks)) })
+	wrongPadding := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
+		coder, _ := erasure.For(entry.Code)
+		return flipping(entry.Code.K-1)(entry, r, func(blocks [][]byte) error { return errors.Join(coder.Encode(blocks), emit(blocks)) })
 	}
-	wrongID := func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
-		head, err := slot.Encode(code, r, size, emit)
+	wrongID := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
+		head, err := slot.EncodeAs(entry, r, emit)
 		head.CID[0] ^= 1
 		return head, err
 	}
@@ -41,11 +41,11 @@ func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
 		}
 		for _, size := range []int{1, erasure.StripeSize + 1000} {
 			file := bytes.NewReader(randomFile(size))
-			if _, err := encodeFile(t.Context(), code, file, file.Size()); err != nil {
+			if _, err := encodeFile(t.Context(), slot.Entry{Code: code, Size: file.Size()}, file); err != nil {
 				t.Errorf("%v, %d bytes: %v", code, size, err)
 			}
 			for i, fault := range faults {
-				if _, err := encodeWith(t.Context(), fault, code, file, file.Size()); !errors.Is(err, errMiscoded) {
+				if _, err := encodeWith(t.Context(), fault, slot.Entry{Code: code, Size: file.Size()}, file); !errors.Is(err, errMiscoded) {
 					t.Errorf("%v, %d bytes, fault %d: %v", code, size, i, err)
 				}
 			}

@@ -30,7 +30,7 @@ var (
 	// may have been acknowledged, but no host that the keepers have heard has it. Trying again helps only if other hosts come back.
 	ErrCatalogLost error = api.ErrCatalogLost
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
-	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
+	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 262,144 parts, which is 64 TiB unless this is a test network: split it")
 	// ErrSpoiled matches the error of a store that gave up because its tries kept leaving copies. Another would leave as many.
 	ErrSpoiled = errors.New("no more tries are made, as each leaves a copy")
 	// ErrUnverified matches the verdict on a file that [Client.Verify] had no time for. It says nothing of the file.

@@ -16,7 +16,7 @@ func TestAClientTellsWhoIsAtFaultWhenFingerprintsDisagree(t *testing.T) {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, testK, testN)
 	d := &delivery{store: &store{}}
 	for _, size := range []int{small, 0, large} {
-		file, err := encodeFile(t.Context(), code, bytes.NewReader(randomFile(size)), int64(size))
+		file, err := encodeFile(t.Context(), slot.Entry{Code: code, Size: int64(size)}, bytes.NewReader(randomFile(size)))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -23,7 +23,8 @@ func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from,
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
-	return c.newSearch(cid).copy(ctx, w, from, to, anySize)
+	_, err := c.newSearch(cid).copy(ctx, c.sink(ctx, w), from, to, anySize)
+	return err
 }
 
 // File is a file that has been found, and whose size is proved. It is for
@@ -35,7 +36,7 @@ type File struct {
 }
 
 // Find finds a file and reads its last stripe, since only that proves its size,
-// or all of a short one. That is kept, so Find and a copy together read no byte twice.
+// or all of a short one. That is kept, so a copy need not read it again.
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 	return c.FindStored(ctx, Stored{CID: cid})
 }
@@ -45,10 +46,9 @@ func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 func (c *Client) FindStored(ctx context.Context, file Stored) (*File, error) {
 	f := &File{search: c.newSearch(file.CID)}
 	f.search.root = file.Root
-	err := f.search.run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
+	err := f.search.read(ctx, func(ctx context.Context, loc api.Location, size int64) (bool, error) {
 		var tail appender
-		size := loc.Place.Entry.Size
-		_, err := c.gatherer.Fetch(ctx, loc, &tail, tailOf(size), size)
+		_, err := f.search.fetch(ctx, loc, &tail, tailOf(size), size)
 		f.size, f.tail = size, tail
 		return false, err
 	})
@@ -77,7 +77,7 @@ func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error
 	to = min(to, f.size)
 	tailAt := f.size - int64(len(f.tail))
 	if end := min(to, tailAt); from < end {
-		if err := f.search.copy(ctx, w, from, end, f.size); err != nil {
+		if _, err := f.search.copy(ctx, f.search.client.sink(ctx, w), from, end, f.size); err != nil {
 			return err
 		}
 	}
@@ -108,27 +108,25 @@ func lastStripe(size int64) int64 {
 // anySize stands for a size that is not known yet.
 const anySize = -1
 
-// copy writes a range to w, each location going on where the last one failed.
-func (s *search) copy(ctx context.Context, w io.Writer, from, to, size int64) error {
-	out := s.client.sink(ctx, w)
-	err := s.run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
-		claimed := loc.Place.Entry.Size
+// copy writes a range to out, each location going on where the last one failed.
+func (s *search) copy(ctx context.Context, out *sink, from, to, size int64) (written int64, _ error) {
+	err := s.read(ctx, func(ctx context.Context, loc api.Location, claimed int64) (bool, error) {
 		if size != anySize && claimed != size {
 			return false, errFalseSize
 		}
 		if from >= claimed {
 			// There is nothing to write, if the size is true. The last byte shows that.
-			_, err := s.client.gatherer.Fetch(ctx, loc, io.Discard, max(claimed-1, 0), claimed)
+			_, err := s.fetch(ctx, loc, io.Discard, max(claimed-1, 0), claimed)
 			return false, err
 		}
-		n, err := s.client.gatherer.Fetch(ctx, loc, out, from, min(to, claimed))
-		from += n
+		n, err := s.fetch(ctx, loc, out, from, min(to, claimed))
+		from, written = from+n, written+n
 		if out.err != nil {
 			return false, nil // Not the location's fault, and no other would help.
 		}
 		return n > 0, err
 	})
-	return cmp.Or(out.err, err)
+	return written, cmp.Or(out.err, err)
 }
 
 // sink is the caller's writer, held to the rate limit. It keeps its error, which
@@ -141,6 +139,9 @@ type sink struct {
 }
 
 func (c *Client) sink(ctx context.Context, w io.Writer) *sink {
+	if already, ok := w.(*sink); ok { // or its bytes would count twice against the limit
+		return already
+	}
 	return &sink{ctx: ctx, client: c, w: w}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -18,9 +19,19 @@ type PutOption func(*putOptions)
 type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
+	as        slot.Entry   // gives the kind and the parameter
+	onlyAs    []slot.Entry // if there are any, a file that encodes as none of them is not offered
 	root      *Root
 	acked     *Copy
 	readBack  bool
+}
+
+func putOptionsOf(opts []PutOption) putOptions {
+	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root), acked: new(Copy)}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	return o
 }
 
 // WithProgress has f told now and then how much of the file has been sent. The
@@ -37,12 +48,15 @@ func WithRoot(root *Root) PutOption { return func(o *putOptions) { o.root = root
 // swarm has acknowledged them. Storing a file again is cheap, and harmless.
 //
 // A large file is read more than once. If it reads differently, Put returns
-// [ErrChanged].
+// [ErrChanged]. One of over 256 MiB is stored in parts. If Put fails, those that it has stored
+// stay and count against the quota, and the next Put of that file does not send them again.
 func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
 	if err := c.mayStore(size); err != nil {
 		return ContentID{}, err
+	} else if size > c.partSize() {
+		return c.putInParts(ctx, r, size, putOptionsOf(opts))
 	}
-	return c.newStore(opts).run(ctx, r, size)
+	return c.newStore(putOptionsOf(opts)).run(ctx, r, size)
 }
 
 // PutFile stores the file at path as [Client.Put] does, and returns its size too.
@@ -88,8 +102,8 @@ func unchanged(f *os.File, before fs.FileInfo) error {
 const spoolInMemory = 512<<10 - bytes.MinRead
 
 // PutStream stores all that r yields as [Client.Put] does, and returns its size
-// too. Nothing can be sent before everything is hashed, so a long stream passes
-// through a file in [os.TempDir].
+// too. Nothing of a part can be sent before all of it is hashed, so a long stream passes
+// through a file in [os.TempDir], which grows to 256 MiB at most.
 func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) (ContentID, int64, error) {
 	if err := c.mayStore(0); err != nil {
 		return ContentID{}, 0, err
@@ -116,22 +130,7 @@ func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) 
 		defer os.Remove(spool.Name())
 	}
 	defer spool.Close()
-	if size, err = spoolTo(spool, r, (*buffer)[:size]); err != nil {
-		return ContentID{}, 0, fmt.Errorf("spool the file (TMPDIR says where): %w", err)
-	}
-	cid, err := c.Put(ctx, spool, size, opts...)
-	return cid, size, err
-}
-
-// spoolTo writes start and then the rest of a stream, in large pieces, for which
-// it reuses start. It stops at one byte more than a file may have.
-func spoolTo(spool io.Writer, rest io.Reader, start []byte) (int64, error) {
-	if _, err := spool.Write(start); err != nil {
-		return 0, err
-	}
-	rest = io.LimitReader(rest, MaxFileSize+1-int64(len(start)))
-	n, err := io.CopyBuffer(struct{ io.Writer }{spool}, rest, start) // A file's own ReadFrom would ignore the buffer.
-	return int64(len(start)) + n, err
+	return c.putSpooled(ctx, io.MultiReader(start, r), spool, putOptionsOf(opts))
 }
 
 // mayStore refuses what no keeper needs to be asked about.
@@ -139,7 +138,7 @@ func (c *Client) mayStore(size int64) error {
 	switch {
 	case size < 0:
 		return rpc.Errorf(Usage, "a file cannot have %d bytes", size)
-	case size > MaxFileSize:
+	case size > slot.MaxParts*c.partSize():
 		return ErrTooLarge
 	case !c.operator:
 		return rpc.Errorf(Denied, "this config can only read: storing takes one with an operator's key")

@@ -49,6 +49,9 @@ type search struct {
 	root   Root          // zero if it is not known
 	served *api.Location // the last that did, to be tried first
 
+	isPart func(slot.Entry) bool // nil unless it is for one part of a file
+	parts  *partList             // of a file in parts, once that is proved
+
 	tried        []api.Location // those that failed where the reader now stands
 	pooled       int            // how many had, when they were last tried together
 	failedRounds int
@@ -83,7 +86,7 @@ func unlessHurried(ctx context.Context, retry func(context.Context) bool) func(c
 // fails a location, so the search is repeated for a while. And a host keeps its seats if it answers
 // within the grace, so a search that gave up on a host is followed by one that waits as long as a keeper does.
 func (s *search) run(ctx context.Context, read reader) error {
-	*s = search{client: s.client, cid: s.cid, root: s.root, served: s.served}
+	*s = search{client: s.client, cid: s.cid, root: s.root, served: s.served, isPart: s.isPart, parts: s.parts}
 	_, mayWait := ctx.Deadline()
 	hurried := ctx.Value(noRetriesKey{}) != nil
 	mayWait = mayWait || !hurried
@@ -359,7 +362,7 @@ func soundSources(loc api.Location) (n int) {
 // worthTrying reports whether loc is of this file, and has a source that no
 // failed location had, or had only as silent.
 func (s *search) worthTrying(loc api.Location) bool {
-	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Kind != slot.File || entry.Validate() != nil {
+	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Validate() != nil {
 		return false
 	}
 	return !slices.ContainsFunc(s.tried, func(old api.Location) bool { return covers(old, loc) })

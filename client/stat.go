@@ -14,26 +14,26 @@ import (
 
 // Stat reports on the slots of a file. It is [Client.ReadAndStat] if the content ID has several roots, or
 // may have, or if the file seems readable by a root that this client has neither stored nor read. Any
-// operator can store other bytes under a content ID.
+// operator can store other bytes under a content ID. Each part of a large file is treated so.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := c.QuickStat(ctx, cid)
+	report, err := c.keepersReport(ctx, cid)
 	if err != nil {
 		return report, err
 	}
-	if len(report.Roots) == 0 && (!seemsReadable(report) || c.roots.has(digestOf(cid, report.Root, report.Size))) {
+	if len(report.Roots) == 0 && report.Kind != slot.PartList && (!seemsReadable(report) || c.roots.has(digestOf(cid, report.Root, report.Size))) {
 		return report, nil
 	}
-	return c.authenticateReport(ctx, cid, report)
+	return c.authenticateFile(ctx, cid, report, c.Stat)
 }
 
 // ReadAndStat reads the copies under a content ID in full until it finds the file's own,
 // and reports on that. So a file is whole only by a root that hashes to its ID.
 func (c *Client) ReadAndStat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := askForReport(ctx, c, api.Stat, cid)
+	report, err := c.keepersReport(ctx, cid)
 	if err != nil {
 		return FileReport{}, err
 	}
-	return c.authenticateReport(ctx, cid, report)
+	return c.authenticateFile(ctx, cid, report, c.ReadAndStat)
 }
 
 func seemsReadable(report FileReport) bool {
@@ -42,15 +42,27 @@ func seemsReadable(report FileReport) bool {
 
 // QuickStat is [Client.Stat] without any read in full, so the report may be on other bytes that were stored under the content ID.
 func (c *Client) QuickStat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := askForReport(ctx, c, api.Stat, cid)
-	report.Genuine = nil
-	return report, err
+	report, err := c.keepersReport(ctx, cid)
+	if err != nil || report.Kind != slot.PartList {
+		return report, err
+	}
+	inParts, err := c.statInParts(ctx, cid, report, c.keepersReport)
+	if other := slices.IndexFunc(report.Roots, isNoPartList); other >= 0 && !seemsReadable(inParts) { // The list may be a squatter's.
+		return askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: report.Roots[other].Root})
+	}
+	return inParts, err
+}
+
+// keepersReport returns the report on whichever entry under an ID is worst off.
+func (c *Client) keepersReport(ctx context.Context, cid ContentID) (FileReport, error) {
+	return askForReport(ctx, c, api.Stat, cid)
 }
 
 // askForReport is [ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the hosts,
 // so that stands only if this client cannot read it either. The slots keep the states that the keeper gave them.
 func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, FileReport], req Req) (FileReport, error) {
 	report, err := ask(ctx, c, call, req)
+	report.Genuine = nil // Only this client can say.
 	if err != nil || report.State != api.FileUnavailable || !c.canRead(ctx, report) {
 		return report, err
 	}
@@ -88,18 +100,14 @@ func (c *Client) canRead(ctx context.Context, report FileReport) bool {
 	return false
 }
 
-// authenticateReport turns a keeper's report on some roots into one on the file.
+// authenticateReport turns a keeper's report on some roots, which it must list, into one on the file. It reads no list of parts.
 func (c *Client) authenticateReport(ctx context.Context, cid ContentID, report FileReport) (_ FileReport, err error) {
-	if len(report.Roots) == 0 {
-		report.Roots = []RootReport{{Root: report.Root, Size: report.Size, State: report.State}}
-	}
 	genuine, found := c.authenticateRoots(ctx, cid)
 	if found != (Root{}) {
 		if report, err = askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: found}); err != nil {
 			return FileReport{}, err
 		}
 	}
-	report.Genuine = nil
 	if is, read := genuine[rootAndSize{report.Root, report.Size}]; read {
 		report.Genuine = &is
 	}
@@ -133,13 +141,9 @@ type rootAndSize struct {
 func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[rootAndSize]bool, found Root) {
 	genuine = map[rootAndSize]bool{}
 	refuted := map[slot.Entry]bool{}
-	for page := c.genuineFirst(ctx, cid, c.nextPage(ctx, cid, nil)); ; {
-		loc, ok := c.takeLocation(ctx, cid, &page)
-		if !ok {
-			return genuine, Root{}
-		}
+	for loc := range c.locationsOf(ctx, cid) {
 		entry := loc.Place.Entry
-		if refuted[entry] {
+		if refuted[entry] || entry.Kind == slot.PartList {
 			continue
 		}
 		if err := c.gatherer.Authenticate(ctx, loc, io.Discard); err == nil {
@@ -150,4 +154,5 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 			genuine[rootAndSize{entry.Root, entry.Size}], refuted[entry] = false, true
 		}
 	}
+	return genuine, Root{}
 }

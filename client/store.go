@@ -11,7 +11,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -48,11 +47,7 @@ type store struct {
 	lastErr         error         // the latest reason why the file is not stored yet
 }
 
-func (c *Client) newStore(opts []PutOption) *store {
-	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root), acked: new(Copy)}
-	for _, opt := range opts {
-		opt(&o)
-	}
+func (c *Client) newStore(o putOptions) *store {
 	return &store{client: c, options: o, confirmed: confirmedCopies{}}
 }
 
@@ -62,7 +57,8 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		return ContentID{}, err
 	}
 	s.timing = s.client.timing()
-	entry := slot.Entry{Size: size, Code: network.Code}
+	entry := s.options.as
+	entry.Size, entry.Code = size, network.Code
 	if hosts := int(entry.Code.N); !isSmall(entry) && s.client.maxConns < hosts {
 		return ContentID{}, rpc.Errorf(Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.client.maxConns)
 	}
@@ -72,11 +68,14 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	}
 	defer s.client.memory.Release(memory)
 
-	file, err := encodeFile(ctx, network.Code, r, size)
+	file, err := encodeFile(ctx, entry, r)
 	if err == nil {
 		defer file.release()
 		s.files = []*encodedFile{file}
 		err = s.options.unchanged()
+		if only := s.options.onlyAs; err == nil && only != nil && !slices.Contains(only, file.entry) {
+			return ContentID{}, errNotStoredWhole
+		}
 	}
 	if err == nil {
 		wasCrowded, leave := s.client.uplink.join()

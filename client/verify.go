@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -119,8 +120,8 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 				if !ok {
 					break
 				}
-				// A file has one root under each code, so the others need not be tried.
-				if own, entry := readable[i], loc.Place.Entry; own == nil || own.Code != entry.Code || own.Root == entry.Root {
+				// A file has one root under each code and kind, so the others need not be tried.
+				if own, entry := readable[i], loc.Place.Entry; own == nil || own.Code != entry.Code || own.Kind != entry.Kind || own.Root == entry.Root {
 					copies = append(copies, newStoredCopy(i, loc))
 					break
 				}
@@ -132,10 +133,17 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 		c.challengeAll(ctx, copies)
 		var sampling errgroup.Group
 		sampling.SetLimit(sampleWidth)
+		var inParts pause.Mutex // One such file has as many reads under way as a whole batch.
 		for _, stored := range copies {
 			sampling.Go(func() error {
 				best := &verdicts[stored.file]
-				v := c.judge(ctx, stored, best.Root, depth)
+				judge := c.judge
+				if stored.Place.Entry.Kind == slot.PartList {
+					inParts.Lock()
+					defer inParts.Unlock()
+					judge = c.judgeInParts
+				}
+				v := judge(ctx, stored, best.Root, depth)
 				if CodeOf(v.Err) == Unavailable && ctx.Err() != nil && !errors.Is(v.Err, gather.ErrFalse) {
 					v.Err = ErrUnverified // Its hosts were not waited for.
 				}
@@ -162,6 +170,17 @@ func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) 
 		ok = s.worthTrying(loc)
 	}
 	return loc, ok
+}
+
+// locationsOf yields all the locations under an ID, those that keepers have found genuine first.
+func (c *Client) locationsOf(ctx context.Context, cid ContentID) iter.Seq[api.Location] {
+	return func(yield func(api.Location) bool) {
+		for page := c.genuineFirst(ctx, cid, c.nextPage(ctx, cid, nil)); ; {
+			if loc, ok := c.takeLocation(ctx, cid, &page); !ok || !yield(loc) {
+				return
+			}
+		}
+	}
 }
 
 // locateAll returns each file's first page, and its verdict if none is tried.

@@ -330,6 +330,18 @@ type FileReport struct {
 	// MayLackRoots means that hosts may hold a root that is in no packing list. Roots
 	// is then given even if there is only one.
 	MayLackRoots bool `json:"may_lack_roots,omitempty" cbor:"11,keyasint"`
+	// Kind is that of the entry under Root. A keeper reports on a list of parts as on any small file.
+	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
+	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
+	Parts []PartReport `json:"parts,omitempty" cbor:"-"`
+}
+
+// PartReport is the health of one part of a large file.
+type PartReport struct {
+	CID    slot.ContentID `json:"cid"` // the part's ID, which its bytes alone do not hash to
+	Offset int64          `json:"offset"`
+	Size   int64          `json:"size"` // zero for a last part that cannot be read
+	State  string         `json:"state"`
 }
 
 // The states of a file.
@@ -348,6 +360,7 @@ type RootReport struct {
 	Root  slot.Hash `json:"root" cbor:"1,keyasint"`
 	Size  int64     `json:"size" cbor:"2,keyasint"`
 	State string    `json:"state" cbor:"3,keyasint"`
+	Kind  slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
 	// Genuine is whether it is an encoding of the content that the ID names. Only
 	// a client that has read all of it can say.
 	Genuine *bool `json:"genuine,omitempty" cbor:"4,keyasint"`

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -39,6 +40,7 @@ type Settings struct {
 	Deadline  unit.Duration `toml:"deadline"`
 	Period    unit.Duration `toml:"period,omitzero"`
 	ShelfSize unit.Size     `toml:"shelf_size,omitzero"`
+	PartSize  unit.Size     `toml:"part_size,omitzero"`
 }
 
 // DefaultSettings are those of the chain's network.
@@ -59,6 +61,9 @@ func (s Settings) Network() (settings.Network, error) {
 		code, err = code.WithHelpers(s.Helpers)
 	}
 	if err != nil {
+		return settings.Network{}, err
+	}
+	if err := slot.CheckPartSize(int64(s.PartSize)); err != nil && s.PartSize != 0 {
 		return settings.Network{}, err
 	}
 	if s.Deadline < minDeadline {

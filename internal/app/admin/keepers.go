@@ -38,6 +38,9 @@ func (n *Network) AddKeeper(addr string) (int, error) {
 // and are all stopped.
 func (n *Network) Change(settings config.Settings) error {
 	r := n.record
+	if settings.PartSize != r.Settings.PartSize {
+		return usagef("the size of parts cannot change, or the files that are in parts could not be read")
+	}
 	if old := r.Settings; settings.Helpers == 0 && settings.Code == old.Code && settings.K == old.K && settings.N == old.N {
 		settings.Helpers = old.Helpers
 	}

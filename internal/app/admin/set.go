@@ -65,6 +65,7 @@ func (n *Network) describeSet() identity.Set {
 	network, _ := n.record.Settings.Network()
 	set := identity.Set{Code: network.Code, Deadline: network.Deadline, Members: n.record.Members}
 	set.Closed, set.RevokedInvitations = n.record.Closed, n.record.RevokedInvitations
+	set.PartSize = int64(n.record.Settings.PartSize)
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)
 	}

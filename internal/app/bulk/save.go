@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -33,7 +34,8 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 }
 
 // Save fetches one file to path, and returns its size. If it fails, it leaves
-// what was at path as it was, and nothing beside it.
+// what was at path as it was, and nothing beside it: except the start of a file of over
+// 256 MiB, under a hidden name, which the next Save of that file to that path goes on from.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
 	old, missing := os.Stat(path)
 	if missing == nil && (!old.Mode().IsRegular() || isDescriptor(path)) {
@@ -67,6 +69,7 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	if err != nil {
 		return 0, err
 	}
+	p.resumable = file.Size() > slot.DefaultPartSize
 	return file.Size(), p.fetch(ctx, file)
 }
 

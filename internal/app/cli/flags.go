@@ -23,6 +23,10 @@ func addSettingsFlags(flags *pflag.FlagSet, s *config.Settings) {
 	flags.Var(&s.Deadline, "deadline", "how soon a lost slot is rebuilt; most timers are a fraction of it")
 	flags.Var(&s.Period, "period", "time between two challenges of a slot (default 2/3 of the deadline)")
 	flags.Var(&s.ShelfSize, "shelf-size", "size at which a group is full (default: the keepers choose)")
+	// --part-size lets a test network have files of many parts with few bytes. It is hidden because small parts multiply the
+	// catalog's entries, and the odds of losing a large file. Give it only in tests. See journal/files-in-parts.md.
+	flags.Var(&s.PartSize, "part-size", "size of the parts of a large file, which can never be changed (default 256MiB)")
+	_ = flags.MarkHidden("part-size") // It fails only for an unknown flag.
 }
 
 // applySavedFlags puts saved values beneath a command's flags: restore overwrites the

@@ -48,7 +48,7 @@ put a proxy in front.`,
 	// Turn it on where only trusted clients can reach it. The gain was not measured. See
 	// journal/bugs/b50-cross-site-stores-and-an-advisory.md.
 	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
-	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
+	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 256 MiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 2 MiB of memory")
 	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
 	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")

@@ -21,7 +21,8 @@ func newGet() *cobra.Command {
 		Long: `Fetch a file, or all the files of a list that "holdfast put" printed.
 
 Every byte is checked against its content ID before it is written, and a file gets
-its name only when it is whole.
+its name only when it is whole. With -o, a file of over 256 MiB that was interrupted
+goes on from where it stopped when the same command is run again.
 
 After an interruption, run the same --list again: files that are right are kept,
 and a large one goes on from where it stopped. A file that differs from the list's

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -21,7 +22,9 @@ func newStat() *cobra.Command {
 
 A slot is held while its host answers and its proofs are on time. A file is whole with
 all n slots held, and repairing with k or more. With fewer it is unavailable, or lost
-if over n-k of its slots are.
+if over n-k of its slots are. A file of over 256 MiB is in parts, each with slots of
+its own. They are listed, and its state and slots are those of the worst. A part's ID
+may be given too.
 
 Anyone who may store can claim a content ID for other bytes. If an ID has several
 roots, each is listed, and they are read in full until the file's own is found.
@@ -79,6 +82,7 @@ func describeFile(r client.FileReport, now time.Time) string {
 	if r.Genuine == nil {
 		fmt.Fprintln(&text, "These slots were stored under this ID, and have not been read. --read checks their content.")
 	}
+	describeParts(&text, r.Parts)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  SLOT\tHOST\tSTATE\tLAST PROOF")
 	for _, s := range r.Slots {
@@ -107,4 +111,17 @@ func describeFile(r client.FileReport, now time.Time) string {
 		fmt.Fprintf(&text, "  and %d more\n", r.MoreRoots)
 	}
 	return text.String()
+}
+
+func describeParts(w io.Writer, parts []client.PartReport) {
+	if len(parts) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  PART\tOFFSET\tBYTES\tSTATE\tID")
+	for i, part := range parts {
+		fmt.Fprintf(table, "  %d\t%d\t%d\t%s\t%v\n", i+1, part.Offset, part.Size, part.State, part.CID)
+	}
+	table.Flush()
+	fmt.Fprintln(w, "Each part has slots of its own, and so has their list. These are the worst off:")
 }

@@ -54,7 +54,7 @@ func (t through) Find(ctx context.Context, cid client.ContentID) (File, error) {
 
 // The default bounds on transfers at once.
 const (
-	DefaultMaxUploads   = 64  // each spools up to 4 GiB to disk
+	DefaultMaxUploads   = 64  // each spools up to 256 MiB to disk
 	DefaultMaxDownloads = 128 // each holds up to 2 MiB of memory, unless it reads ahead
 )
 

@@ -17,7 +17,7 @@ paths:
       security:
         - token: []
       requestBody:
-        description: The file itself, of at most 4 GiB, with a length or in chunks; not a form, a part or an encoding of it.
+        description: The file itself, of at most 64 TiB, with a length or in chunks; not a form, a part or an encoding of it.
         content:
           application/octet-stream: {}
       responses:

@@ -28,8 +28,13 @@ func Pack(code erasure.Code, file load.File) (Encoded, error) {
 
 // PackFrom is [Pack] for any bytes.
 func PackFrom(code erasure.Code, r io.Reader, size int64) (Encoded, error) {
-	bodies := make([][]byte, code.N)
-	head, err := slot.Encode(code, r, size, func(blocks [][]byte) error {
+	return PackAs(slot.Entry{Code: code, Size: size}, r)
+}
+
+// PackAs is [PackFrom] for an entry of any kind.
+func PackAs(entry slot.Entry, r io.Reader) (Encoded, error) {
+	bodies := make([][]byte, entry.Code.N)
+	head, err := slot.EncodeAs(entry, r, func(blocks [][]byte) error {
 		for i, block := range blocks {
 			bodies[i] = append(bodies[i], block...)
 		}
@@ -54,7 +59,7 @@ func (p Encoded) Falsify(first int) Encoded {
 
 // Counterfeit returns rightly encoded noise under p's content ID. Only a reader can tell.
 func (p Encoded) Counterfeit() Encoded {
-	noise, err := PackFrom(p.Code, rand.Reader, p.Size)
+	noise, err := PackAs(p.Entry, rand.Reader)
 	if err != nil {
 		panic(err) // The code and the size have served once already.
 	}

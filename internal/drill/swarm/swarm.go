@@ -29,6 +29,7 @@ type Options struct {
 	Deadline                time.Duration
 	Link                    unit.Rate
 	HostSpace, ShelfSize    unit.Size
+	PartSize                unit.Size
 	Code                    string
 	K, N, Helpers           int
 	Open                    bool // guests may take any seat
@@ -48,6 +49,7 @@ func (o Options) argv() []string {
 	add("--link", true, o.Link) // or a resumed swarm would keep its last
 	add("--host-space", o.HostSpace != 0, o.HostSpace)
 	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize)
+	add("--part-size", o.PartSize != 0, o.PartSize)
 	add("--code", o.Code != "", o.Code)
 	add("--k", o.K != 0, o.K)
 	add("--n", o.N != 0, o.N)

@@ -27,6 +27,8 @@ type Set struct {
 	Closed bool `cbor:"7,keyasint,omitempty"`
 	// RevokedInvitations is in rising order. Their hosts are guests.
 	RevokedInvitations []InvitationID `cbor:"8,keyasint,omitempty"`
+	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
+	PartSize int64 `cbor:"50,keyasint,omitempty"`
 }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.

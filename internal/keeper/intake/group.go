@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -33,12 +34,28 @@ type openGroup struct {
 	abandoned time.Time // when a ticket first ended without its commit
 
 	uncommitted uncommitted
+	parts       map[identity.ID]int // how many places each operator has had for parts
 
 	replacing pause.Mutex
 	refused   []group.HostNum // hosts that it has given up on
 }
 
 func (g *openGroup) forAnyone() bool { return !g.alone && !g.chosen }
+
+// crowding returns how many parts that may be of the same file as t's the group has been given. An entry
+// does not name its file, so all those of t's operator count.
+func (g *openGroup) crowding(t *ticket) int {
+	if !t.hasPart() {
+		return 0
+	}
+	return g.parts[t.operator]
+}
+
+// betterThan reports whether t should rather go to g than to another group: first for being
+// less crowded, so that a large file is served by many hosts, and then for being fuller.
+func (g *openGroup) betterThan(other *openGroup, t *ticket) bool {
+	return other == nil || cmp.Or(cmp.Compare(other.crowding(t), g.crowding(t)), cmp.Compare(g.next, other.next)) > 0
+}
 
 // part returns how much of the group some places take.
 func (g *openGroup) part(places group.List) float64 {

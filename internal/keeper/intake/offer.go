@@ -72,8 +72,8 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 	for _, entry := range req.Files {
 		if err := entry.Validate(); err != nil {
 			return rpc.Errorf(rpc.Usage, "%v", err)
-		} else if entry.Kind != slot.File {
-			return rpc.Errorf(rpc.Usage, "this keeper takes only whole files")
+		} else if err := s.checkKind(entry); err != nil {
+			return err
 		} else if code := s.Settings.Code; entry.Code != code {
 			return rpc.Errorf(rpc.Conflict, "this network stores files as %v; encode the file again", code)
 		}

@@ -144,7 +144,7 @@ func (s *Service) drawShared(v *view.View, w constraints) (g *openGroup, hosts [
 func (s *Service) newGroup(v *view.View, key placement.Key) *openGroup {
 	return &openGroup{
 		id: group.NewID(), session: v.Session, key: key, size: s.ShelfSize(v), opened: time.Now(),
-		uncommitted: uncommitted{operators: map[group.Place]identity.ID{}},
+		uncommitted: uncommitted{operators: map[group.Place]identity.ID{}}, parts: map[identity.ID]int{},
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *Service) ShelfSize(v *view.View) int64 {
 	return placement.ShelfSize(v.HeldByEach(), v.Link, planner.Cost(s.Settings.Code), s.Deadline.Move())
 }
 
-// placeInOpenGroup places t in the fullest open group whose hosts are no worse than given, if
+// placeInOpenGroup places t in the best open group whose hosts are no worse than given, if
 // there is one. Unless they must all be good, that may be a busy one.
 func (s *Service) placeInOpenGroup(t *ticket, w constraints, worst grade) *group.Record {
 	v, d := s.View(), &s.table
@@ -165,7 +165,8 @@ func (s *Service) placeInOpenGroup(t *ticket, w constraints, worst grade) *group
 	var best *openGroup
 	var bestRec *group.Record
 	for _, g := range d.groups {
-		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
+		busy := g.tickets >= ticketsPerGroup || g.crowding(t) > 0
+		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && busy || !g.betterThan(best, t) {
 			continue
 		}
 		if rec := s.usableRecord(v, g, w, worst); rec != nil {

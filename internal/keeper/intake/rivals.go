@@ -69,9 +69,12 @@ func (s *Service) genuineAmong(copies []catalog.Found) (entries []slot.Entry) {
 	return entries
 }
 
-// settled reports whether an entry is known to be genuine or false. A file has one root under each code.
+// areRivals reports whether two entries under one ID must be the same to be both genuine.
+func areRivals(a, b slot.Entry) bool { return a.Code == b.Code && a.Kind == b.Kind }
+
+// settled reports whether an entry is known to be genuine or false.
 func (s *Service) settled(e slot.Entry, genuine []slot.Entry) bool {
-	return slices.ContainsFunc(genuine, func(g slot.Entry) bool { return g.Code == e.Code }) || !s.rivals.refuted.Get(e).IsZero()
+	return slices.ContainsFunc(genuine, func(g slot.Entry) bool { return areRivals(g, e) }) || !s.rivals.refuted.Get(e).IsZero()
 }
 
 // wasRead reports whether an entry itself is marked as genuine, or has been found false.
@@ -169,7 +172,7 @@ func (s *Service) readRival(ctx context.Context, c catalog.Found) (genuine bool,
 	defer cancel()
 	// False marks go first: once the true one is written, nothing brings a keeper back to them.
 	for _, other := range s.Catalog.Find(entry.CID) {
-		if e := other.Place.Entry; e.Code == entry.Code && e != entry && s.isMarked(other) {
+		if e := other.Place.Entry; areRivals(e, entry) && e != entry && s.isMarked(other) {
 			if err := s.mark(ctx, other, false); err != nil {
 				return true, err
 			}
@@ -186,6 +189,9 @@ func (s *Service) authenticate(ctx context.Context, rec *group.Record, c catalog
 	defer cancel()
 	loc := api.Location{Group: c.Group, Place: c.Place, Sources: s.groups.RepairSources(s.View(), rec)}
 	err := s.rivals.gatherer.Authenticate(ctx, loc, &pacer{ctx, time.Now()})
+	if err == nil && c.Place.Entry.Kind == slot.PartList {
+		err = s.proveList(ctx, loc)
+	}
 	if err == nil {
 		s.rivals.verified.Set(c.Place.Entry)
 	} else if errors.Is(err, gather.ErrFalse) {

@@ -105,6 +105,9 @@ func (tt *ticketTable) assignPlaces(t *ticket, g *openGroup, lease time.Duration
 		for i := range t.places {
 			g.assign(&t.places[i])
 		}
+		if t.hasPart() {
+			g.parts[t.operator]++
+		}
 		g.closed = g.next >= g.size || g.places+api.MaxBatch > group.MaxFiles
 		tt.waste.take(t.operator, g.part(t.places), now)
 	}

@@ -1,0 +1,327 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+const testPart = 2 * erasure.StripeSize
+
+func newSwarmWithSmallParts(t *testing.T) *swarm {
+	network := rpctest.NewNetwork()
+	network.PartSize = testPart
+	return startSwarmIn(t, network, 4, 7, quorumtest.Deadline, false)
+}
+
+func largeFile(size int) file {
+	data := random(size)
+	return file{blake3.Sum256(data), data}
+}
+
+func (s *swarm) putLarge(f file) (root client.Root) {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	if cid, err := s.client.Put(ctx, bytes.NewReader(f.data), int64(len(f.data)), client.WithRoot(&root), client.WithReadBack()); err != nil || cid != f.cid {
+		s.Fatalf("stored %v as %v: %v", f.cid, cid, err)
+	}
+	return root
+}
+
+// level returns the nodes of f's tree that lie above so many bytes each.
+func (f file) level(size int) (nodes []byte) {
+	for part := range slices.Chunk(f.data, size) {
+		node := merkle.Node(part, int64(len(nodes)/merkle.HashSize*size))
+		nodes = append(nodes, node[:]...)
+	}
+	return nodes
+}
+
+func (s *swarm) packAs(entry slot.Entry, data []byte) rogue.Encoded {
+	entry.Code, entry.Size = s.code, int64(len(data))
+	encoded, err := rogue.PackAs(entry, bytes.NewReader(data))
+	s.must(err)
+	return encoded
+}
+
+func (s *swarm) packPart(f file, i int) rogue.Encoded {
+	return s.packAs(slot.PartAt(int64(i*testPart)), f.data[i*testPart:min((i+1)*testPart, len(f.data))])
+}
+
+func (s *swarm) packLevel(f file, size int) rogue.Encoded {
+	return s.packAs(slot.ListOfParts(testPart), f.level(size))
+}
+
+// storeAsIs has another operator store some entries as they are.
+func (s *swarm) storeAsIs(all ...rogue.Encoded) {
+	s.Helper()
+	c := rogue.NewOver(rpctest.Dial(s.T), s.network.Operator(), []rpc.Peer{s.keeper.peer()})
+	defer c.Close()
+	for _, encoded := range all {
+		s.await("an entry to be acknowledged", func() bool {
+			ticket, err := c.Offer(s.Context(), encoded)
+			return err == nil && c.Send(s.Context(), ticket, encoded, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil
+		})
+	}
+}
+
+func (s *swarm) verdictOn(c *client.Client, f file, root client.Root) client.Verdict {
+	return slices.Collect(c.Verify(s.Context(), []client.Stored{{CID: f.cid, Root: root}}, client.ProofsOnly))[0]
+}
+
+// wantSound has an operator that knows only f's content ID fetch it, stat it and verify it.
+func (s *swarm) wantSound(f file, root client.Root, parts int) client.FileReport {
+	s.Helper()
+	c := s.clientOf(s.network.Operator())
+	var got, found bytes.Buffer
+	if err := c.Get(s.Context(), f.cid, &got); err != nil || !bytes.Equal(got.Bytes(), f.data) {
+		s.Fatalf("fetched %d bytes of %d: %v", got.Len(), len(f.data), err)
+	}
+	opened, err := c.Find(s.Context(), f.cid)
+	s.must(err)
+	if err := opened.CopyRange(s.Context(), &found, 0, opened.Size()); err != nil || !bytes.Equal(found.Bytes(), f.data) {
+		s.Fatalf("found and copied %d bytes of %d: %v", found.Len(), len(f.data), err)
+	}
+	report, err := c.Stat(s.Context(), f.cid)
+	if err != nil || report.State != api.FileWhole || report.Size != int64(len(f.data)) || report.Root != root || len(report.Parts) != parts {
+		s.Fatalf("stat of %d bytes: %+v, %v", len(f.data), report, err)
+	}
+	for _, known := range []client.Root{{}, root, {1}} {
+		if v := s.verdictOn(c, f, known); v.Err != nil || v.Root != root || v.Proved != s.code.N {
+			s.Fatalf("verify, given the root %v: %+v", known, v)
+		}
+	}
+	return report
+}
+
+// wantUnreadable also checks that a fetch writes nothing but a true start of f.
+func (s *swarm) wantUnreadable(f file, root client.Root) {
+	s.Helper()
+	c := s.clientOf(s.network.Operator())
+	var got bytes.Buffer
+	if err := c.Get(s.Context(), f.cid, &got); client.CodeOf(err) != client.Unavailable || !bytes.HasPrefix(f.data, got.Bytes()) {
+		s.Fatalf("fetched %d bytes: %v", got.Len(), err)
+	}
+	if r, err := c.Stat(s.Context(), f.cid); r.State == api.FileWhole || r.State == api.FileRepairing || client.CodeOf(err) == client.NotFound {
+		s.Fatalf("stat: %+v, %v", r, err)
+	}
+	for _, known := range []client.Root{{}, root} {
+		if v := s.verdictOn(c, f, known); client.CodeOf(v.Err) != client.Unavailable {
+			s.Fatalf("verify, given the root %v: %+v", known, v)
+		}
+	}
+}
+
+func TestFilesOfAwkwardSizesAreStoredInParts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWithSmallParts(t)
+		var entries int64
+		for size, parts := range map[int]int{testPart: 0, testPart + 1: 2, 2 * testPart: 2, 2*testPart + erasure.StripeSize + 1: 3, 5*testPart - 1: 5} {
+			f := largeFile(size)
+			var root client.Root
+			var sent int64
+			progress := client.WithProgress(func(done, _ int64) { sent = done })
+			cid, n, err := s.client.PutStream(t.Context(), iotest.DataErrReader(bytes.NewReader(f.data)), client.WithRoot(&root), progress)
+			if err != nil || cid != f.cid || n != int64(size) || sent != n {
+				t.Fatalf("a stream of %d bytes was stored as %v, with %d bytes and %d sent: %v", size, cid, n, sent, err)
+			}
+			s.wantSound(f, root, parts)
+			if entries += int64(parts) + 1; s.putLarge(f) != root || s.anyStatus().Files != entries {
+				t.Errorf("%d bytes were stored again as other entries", size)
+			}
+			for _, r := range [][2]int{{0, 0}, {testPart - 50, testPart + 50}, {testPart, testPart + 1}, {1, 2*testPart + 1}, {size - 1, size + 9}, {size + 1, size + 2}} {
+				var got bytes.Buffer
+				err := s.client.GetRange(t.Context(), f.cid, &got, int64(r[0]), int64(r[1]))
+				if err != nil || !bytes.Equal(got.Bytes(), f.data[min(r[0], size):min(r[1], size)]) {
+					t.Errorf("bytes %v of %d: got %d, %v", r, size, got.Len(), err)
+				}
+			}
+		}
+	})
+}
+
+func TestAPartsIDIsTakenByStatAndRefusedByGet(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(testPart+1000)
+		for i, part := range s.wantSound(f, s.putLarge(f), 2).Parts {
+			entry := s.packPart(f, i).Entry
+			if want := (client.PartReport{CID: entry.CID, Offset: entry.Start(), Size: entry.Size, State: api.FileWhole}); part != want {
+				t.Errorf("got %+v, want %+v", part, want)
+			}
+			if r, err := s.clientOf(s.network.Anyone()).Stat(t.Context(), part.CID); err != nil || r.State != api.FileWhole || r.Size != part.Size {
+				t.Errorf("stat of part %d: %+v, %v", i, r, err)
+			}
+			var got bytes.Buffer
+			if err := s.client.Get(t.Context(), part.CID, &got); client.CodeOf(err) != client.Usage || got.Len() > 0 {
+				t.Errorf("get of part %d: %d bytes, %v", i, got.Len(), err)
+			}
+		}
+	})
+}
+
+func TestAStoreThatBreaksOffIsNoFileAndIsResumed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(4*testPart)
+		for _, cut := range []int{2 * testPart, 2*testPart + 5} {
+			stream := io.MultiReader(bytes.NewReader(f.data[:cut]), iotest.ErrReader(io.ErrUnexpectedEOF))
+			if _, _, err := s.client.PutStream(t.Context(), stream); !errors.Is(err, io.ErrUnexpectedEOF) || !strings.Contains(err.Error(), "count against the quota") {
+				t.Errorf("a stream that broke off at %d: %v", cut, err)
+			}
+			for _, cid := range []client.ContentID{f.cid, blake3.Sum256(f.data[:cut])} {
+				if err := s.client.Get(t.Context(), cid, io.Discard); client.CodeOf(err) != client.NotFound {
+					t.Errorf("after %d bytes: %v", cut, err)
+				}
+			}
+		}
+		if s.wantSound(f, s.putLarge(f), 4); s.anyStatus().Files != 5 {
+			t.Errorf("four parts and their list took %d entries", s.anyStatus().Files)
+		}
+	})
+}
+
+func TestFalseListsAndPartsBlockNoStoreAndFailNoFetch(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(4*testPart+1000)
+		list, last := s.packLevel(f, testPart), s.packPart(f, 4)
+		// Each of these levels hashes to the content ID, and ends with the ID of the true last part.
+		for size := 4 * testPart; size >= 4096; size /= 2 {
+			if size != testPart {
+				s.storeAsIs(s.packLevel(f, size))
+			}
+		}
+		s.storeAsIs(list.Counterfeit(), last.Counterfeit(), last)
+		s.storeAsIs(s.packAs(slot.PartAt(0), f.data[:1000]).Impersonate(list.Head), s.packAs(slot.Entry{}, f.data).Counterfeit())
+		for i := range 4 {
+			s.storeAsIs(s.packPart(f, i).Counterfeit(), s.packAs(slot.PartAt(int64(i*testPart)), f.data[4*testPart:]).Impersonate(last.Head))
+		}
+		s.wantUnreadable(f, client.Root{1})
+		if genuine := s.whereabouts(f).Genuine; len(genuine) > 0 {
+			t.Errorf("the keeper takes %v for genuine", genuine)
+		}
+		s.storeAsIs(list)
+		s.wantUnreadable(f, client.Root{1})
+
+		s.wantSound(f, s.putLarge(f), 5)
+		s.await("the keeper to name the true list alone", func() bool { return slices.Equal(s.whereabouts(f).Genuine, []slot.Hash{list.Root}) })
+	})
+}
+
+// With so few entries under the ID, no keeper names the genuine one, and the reader meets the false lists first.
+func TestAnotherLevelOfTheTreeIsNotTakenForTheListOfParts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(4*testPart+1000)
+		s.storeAsIs(s.packLevel(f, 2*testPart), s.packLevel(f, testPart/2), s.packPart(f, 4))
+		if found, err := s.client.Find(t.Context(), f.cid); err == nil {
+			t.Errorf("a file of %d bytes was found with %d", len(f.data), found.Size())
+		}
+		s.wantSound(f, s.putLarge(f), 5)
+	})
+}
+
+// A root that was kept from another network's store must not vouch for a false part here.
+func TestAKnownRootSparesReadsOnlyOfTheTrueParts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(3*testPart)
+		root := s.putLarge(f)
+		c := s.clientOf(s.network.Operator())
+		if v := s.verdictOn(c, f, root); v.Err != nil || c.Received() > testPart {
+			t.Errorf("verify read %d bytes: %v", c.Received(), v.Err)
+		}
+
+		s = newSwarmWithSmallParts(t)
+		s.storeAsIs(s.packPart(f, 0), s.packPart(f, 1).Counterfeit(), s.packPart(f, 2), s.packLevel(f, testPart))
+		s.wantUnreadable(f, root)
+	})
+}
+
+func TestAFileThatWasStoredWholeIsNotSentAgainNorHiddenByAList(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(3*testPart)
+		s.storeAsIs(s.packLevel(f, testPart), s.packPart(f, 0), s.packPart(f, 2))
+		for _, stat := range []func(context.Context, client.ContentID) (client.FileReport, error){s.client.Stat, s.client.ReadAndStat, s.client.QuickStat} {
+			report, err := stat(t.Context(), f.cid)
+			if err != nil || report.State != api.FileLost || report.Parts[0].State != api.FileWhole || report.Parts[1].State != api.FileLost {
+				t.Errorf("with a part missing: %+v, %v", report, err)
+			}
+		}
+
+		whole := s.packAs(slot.Entry{}, f.data)
+		s.storeAsIs(whole)
+		if report, err := s.client.QuickStat(t.Context(), f.cid); err != nil || report.State != api.FileWhole {
+			t.Errorf("with the whole file stored: %+v, %v", report, err)
+		}
+		if s.wantSound(f, whole.Root, 0); s.putLarge(f) != whole.Root || s.anyStatus().Files != 4 {
+			t.Errorf("the file was stored again, and the swarm has %d entries", s.anyStatus().Files)
+		}
+	})
+}
+
+func TestPartsGoToDifferentGroupsAndOutliveHostsAndTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(6*testPart)
+		root := s.putLarge(f)
+		parts, groups := s.wantSound(f, root, 6).Parts, map[group.ID]bool{}
+		for _, part := range parts {
+			groups[s.whereabouts(file{cid: part.CID}).Locations[0].Group] = true
+		}
+		if len(groups) != len(parts) {
+			t.Errorf("%d parts lie in %d groups", len(parts), len(groups))
+		}
+
+		lost := s.awaitWhole(file{cid: parts[2].CID})[:s.code.N-s.code.K]
+		stop(lost...)
+		s.awaitFile(f)
+		if v := s.verdictOn(s.client, f, root); client.CodeOf(v.Err) != client.Failed || v.Proved != s.code.K || v.Root != root {
+			t.Errorf("with a part down to k slots: %+v", v)
+		}
+		for _, part := range parts {
+			s.awaitWhole(file{cid: part.CID}, lost...)
+		}
+		s.await("every slot to be proved", func() bool { return s.verdictOn(s.client, f, root).Err == nil })
+
+		s.loseCatalog()
+		s.awaitFile(f)
+		s.awaitWhole(f)
+		s.wantSound(f, root, 6)
+	})
+}
+
+func TestAKeeperRefusesPartsOfAnotherSizeAndVersions(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWithSmallParts(t)
+		for name, entry := range map[string]slot.Entry{
+			"a long part":            {Kind: slot.Part, Size: testPart + 1},
+			"a part between two":     {Kind: slot.Part, Param: 1, Size: 1},
+			"a list of larger parts": {Kind: slot.PartList, Param: 4, Size: 64},
+			"a long list":            {Kind: slot.PartList, Param: 2, Size: (slot.MaxParts + 1) * merkle.HashSize},
+			"a version of a name":    {Kind: slot.Version, Param: 1, Size: 1},
+		} {
+			entry.Code = s.code
+			_, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{entry}})
+			if entry.Validate() != nil || rpc.CodeOf(err) != rpc.Usage {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}

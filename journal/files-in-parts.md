@@ -1,0 +1,45 @@
+# Files of any size, in parts
+
+## The problem
+Checkpoints have hundreds of GB, and a file could have 4 GiB. A store that was interrupted began again, a pipe was spooled whole,
+and a file lay on n hosts however large the swarm was.
+
+## The design
+A file of over 256 MiB is cut into parts of that size. A part's ID is its node in the file's BLAKE3 tree, so it depends only on the part's bytes and
+start. The list of those IDs is stored last, under the file's own content ID. [The entry](kinds-of-entry.md) says which of the three it is.
+Nothing is saved to resume a store: it is run again, and the parts that exist are duplicates.
+
+Any operator can claim any ID, and other levels of the same tree hash to the content ID just as the true list does. A list is the file's only once the last
+stripe of its last part has passed at its offset. `client/parts.go` has the four rules that follow.
+
+## Options
+Only the chosen ones were built.
+
+| question | chosen | rejected |
+|---|---|---|
+| who sets the size of a part | the network's signed set, once. The hidden `--part-size` is for tests | each client: a file would have many true lists, and anyone could store one without its parts |
+| the root that `put --json` prints | a hash of the parts' roots, which no entry has | the list's root, which does not cover how the parts were encoded, so `verify` would read a whole terabyte. Or the parts' roots inside the list: there would then be no one true list |
+| how parts are spread | a part goes to the open group with the fewest of its operator's parts, and opens another while the keeper has under 16 | a group for each part: 7.5 million groups at 2 PB |
+| a file that 0f04413 stored whole | one more pass finds its ID. If a whole copy has the same root, it is a duplicate | going by the ID, with which a false entry would stop the store |
+| a true list without its parts, beside a whole copy | a list is one more location, and a fetch goes on from another where it stopped | choosing one way at the start |
+| `get` of a part's ID | `usage`, once the part's last stripe has shown that the ID is an inner node | refusing on the entry's word, which would let a false part hide a file |
+| a contested ID | a keeper marks a list as genuine only once it has read the end of its last part | marking the first list that hashes to the ID |
+
+## Measured
+One run: 4 GiB and 12,345 bytes from a pipe, on 20 hosts under Reed-Solomon 16-of-17 (to spare disk), with all processes on three cores.
+
+| step | result |
+|---|---|
+| `put -`, killed after 12 s | 8 parts stored |
+| the same again | 15.7 s and 51 MiB of memory. The swarm then had 18 entries in 17 groups, and 4.4 GiB on disk |
+| `get` | 8.4 s and 155 MiB. The bytes had the pipe's `b3sum`, and so did a range across 4 GiB through the gateway |
+| `verify` with the root, and without | 1.0 s and 47 MiB; 11.0 s and 290 MiB |
+
+## What is next
+- Parts are stored one at a time, and fetched in order. A crowd of readers needs them in different orders, and a fast store needs several at once.
+  A pipe is not read while a part is being sent.
+- The quota is checked part by part, so a file that does not fit fails only once it has used up the rest. Its parts stay. A purge of parts that no list names is not built.
+- A file that 0f04413 stored whole is sent again if it comes from a pipe or through the gateway, as its ID is known only at its end.
+- The extra pass is paid by every file of 256 MiB to 4 GiB, even in a network that has no such whole file.
+- The simulator and the drills store no parts. Their judges know a file as one entry. `plan` too takes a file for one entry of at most 4 GiB.
+- Nothing larger than 4 GiB has been run.
