@@ -62,7 +62,7 @@ func (c *Client) keepersReport(ctx context.Context, cid ContentID) (FileReport, 
 // so that stands only if this client cannot read it either. The slots keep the states that the keeper gave them.
 func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, FileReport], req Req) (FileReport, error) {
 	report, err := ask(ctx, c, call, req)
-	report.Genuine = nil // Only this client can say.
+	report.Genuine, report.Parts = nil, nil // Only this client can say.
 	if err != nil || report.State != api.FileUnavailable || !c.canRead(ctx, report) {
 		return report, err
 	}

@@ -333,15 +333,15 @@ type FileReport struct {
 	// Kind is that of the entry under Root. A keeper reports on a list of parts as on any small file.
 	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
 	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
-	Parts []PartReport `json:"parts,omitempty" cbor:"-"`
+	Parts []PartReport `json:"parts,omitempty" cbor:"51,keyasint,omitempty"`
 }
 
 // PartReport is the health of one part of a large file.
 type PartReport struct {
-	CID    slot.ContentID `json:"cid"` // the part's ID, which its bytes alone do not hash to
-	Offset int64          `json:"offset"`
-	Size   int64          `json:"size"` // zero for a last part that cannot be read
-	State  string         `json:"state"`
+	CID    slot.ContentID `json:"cid" cbor:"1,keyasint"` // the part's ID, which its bytes alone do not hash to
+	Offset int64          `json:"offset" cbor:"2,keyasint"`
+	Size   int64          `json:"size" cbor:"3,keyasint"` // zero for a last part that cannot be read
+	State  string         `json:"state" cbor:"4,keyasint"`
 }
 
 // The states of a file.
