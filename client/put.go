@@ -20,6 +20,7 @@ type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
 	as        slot.Entry   // gives the kind and the parameter
+	following int64        // see [api.OfferRequest]
 	onlyAs    []slot.Entry // if there are any, a file that encodes as none of them is not offered
 	root      *Root
 	acked     *Copy

@@ -32,6 +32,7 @@ func (w *partWriter) add(ctx context.Context, r io.ReaderAt, size int64) error {
 	}
 	o, start := w.options, w.stored
 	o.as, o.root, o.acked = slot.PartAt(start), new(Root), new(Copy)
+	o.following = max(w.size-start-size, 0)
 	o.progress = func(done, _ int64) { w.options.progress(start+done, max(w.size, start+size)) }
 	id, err := w.client.newStore(o).run(ctx, r, size)
 	if err != nil {

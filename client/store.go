@@ -217,6 +217,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 		return keeper, reply, err
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	req.Following = s.options.following
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
 	}

@@ -35,10 +35,14 @@ One run: 4 GiB and 12,345 bytes from a pipe, on 20 hosts under Reed-Solomon 16-o
 | `get` | 8.4 s and 155 MiB. The bytes had the pipe's `b3sum`, and so did a range across 4 GiB through the gateway |
 | `verify` with the root, and without | 1.0 s and 47 MiB; 11.0 s and 290 MiB |
 
+One more, with 520 MiB from disk, on 26 hosts under the default code and the same three cores. 0f04413 stored such a file in 4.1 s. After the upgrade it was a duplicate, with the same root.
+Another took 4.7 s in parts, with the extra pass. A `get -o` of it was killed at 341 MiB and finished by the next. It came back right with 16 of one part's hosts dead.
+
 ## What is next
 - Parts are stored one at a time, and fetched in order. A crowd of readers needs them in different orders, and a fast store needs several at once.
   A pipe is not read while a part is being sent.
-- The quota is checked part by part, so a file that does not fit fails only once it has used up the rest. Its parts stay. A purge of parts that no list names is not built.
+- A pipe that is over the quota fails only once it has used that up, and its parts stay. A purge of parts that no list names is not built.
+  A file of known size is refused at its first new part, even if the later ones would have been duplicates.
 - A file that 0f04413 stored whole is sent again if it comes from a pipe or through the gateway, as its ID is known only at its end.
 - The extra pass is paid by every file of 256 MiB to 4 GiB, even in a network that has no such whole file.
 - The simulator and the drills store no parts. Their judges know a file as one entry. `plan` too takes a file for one entry of at most 4 GiB.

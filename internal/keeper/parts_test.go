@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -197,6 +198,20 @@ func TestAStoreThatBreaksOffIsNoFileAndIsResumed(t *testing.T) {
 		if s.wantSound(f, s.putLarge(f), 4); s.anyStatus().Files != 5 {
 			t.Errorf("four parts and their list took %d entries", s.anyStatus().Files)
 		}
+	})
+}
+
+func TestAFileInPartsThatIsOverTheQuotaUsesNoneOfIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(4*testPart)
+		poor := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 3 * testPart}))
+		if _, err := poor.Put(t.Context(), bytes.NewReader(f.data), 4*testPart); client.CodeOf(err) != client.Denied || s.anyStatus().Files > 0 {
+			t.Errorf("%d parts were stored: %v", s.anyStatus().Files, err)
+		}
+		s.putLarge(f)
+		s.client = poor
+		s.putLarge(f) // A duplicate is free.
+		s.putLarge(largeFile(2 * testPart))
 	})
 }
 

@@ -42,7 +42,7 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 	for giveUp := time.After(s.Deadline.Retry()); ; {
 		files := s.lookUpOffered(from.ID, req.Files)
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
-		t, otherSender, err := s.claim(v, from, files)
+		t, otherSender, err := s.claim(v, from, files, req.Following)
 		if t != nil {
 			err = s.issue(ctx, t, req, &reply)
 		}
@@ -108,7 +108,7 @@ func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*o
 // claim returns a ticket, not yet placed, for those files that are neither stored nor being
 // sent. If there are none, it returns why: a channel that closes when another sender has
 // finished or given up, or an error.
-func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ *ticket, otherSender <-chan struct{}, err error) {
+func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, following int64) (_ *ticket, otherSender <-chan struct{}, err error) {
 	d, now, rival := &s.table, time.Now(), v.RivalMayDeny()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -127,7 +127,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ 
 			otherSender = other.done
 		} else if len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
 			otherSender = finished // A store is committed before it leaves d.senders, so one of the two shows it.
-		} else if err = s.checkLimits(v, from, t, f.entry); err == nil {
+		} else if err = s.checkLimits(v, from, t, f.entry, following); err == nil {
 			d.addFile(t, f.entry)
 			f.outcome, t.yields = api.Ticketed, len(t.places) == 1 && len(f.copies) == 0
 		}
@@ -158,12 +158,14 @@ func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
 
 // checkLimits says why an operator may not put one more file on a ticket, if it may not.
 // The caller holds the ticket table's lock.
-func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry) error {
+func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry, following int64) error {
 	d, cost := &s.table, catalog.Cost(e)
 	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), from.Grant.Quota
 	switch {
 	case quota > 0 && used+cost > quota:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
+	case quota > 0 && following > quota-used-cost:
+		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this part has %d more bytes after it; ask the network's admin for more", used, quota, following)
 	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
