@@ -14,7 +14,7 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	connections to others      2 × maxIdle × 50 KiB      25
 //	operators' large messages  largeBudget               32
 //
-// A stranger who stalls a request can make its connection cost about twice as much. See journal/a-hosts-memory.md.
+// A stranger who stalls a request can make its connection cost about three times as much. See journal/a-hosts-memory.md.
 const (
 	// MemoryLimit is for the collector, in bytes. It would otherwise let garbage double the heap, and do far
 	// worse while it is short of processor. The program's own pages come on top of it.

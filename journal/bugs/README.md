@@ -310,13 +310,18 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B795](b795-revoked-hosts-after-the-wait-is-ended.md) | after a restore and `end-wait`, a file that only revoked hosts hold stays `not_found` | fixed |
 | [B798](b798-a-blank-log-hides-a-forgotten-file.md) | a log and list that read as zeros make a forgotten file `not_found` | fixed |
 | [B801](b801-hosts-were-listed-under-ipv6-alone.md) | hosts with IPv4 and IPv6 were listed under IPv6 alone | fixed |
+| [B802](b802-a-host-wrote-beneath-its-missing-disk.md) | a host whose disk was missing wrote to the disk beneath | fixed |
 | [B803](b803-a-restore-merged-two-names.md) | a restore exited 0 with one file for two names | fixed |
 | [B804](b804-a-raised-k-denied-a-file.md) | after k was raised, an acknowledged file could be `not_found` | fixed |
 | [B805](b805-get-never-tried-its-hosts-again.md) | `get --timeout` never tried its hosts again while a keeper was waiting for others | fixed |
+| [B806](b806-free-space-in-the-wrong-unit.md) | free space was counted in the wrong unit | fixed |
+| [B807](b807-a-crowd-took-hosts-past-their-memory.md) | a crowd of readers took hosts past 256 MiB | fixed |
+| [B808](b808-a-long-chain-of-certificates.md) | a long chain of certificates made one connection hold 2.6 MiB | fixed |
 | [B809](b809-nginx-cut-off-a-slow-download.md) | a slow download through nginx was cut off | fixed |
 | [B810](b810-ipfs-formats-and-upnp-error-729.md) | the gateway ignored IPFS's formats, and a host gave up at UPnP's error 729 | fixed |
 | [B811](b811-dev-waited-on-a-full-swarm.md) | `dev` never became ready on a swarm that was full | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
+| [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
 | [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
