@@ -80,7 +80,8 @@ type Client struct {
 	throttle   throttle
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	maxConns   int
-	lookups    lookups
+	byKeepers  *keeperLocator
+	locators   []locator // in the order in which they are asked
 	batcher    batcher
 	limiter    *ticketLimiter
 	uplink     *uplink
@@ -164,6 +165,8 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
+	c.byKeepers = &keeperLocator{client: c}
+	c.locators = []locator{c.byKeepers}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }

@@ -463,9 +463,9 @@ func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
 			calls.Add(1)
 			asked.Add(int32(len(req.CIDs)))
 			for waiting := 0; int(asked.Load())+waiting < readers && sleep(ctx, time.Millisecond) == nil; {
-				c.lookups.mu.Lock()
-				waiting = len(c.lookups.queue)
-				c.lookups.mu.Unlock()
+				c.byKeepers.mu.Lock()
+				waiting = len(c.byKeepers.queue)
+				c.byKeepers.mu.Unlock()
 			}
 			found := make([]api.Whereabouts, len(req.CIDs))
 			for i, cid := range req.CIDs {
@@ -476,7 +476,7 @@ func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
 		var wg sync.WaitGroup
 		for i := range byte(readers) {
 			wg.Go(func() {
-				if a := c.lookUp(t.Context(), ContentID{i}); a.err != nil || a.Never != (i%2 == 0) {
+				if a := c.byKeepers.lookUp(t.Context(), ContentID{i}); a.err != nil || a.Never != (i%2 == 0) {
 					t.Errorf("reader %d got %+v", i, a)
 				}
 			})

@@ -67,13 +67,13 @@ func (l *lookups) overdue(patience time.Duration) bool {
 }
 
 // lookUp asks any keeper where a file is.
-func (c *Client) lookUp(ctx context.Context, cid ContentID) answer {
+func (k *keeperLocator) lookUp(ctx context.Context, cid ContentID) answer {
 	if ctx.Err() != nil {
 		return answer{err: ctx.Err()}
 	}
 	q := question{cid, make(chan answer, 1)}
-	if c.lookups.add(q) {
-		go c.sendBatches()
+	if k.add(q) {
+		go k.sendBatches()
 	}
 	select {
 	case a := <-q.reply:
@@ -126,8 +126,9 @@ func (c *Client) lookupTime() time.Duration { return c.timing().answer + c.round
 // roundTrips is how long it has lately taken to meet a node and ask it a few things.
 func (c *Client) roundTrips() time.Duration { return min(8*c.gatherer.Latency(), c.timing().limit) }
 
-func (c *Client) sendBatches() {
-	for batch := c.lookups.next(); len(batch) > 0; batch = c.lookups.next() {
+func (k *keeperLocator) sendBatches() {
+	c := k.client
+	for batch := k.next(); len(batch) > 0; batch = k.next() {
 		req := api.LookupRequest{CIDs: make([]ContentID, len(batch))}
 		for i, q := range batch {
 			req.CIDs[i] = q.cid
@@ -136,7 +137,7 @@ func (c *Client) sendBatches() {
 		found, err := api.Ask(ctx, c.keepers, api.Lookup, req)
 		cancel()
 		if err == nil {
-			c.lookups.noteAnswer()
+			k.noteAnswer()
 		}
 		if err == nil && c.directory != nil {
 			c.background.start(1, func() { _, _ = c.welcome(c.life) }) // or a reader would never hear of new keepers
@@ -158,7 +159,8 @@ func answerAt(found []api.Whereabouts, i int, err error) answer {
 }
 
 // lookUpCurrent takes the word of keepers that cannot catch up only if no other answers, and keeps half of its time for them.
-func (c *Client) lookUpCurrent(ctx context.Context, req api.LookupRequest) ([]api.Whereabouts, error) {
+func (k *keeperLocator) lookUpCurrent(ctx context.Context, req api.LookupRequest) ([]api.Whereabouts, error) {
+	c := k.client
 	current, limit := req, c.lookupTime()
 	current.Current = true
 	if end, ok := ctx.Deadline(); ok {
@@ -171,13 +173,14 @@ func (c *Client) lookUpCurrent(ctx context.Context, req api.LookupRequest) ([]ap
 	}
 	found, err := ask(ctx, c, api.Lookup, req)
 	if err == nil {
-		c.addOtherKeepersLocations(ctx, req, found, min(limit/4, c.timing().brief))
+		k.addOtherKeepersLocations(ctx, req, found, min(limit/4, c.timing().brief))
 	}
 	return found, err
 }
 
 // addOtherKeepersLocations adds to one keeper's answer the locations that others give within a limit. Any of them may be behind.
-func (c *Client) addOtherKeepersLocations(ctx context.Context, req api.LookupRequest, found []api.Whereabouts, limit time.Duration) {
+func (k *keeperLocator) addOtherKeepersLocations(ctx context.Context, req api.LookupRequest, found []api.Whereabouts, limit time.Duration) {
+	c := k.client
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	keepers := firstKeepers(c.keepers.Ranked(nil))
@@ -199,14 +202,14 @@ func (c *Client) addOtherKeepersLocations(ctx context.Context, req api.LookupReq
 }
 
 // nextPage asks for more of a file's locations.
-func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
-	found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
+func (k *keeperLocator) nextPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
+	found, err := k.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
 	return answerAt(found, 0, err)
 }
 
 // underRoot asks for the first of a file's locations that have a given root.
-func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer {
-	found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
+func (k *keeperLocator) underRoot(ctx context.Context, cid ContentID, root Root) answer {
+	found, err := k.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
 	a := answerAt(found, 0, err).unconfirmed()
 	a.Next = nil
 	return a
@@ -218,9 +221,9 @@ const maxGenuine = 4
 func (a answer) genuine() []Root { return a.Genuine[:min(len(a.Genuine), maxGenuine)] }
 
 // genuineFirst puts the copies under a page's genuine roots ahead of its own.
-func (c *Client) genuineFirst(ctx context.Context, cid ContentID, page answer) answer {
+func (k *keeperLocator) genuineFirst(ctx context.Context, cid ContentID, page answer) answer {
 	for _, root := range page.genuine() {
-		page.Locations = append(c.underRoot(ctx, cid, root).Locations, page.Locations...)
+		page.Locations = append(k.underRoot(ctx, cid, root).Locations, page.Locations...)
 	}
 	return page
 }
@@ -245,10 +248,11 @@ func firstKeepers(ranked []rpc.Peer) (keepers []rpc.Peer) {
 	return keepers
 }
 
-// askSeveralKeepers has several keepers catch up and say where a file is, and
+// askSeveral has several keepers catch up and say where a file is, and
 // yields their answers as they come. A miss is final only once enough keepers have said so,
 // and is Never only if none of them has lost its catalog.
-func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {
+func (k *keeperLocator) askSeveral(ctx context.Context, cid ContentID) iter.Seq[answer] {
+	c := k.client
 	return func(yield func(answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
 		defer cancel()
@@ -286,8 +290,8 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 }
 
 // confirmMiss returns the first answer of several keepers that settles whether there is such a file.
-func (c *Client) confirmMiss(ctx context.Context, cid ContentID) answer {
-	for a := range c.askSeveralKeepers(ctx, cid) {
+func (k *keeperLocator) confirmMiss(ctx context.Context, cid ContentID) answer {
+	for a := range k.askSeveral(ctx, cid) {
 		if isFinalMiss(a.Whereabouts) || len(a.Locations) > 0 {
 			return a
 		}

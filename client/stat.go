@@ -85,7 +85,7 @@ func (c *Client) canRead(ctx context.Context, report FileReport) bool {
 			return s.State == "lost" && s.Index == source.Index && s.Host == source.Peer.ID
 		})
 	}
-	for page := c.nextPage(ctx, report.CID, nil); ctx.Err() == nil; {
+	for page := c.byKeepers.nextPage(ctx, report.CID, nil); ctx.Err() == nil; {
 		loc, ok := c.takeLocation(ctx, report.CID, &page)
 		if !ok {
 			break

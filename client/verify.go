@@ -161,13 +161,13 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 
 // takeLocation takes a file's next location off a page, which it turns as need be.
 func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) (loc api.Location, ok bool) {
-	for s := c.newSearch(cid); !ok && (len(page.Locations) > 0 || page.Next != nil); {
+	for !ok && (len(page.Locations) > 0 || page.Next != nil) {
 		if len(page.Locations) == 0 {
-			*page = c.nextPage(ctx, cid, page.Next)
+			*page = c.byKeepers.nextPage(ctx, cid, page.Next)
 			continue
 		}
 		loc, page.Locations = page.Locations[0], page.Locations[1:]
-		ok = s.worthTrying(loc)
+		ok = isLocationOf(cid, loc)
 	}
 	return loc, ok
 }
@@ -175,7 +175,7 @@ func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) 
 // locationsOf yields all the locations under an ID, those that keepers have found genuine first.
 func (c *Client) locationsOf(ctx context.Context, cid ContentID) iter.Seq[api.Location] {
 	return func(yield func(api.Location) bool) {
-		for page := c.genuineFirst(ctx, cid, c.nextPage(ctx, cid, nil)); ; {
+		for page := c.byKeepers.genuineFirst(ctx, cid, c.byKeepers.nextPage(ctx, cid, nil)); ; {
 			if loc, ok := c.takeLocation(ctx, cid, &page); !ok || !yield(loc) {
 				return
 			}
@@ -190,11 +190,10 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 		for i, cid := range some {
 			a := answerAt(found, i, err)
 			if isFinalMiss(a.Whereabouts) && c.keepers.DenialsNeeded() > 1 {
-				a = c.confirmMiss(ctx, cid)
+				a = c.byKeepers.confirmMiss(ctx, cid)
 			}
-			s := search{cid: cid, miss: finalMiss(cid, a), answered: true}
-			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
-			pages = append(pages, c.genuineFirst(ctx, cid, a))
+			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, finalMiss(cid, a), unsureMiss(cid))})
+			pages = append(pages, c.byKeepers.genuineFirst(ctx, cid, a))
 		}
 	}
 	return verdicts, pages
@@ -224,7 +223,7 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Wher
 	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
 	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !isFinalMiss(w) }
 	for retry := c.timing().briefly(); ; {
-		found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: cids, Fresh: true})
+		found, err := c.byKeepers.lookUpCurrent(ctx, api.LookupRequest{CIDs: cids, Fresh: true})
 		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {
 			return found, err
 		}
