@@ -64,6 +64,28 @@ func TestANewlyLeakedInvitationTakesNoFileOfADayOldSwarm(t *testing.T) {
 	})
 }
 
+// Anyone may run guests, so a stranger can have old hosts ready before an invitation leaks.
+func TestOldGuestsTakeNoFileWithANewlyLeakedInvitation(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 4)
+		for i := range 4 {
+			s.moveTo(s.addGuest(), netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+		}
+		s.awaitGoodHosts()
+		s.put(ownGroup)
+		time.Sleep(s.deadline.Day())
+		strangers := s.hosts[4:]
+		for _, h := range strangers {
+			h.stop()
+			h.vouchers = h.vouchers.With(s.network.Voucher(firstInvitation, h.self.ID()))
+			s.start(h)
+			s.awaitInvitation(h, firstInvitation)
+		}
+		s.awaitGoodHosts()
+		s.must(s.fileTaken(8, strangers))
+	})
+}
+
 // At first only one honest host is there beside the strangers, to say that it is not a new network's.
 func TestNewKeysTakeNoFileAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

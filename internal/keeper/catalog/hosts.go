@@ -29,6 +29,9 @@ type Host struct {
 
 	// Voucher is the one that it last joined with. Whoever has a keeper's key can write here, so each reader checks it.
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
+	// InvitedMS is when it last went from guest to invited in a closed network, in Unix time. Its first day begins
+	// again then, or a stranger could age hosts as guests, and take files as soon as an invitation leaked.
+	InvitedMS int64 `cbor:"41,keyasint,omitempty"`
 
 	Offences   judge.Offences `cbor:"9,keyasint"`
 	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict

@@ -244,7 +244,7 @@ func (s *Service) stateOf(h *host, set identity.Set, now time.Time) view.Host {
 	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
 	state.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: now.Sub(time.UnixMilli(h.record.JoinedMS)) < s.Deadline.Day(),
+		Newcomer: now.Sub(time.UnixMilli(max(h.record.JoinedMS, h.record.InvitedMS))) < s.Deadline.Day(),
 	}
 	if set.Closed && set.Honours(h.invitation) {
 		state.Invitation = h.invitation

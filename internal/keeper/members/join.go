@@ -189,6 +189,9 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 			return catalog.ErrConflict // its number has just gone to a newcomer
 		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
+		if trust := s.Self.Trust(); trust.Set().Closed && !trust.Invited(h.Peer.ID, h.Voucher) && trust.Invited(h.Peer.ID, applicant.Voucher) {
+			h.InvitedMS = applicant.JoinedMS
+		}
 		h.Voucher = applicant.Voucher
 		if starting && h.Standing == api.Gone {
 			h.Standing, h.SinceMS, h.JoinedMS, h.Keeper = applicant.Standing, applicant.SinceMS, applicant.JoinedMS, identity.ID{}

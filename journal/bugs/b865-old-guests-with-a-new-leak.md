@@ -1,0 +1,20 @@
+# B865: guests that were a day old took files as soon as an invitation leaked
+
+Status: fixed.
+
+## How it showed
+A closed network of real processes stored 2 of 6 on seven hosts of one invitation. A stranger ran 16 guests for 48 deadlines, which stands for a day, and then started them again with `invitation.txt`.
+Of the next 60 files, 19 had five or six slots on the stranger's hosts, and were lost when it erased them. `status` had no warning.
+
+## Cause
+The limit on hosts under a day old gives the admin time to notice a leak. But a host's age counted from when it joined, and anyone may join as a guest.
+
+## Fix
+In a closed network, a host's first day begins again when it goes from guest to invited. Closing a network does not do that, since its hosts are invited while it is still open.
+
+## What is left
+The date is only in the catalog. After a lost catalog, hosts get back the ages on their shelves' labels, so a leak and a loss on the same day leave such hosts unlimited.
+Honest hosts whose invitation was revoked, and that are given another, also count as new for a day.
+
+## Tests
+`TestOldGuestsTakeNoFileWithANewlyLeakedInvitation` in `internal/keeper`.
