@@ -125,6 +125,24 @@ func TestNoneOfThreeInvitationsHoldsMoreThanAFileCanSpare(t *testing.T) {
 	})
 }
 
+// Whoever has a leaked invitation can bring guests too. Here the guest has a seat because no other host could take it.
+func TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 2)
+		s.addGuest()
+		oneOwner := slices.Clone(s.hosts)
+		s.addInvited("second")
+		s.awaitGoodHosts()
+		files := []file{s.put(1000), s.put(ownGroup)}
+		s.addInvited("third")
+		time.Sleep(time.Duration(s.deadline))
+		stop(oneOwner...)
+		for _, f := range files {
+			s.wantReadNow(f)
+		}
+	})
+}
+
 // The second invitation has a host that is full, so it stays in use when its other one dies.
 func TestTwoTinyInvitationsStopNoRepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

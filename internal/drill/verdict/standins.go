@@ -4,6 +4,7 @@ import "github.com/ferrowood/holdfast/internal/drill/record"
 
 // stoodIn reports whether a closed network's rules denied a host its seat, so that keepers had to move a good shelf:
 // it is a guest and the seat is an invited one, or three invitations are in use and its own had over n−k seats.
+// For a guest, the guests' seats count together with those of any one invitation.
 // before and after are the reports between which it lost the seat.
 func (h *history) stoodIn(host string, index int, before, after record.Seats) bool {
 	invitationOf, inUse := map[string]string{}, map[string]bool{}
@@ -13,14 +14,22 @@ func (h *history) stoodIn(host string, index int, before, after record.Seats) bo
 		}
 	}
 	own, spare := invitationOf[host], h.run.N-h.run.K
-	if own == "" {
-		return len(inUse) > 0 && index < h.run.N-spare/2
+	if own == "" && len(inUse) > 0 && index < h.run.N-spare/2 {
+		return true
 	}
-	seats := 0
-	for i := range after.Hosts {
-		if i == index || invitationOf[before.Hosts[i]] == own || invitationOf[after.Hosts[i]] == own {
-			seats++
+	for invitation := range inUse {
+		counts := func(host string) bool {
+			return host != "" && (invitationOf[host] == own || own == "" && invitationOf[host] == invitation)
+		}
+		seats := 0
+		for i := range after.Hosts {
+			if i == index || counts(before.Hosts[i]) || counts(after.Hosts[i]) {
+				seats++
+			}
+		}
+		if len(inUse) >= 3 && seats > spare {
+			return true
 		}
 	}
-	return len(inUse) >= 3 && seats > spare
+	return false
 }

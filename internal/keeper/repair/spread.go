@@ -31,7 +31,10 @@ type spreader struct {
 }
 
 // badlyPlaced is the result of one scan.
-type badlyPlaced struct{ withStandIns, crowded []group.ID }
+type badlyPlaced struct {
+	toReplace []group.ID // have stand-ins or surplus guests
+	crowded   []group.ID
+}
 
 // findMisplaced scans this keeper's groups from time to time. Crowded groups wait until any storm is over, and
 // the swarm's shape has held for a while, since machines that have only just joined may soon leave.
@@ -48,21 +51,32 @@ func (s *Service) findMisplaced(v *view.View) {
 		return
 	}
 	s.Tasks.Start(spreadTask, nil, func(context.Context) error {
-		var withStandIns, crowded []group.ID
+		var withStandIns, withSurplusGuests, crowded []group.ID
 		for rec := range s.Catalog.Groups() {
 			switch {
 			case !v.Ours(rec.ID):
 			case v.HasStandIn(rec):
 				withStandIns = append(withStandIns, rec.ID)
-			case settled:
-				if _, misplaced := v.Swarm.Misplaced(rec); misplaced {
+			default:
+				if v.Guests > 0 && len(v.Swarm.SurplusGuests(rec)) > 0 {
+					withSurplusGuests = append(withSurplusGuests, rec.ID)
+				}
+				if settled && isCrowded(v, rec) {
 					crowded = append(crowded, rec.ID)
 				}
 			}
 		}
-		s.spreader.found.Store(&badlyPlaced{sampleOf(withStandIns, maxReplacing), sampleOf(crowded, maxSpreading)})
+		crowded = sampleOf(crowded, maxSpreading)
+		// Beside small invitations most groups have surplus guests that nobody can replace, so few are tried at a time.
+		withSurplusGuests = slices.DeleteFunc(sampleOf(withSurplusGuests, maxSpreading), func(id group.ID) bool { return slices.Contains(crowded, id) })
+		s.spreader.found.Store(&badlyPlaced{append(sampleOf(withStandIns, maxReplacing), withSurplusGuests...), crowded})
 		return nil
 	})
+}
+
+func isCrowded(v *view.View, rec *group.Record) bool {
+	_, misplaced := v.Swarm.Misplaced(rec)
+	return misplaced
 }
 
 // sampleOf shuffles some work, and returns a copy of the first few items. So those that cannot be done do
@@ -78,7 +92,7 @@ func (s *Service) misplaced(v *view.View) (needs []seats.Need) {
 	if found == nil {
 		return nil
 	}
-	for _, id := range found.withStandIns {
+	for _, id := range found.toReplace {
 		if rec, ok := s.Catalog.Group(id); ok {
 			// Holes that nobody can fill must not keep a stand-in in its seat.
 			others := slices.DeleteFunc(seats.Needs(rec, v.Holder), func(n seats.Need) bool { return n.Reason == seats.Holed && s.awaitsReadableFile(n) })

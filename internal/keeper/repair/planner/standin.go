@@ -36,9 +36,35 @@ func (s Swarm) StandIns(rec *group.Record) (indexes []int) {
 	return indexes
 }
 
-// Replacements returns a need for each of a group's stand-ins whose seat has none among the group's other needs.
+// SurplusGuests returns the guests' seats by which the guests and the largest invitation together hold more than a file
+// can spare. Whoever has a leaked invitation can bring guests too. Such guests are no stand-ins, and stop no
+// store, but they give way once a host of another invitation is free.
+func (s Swarm) SurplusGuests(rec *group.Record) (indexes []int) {
+	if s.Limits.PerInvitation == 0 {
+		return nil
+	}
+	together := 0
+	for _, held := range placement.HostsPerInvitation(s.Seated(rec, -1)) {
+		together = max(together, held)
+	}
+	for i, seat := range rec.Seats {
+		if h := s.host(seat.Host); h.Guest && (h.Member || h.Reachable) {
+			if together++; together > rec.Code.N-rec.Code.K {
+				indexes = append(indexes, i)
+			}
+		}
+	}
+	return indexes
+}
+
+// Replacements returns a need for each of a group's stand-ins, or else of its surplus guests, whose seat has none
+// among the group's other needs.
 func (s Swarm) Replacements(rec *group.Record, others []seats.Need) (needs []seats.Need) {
-	for _, i := range s.StandIns(rec) {
+	indexes := s.StandIns(rec)
+	if len(indexes) == 0 {
+		indexes = s.SurplusGuests(rec)
+	}
+	for _, i := range indexes {
 		if seats.OwesAny(rec, i) && !slices.ContainsFunc(others, func(n seats.Need) bool { return n.Shelf.Index == i }) {
 			need := needToMove(rec, i, seats.Departing)
 			need.StandIn = true
@@ -94,6 +120,9 @@ func (s *search) tiers() (tiers []tier) {
 	unlimited := limits
 	unlimited.PerInvitation = 0
 	guestSeat := need.Shelf.Index >= placement.InvitedSeats(code)
+	if need.StandIn && guestSeat && s.host(need.Holder).Guest { // A surplus guest moves only if that makes the group safer.
+		return []tier{{limits: limits.SafestFirst()[0]}}
+	}
 
 	// Guests, or a leaked invitation, can offer one host after another that never finishes.
 	// So a repair that hosts have held up for long is no longer steered towards them.
@@ -119,7 +148,7 @@ func lacksSlots(need seats.Need) bool {
 
 // onlyImproves reports whether the move's one purpose is to meet the placement limits, so that looser ones are no use to it.
 func (s *search) onlyImproves() bool {
-	return s.need.Reason == seats.Misplaced || s.need.StandIn && !s.host(s.need.Holder).Guest
+	return s.need.Reason == seats.Misplaced || s.need.StandIn && s.host(s.need.Holder).MaySit(s.rec.Code, s.need.Shelf.Index)
 }
 
 // overdue reports whether a repair can wait no longer for a better tier. It has had a step of its clock,
