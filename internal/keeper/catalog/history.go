@@ -66,6 +66,8 @@ func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) e
 	return c.amend(ctx, number, func(g *Generation) bool {
 		before := g.History
 		g.History = before.after(loss)
+		// A keeper of release 0f04413 would erase the history, but it keeps this date. The earliest one dates no repair.
+		g.BehindMS = max(g.BehindMS, 1)
 		return g.History != before
 	})
 }

@@ -47,3 +47,15 @@ func TestTheHistoryOfAnUpgradedCatalogFollowsFromItsTraces(t *testing.T) {
 		})
 	}
 }
+
+// A keeper of release 0f04413 that is started by mistake writes the generation again, without its history.
+func TestALossLeavesATraceThatTheReleaseKeeps(t *testing.T) {
+	a, _ := twoKeepers(t)
+	must(t, a.Found(t.Context(), 0))
+	must(t, a.RecordLoss(t.Context(), 0, catalog.WaitEnded))
+	must(t, a.EraseHistory(t.Context(), 0))
+	must(t, a.RecordHistory(t.Context(), 0, 2))
+	if got := a.Generation().History; !got.Lost() {
+		t.Errorf("the history is %d", got)
+	}
+}
