@@ -153,6 +153,7 @@ func TestAStolenKeeperThatCallsTheNetworkOpenGetsNothingAcknowledged(t *testing.
 	op.awaitStoring(1, 4)
 	want(t, done, "invitation", "hosts", "--dir", in("net"), "--close")
 	want(t, done, "invitation", "hosts", "--dir", in("net"), "--close", "--yes")
+	want(t, usage, "invitation", "list", "--dir", in("stolen")) // That old copy would call the network open.
 	op.put(someFiles(63, 1000)...)
 	stopHosts()
 	stopKeeper()

@@ -81,6 +81,9 @@ count as guests. If no keeper answers, the list has no counts, and the command f
 		ctx, cancel := withTimeout()
 		defer cancel()
 		hosts, unknown := network.Hosts(ctx)
+		if err := network.CheckCurrent(ctx); err != nil { // An old copy would call a revoked invitation private, or a closed network open.
+			return err
+		}
 		lines := invitationLines(network, hosts)
 		for i, line := range lines {
 			if count, shelves := admin.CountHostsOf(line.ID, hosts); unknown == nil {
