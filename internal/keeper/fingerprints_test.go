@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -106,6 +107,18 @@ func TestAFileWhoseTreeIsNotThatOfItsContentIDIsRefused(t *testing.T) {
 	})
 }
 
+// falsifyFingerprints has a host give zeros for each fingerprint, and counts those.
+func (s *swarm) falsifyFingerprints(h *node, lies *atomic.Int32) {
+	front := s.putFrontOn(h)
+	api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+		answer, err := api.Prove.Do(ctx, front.client, front.real, c)
+		if clear(answer.Fingerprint); answer.Fingerprint != nil {
+			lies.Add(1)
+		}
+		return answer, err
+	})
+}
+
 // There are just n honest hosts. The liars' fingerprints are all zeros, so they agree with each other.
 func TestHostsThatLieInTheirFingerprintsDoNotOutlastAStore(t *testing.T) {
 	t.Parallel()
@@ -115,14 +128,7 @@ func TestHostsThatLieInTheirFingerprintsDoNotOutlastAStore(t *testing.T) {
 			liars := s.hosts[:s.code.N-s.code.K]
 			var lies atomic.Int32
 			for _, h := range liars {
-				front := s.putFrontOn(h)
-				api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
-					answer, err := api.Prove.Do(ctx, front.client, front.real, c)
-					if clear(answer.Fingerprint); answer.Fingerprint != nil {
-						lies.Add(1)
-					}
-					return answer, err
-				})
+				s.falsifyFingerprints(h, &lies)
 			}
 			s.awaitGoodHosts()
 			for lies.Load() == 0 {
@@ -133,4 +139,20 @@ func TestHostsThatLieInTheirFingerprintsDoNotOutlastAStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The invited hosts could fill a group alone.
+func TestGuestsThatLieInTheirFingerprintsStopNoStore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 8, 8)
+		for range 30 {
+			s.falsifyFingerprints(s.addGuest(), new(atomic.Int32))
+		}
+		s.awaitGoodHosts()
+		var err error
+		for i := 0; i < 20 && err == nil; i++ {
+			_, err = s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		}
+		knownbug.Shows(t, "B870", err)
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -103,6 +104,28 @@ func TestEndWaitChangesNothingUntilTheAdminAcceptsTheLoss(t *testing.T) {
 			s.start(h)
 		}
 		s.awaitNotFound()
+	})
+}
+
+func TestGuestsThatLeaveAtARestartDoNotEndNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 3)
+		guests := []*node{s.addGuest(), s.addGuest()}
+		s.awaitGoodHosts()
+		f := s.put(1000)
+		s.addHost()
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitNotFound()
+		stop(s.keeper)
+		stop(guests...)
+		s.start(s.keeper)
+		s.awaitWhole(f, guests...)
+		time.Sleep(time.Duration(s.deadline))
+		_, err := s.client.Stat(t.Context(), client.ContentID{1})
+		if client.CodeOf(err) == client.NotFound {
+			err = nil
+		}
+		knownbug.Shows(t, "B869", err)
 	})
 }
 

@@ -7,6 +7,7 @@ A keeper [checks](../fingerprints.md) that a file's n slots are the encoding of 
 - **The bytes may not be those that the content ID names.** The ID is a BLAKE3, and no sum of slots shows a hash. Only reading the whole file does,
   and no store passes through a keeper. `holdfast` checks this itself before it offers a file. Another client that does not harms only its own store:
   readers refuse the false copy, and it does not keep the true file out.
+  The same goes for a last stripe whose padding is not zeros. `get` returns such a file, but `stat` calls it `lost` and `verify` fails it, as for any false root.
 - **A host can cover for a wrong slot of its own,** if the client tells it the fingerprint of the right one. That host is lying, and counts among the n−k.
   The slots of honest hosts still agree. But a wrong slot cannot be rebuilt, so it is written off when its host goes, and the file stays that much weaker.
 - **Files that 0f04413 acknowledged were not checked,** except by their own client. They are checked if they are offered again.

@@ -13,6 +13,8 @@ The old keeper writes the generation again without its history. The new one then
 Recording any loss also sets the date at which the catalog went back, which 0f04413 keeps. The date is the earliest possible, so it dates no repair.
 As after any other loss, inventories then also note the shelves that a host cannot show.
 
+A keeper of 0f04413 now also refuses a folder in which a later one has run. The trace is for a `data` folder that was copied without the rest.
+
 ## What is left
 The error then gives the reason for a restored catalog. And a catalog that was never founded becomes one of 0f04413, which any `end-wait` founds: see [B55](b55-the-admins-word.md).
 
