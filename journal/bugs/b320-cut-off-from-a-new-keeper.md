@@ -22,7 +22,7 @@ A hostile host can change keepers every half grace, if it proves every shelf eac
 
 ## Tests
 In `internal/keeper`, `TestAHostIsPassedOnAgainSoonAfterItWasPassed` fails without the fix. `TestAHostCannotEscapeAVerdictByChangingKeepers` has a case for each condition, which fails without it.
-`TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce` is the expected failure. [The check's results](../../check/results.md#the-last-series) have the runs of `laggards` with the fix.
+`TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce` is the expected failure. [The check's results](../runs-of-the-check.md#the-last-series) have the runs of `laggards` with the fix.
 
 ## Known issue
 A host that is cut off from its keeper is passed to another. If it is cut off from that one too, before it has proved its shelves there or while a reader's complaint is still being checked, its shelves are

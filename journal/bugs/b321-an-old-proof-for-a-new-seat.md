@@ -16,7 +16,7 @@ A new host's proof is noted before the write (`swap` in `repair/move.go`). It is
 None.
 
 ## Tests
-`TestANewHostsProofIsKnownBeforeItsSeatIsWritten` in `keeper/repair` fails without the fix. The moment is so short that a run of the check which passes shows little: the same seed is in [its results](../../check/results.md#the-last-series).
+`TestANewHostsProofIsKnownBeforeItsSeatIsWritten` in `keeper/repair` fails without the fix. The moment is so short that a run of the check which passes shows little: the same seed is in [its results](../runs-of-the-check.md#the-last-series).
 
 ## Attacked
 A tester of fixes, who wrote none of it, killed three hosts in turn on real processes, and ran `stat` without pause while their shelves moved. None of 193 answers about a new seat had a proof from before the kill. As the moment is short, that shows little.

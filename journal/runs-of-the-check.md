@@ -548,7 +548,7 @@ A tester who had written none of the code ran each seed once, three at once on e
 
 - **`laggards` 81023 is B320.** A slow host was passed to a keeper that was cut off from it 24 s later, and lost one seat.
 - **`hosts` 81003 was traced to the judge.** One store had two tries that reached all n hosts, and the second was acknowledged. Hosts freed the first try's slots at the seal, just after a fault had
-  erased the second's slot of one index. The judge took both tries for acknowledged. The file was repaired, and read back with 12 slots proved. The judge was mended afterwards ([B621](../journal/bugs/b621-the-check-judged-the-wrong-try.md)).
+  erased the second's slot of one index. The judge took both tries for acknowledged. The file was repaired, and read back with 12 slots proved. The judge was mended afterwards ([B621](bugs/b621-the-check-judged-the-wrong-try.md)).
 - The excuses' uses were not traced one by one. `no-keeper` and `no-quorum` are B51, and `admins-word` is B55.
 
 Other runs, all on real processes:
@@ -623,10 +623,10 @@ A checker who had written none of the code ran each seed once, three at once on 
 | catalog-flood | 82017 | 1a37094 | 3 | 3829 | 1740 | 8 | 82% | 166 | kept | admins-word, no-keeper |
 | catalog-twice | 82009 | 3a3fd73 | 3 | 2743 | 366 | 6 | 97% | 188 | **P28** | admins-word, no-keeper |
 
-- **`catalog-twice` 82009 is a cost of [B21](../journal/bugs/b21-second-catalog.md).** Hosts with 39 of 60 seats were paused while the catalog was lost twice. With a quorum and 16 hosts running, 82 stores were refused as `unavailable`,
+- **`catalog-twice` 82009 is a cost of [B21](bugs/b21-second-catalog.md).** Hosts with 39 of 60 seats were paused while the catalog was lost twice. With a quorum and 16 hosts running, 82 stores were refused as `unavailable`,
   since other keepers might have been running with the rest. Stores were taken 4 s after those hosts woke, and nothing was lost. The judge has no excuse for this, and was given none.
   `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway` shows the same wait, and is expected to fail.
-- The judge's rule for two tries was tightened meanwhile ([B621](../journal/bugs/b621-the-check-judged-the-wrong-try.md)). All but `revival` and the last row were judged again, with the same verdicts.
+- The judge's rule for two tries was tightened meanwhile ([B621](bugs/b621-the-check-judged-the-wrong-try.md)). All but `revival` and the last row were judged again, with the same verdicts.
 - The uses of `no-keeper` in 82002 all came within seven seconds of a restore of every keeper (B51). The other excuses' uses were not traced one by one.
 
 ## CI and its seeds, during the fixes after 3a3fd73
@@ -670,10 +670,10 @@ A checker who had written none of the code ran each seed once, four at once on e
 | revival | 101025 | 3 | 2626 | 547 | 4 | 53% | 75 | kept | destroyed |
 | race | 101026 | 3 | 2669 | 453 | 8 | 85% | 75 | kept |  |
 
-- **`catalog-twice` 101010** refused 129 stores with the error of [B21](../journal/bugs/b21-second-catalog.md), as 82009 did.
+- **`catalog-twice` 101010** refused 129 stores with the error of [B21](bugs/b21-second-catalog.md), as 82009 did.
 - The excuses of 101008 to 101011 were traced. All 37 uses of `no-keeper` came while every keeper was down, or within ten seconds after (B51). The 12 of `admins-word` followed a lost catalog (B55). The others were not traced.
 - Of the 57 reproductions, 46 held, 8 failed in their setup, which shows nothing, and 3 showed their bug. One is B51. The other two ran on cores that were over 90% busy, and **their causes are not known**:
-  - The case of [B34](../journal/bugs/b34-slow-rebuilders.md): 24 of 64 slots were late, the last at 1.65 deadlines (P4).
+  - The case of [B34](bugs/b34-slow-rebuilders.md): 24 of 64 slots were late, the last at 1.65 deadlines (P4).
   - The case of B47: one `verify --list --timeout 10s` of 200 files ran out of time while a stranger held 16 connections to the keeper. It had taken 8 s without them. Every file was fetched.
   - Each held in a second run, after the scenarios had ended (B34's last slot at 0.66). That fits starved cores, and clears nothing.
 - `drill promises --hosts 32 --k 4 --n 12`: 101100, 101101, 101102 kept every promise. **101103 broke `not-robbed`.** In 101103 a host that had been slow for 32 s lost one slot, after the keepers had twice been given old disks.
@@ -732,11 +732,11 @@ A checker who had written none of the code ran each seed once. Four ran at once 
 | race | 110027 | 3 | 2811 | 607 | 8 | 75% | 118 | kept |  |
 
 - **`catalog-away` 110009.** Many hosts were cut off, and every keeper was down for two seconds. Three `get --list --timeout 30s` ended 14 to 26 s later with errors from that outage, and four files that had k slots were not restored.
-  A file is tried again only when its pass has ended, and files on silent hosts hold that up ([B696](../journal/bugs/b696-sixteen-stuck-files-stop-a-restore.md)). That shows on fake time, but four scripts on real processes did not repeat it.
+  A file is tried again only when its pass has ended, and files on silent hosts hold that up ([B696](bugs/b696-sixteen-stuck-files-stop-a-restore.md)). That shows on fake time, but four scripts on real processes did not repeat it.
 - **`revival` 110026.** Eight of 32 hosts died at once, and `status` said that they had a third of the seats or more. Unknown IDs were `unavailable` for six minutes, until `end-wait`, though the catalog was never lost.
-  That is a cost of [B21](../journal/bugs/b21-second-catalog.md). The judge has no excuse for it, and was given none. It was not repeated.
+  That is a cost of [B21](bugs/b21-second-catalog.md). The judge has no excuse for it, and was given none. It was not repeated.
 - The uses of the excuses were not traced.
-- Of the 57 reproductions, 47 held, 8 failed in their setup, which shows nothing, and 2 showed their bug. One is B51. In the other, [B34](../journal/bugs/b34-slow-rebuilders.md)'s, all 62 slots were late, the last at 2.22 deadlines,
+- Of the 57 reproductions, 47 held, 8 failed in their setup, which shows nothing, and 2 showed their bug. One is B51. In the other, [B34](bugs/b34-slow-rebuilders.md)'s, all 62 slots were late, the last at 2.22 deadlines,
   and a keeper lost its session. It held in a second run, with the last at 0.78. That is as at 6c635dc: it fits starved cores, and clears nothing.
 
 `drill promises --hosts 32 --k 4 --n 12`, two at once. **All four first runs failed**, on cores that unit tests and scripts were using too. They were not traced one by one. None broke `placed`, `true-bytes`, `remembered` or `kept`.
@@ -773,10 +773,10 @@ The seed therefore fails, and is listed under B48, as a loss that a stolen key h
 
 | seed | broke | what it was traced to |
 |---|---|---|
-| 20 | `counted` | As above: [B48](../journal/bugs/b48-stolen-key.md) |
-| 325 | `not-robbed` | A thief's label on a host with a spare shelf had a keeper give that host the seat of an honest, slow one: [B48](../journal/bugs/b48-stolen-key.md) |
-| 439 | `progress` | Hosts that failed the clients' proofs spoiled store after store, while three bans waited for the admin. That is [B42](../journal/bugs/b42-spoiled-stores.md), by the errors and `status`; why every group had such a host was not traced |
-| 490 | `one-copy` | [B735](../journal/bugs/b735-a-slow-opening-lets-a-second-sender-in.md), by its timing and by a test that shows the same |
+| 20 | `counted` | As above: [B48](bugs/b48-stolen-key.md) |
+| 325 | `not-robbed` | A thief's label on a host with a spare shelf had a keeper give that host the seat of an honest, slow one: [B48](bugs/b48-stolen-key.md) |
+| 439 | `progress` | Hosts that failed the clients' proofs spoiled store after store, while three bans waited for the admin. That is [B42](bugs/b42-spoiled-stores.md), by the errors and `status`; why every group had such a host was not traced |
+| 490 | `one-copy` | [B735](bugs/b735-a-slow-opening-lets-a-second-sender-in.md), by its timing and by a test that shows the same |
 
 ## At ac6823b and 834c99f, the scenarios of lost catalogs and of keepers
 These were the first runs in which only a catalog that was never lost says `not_found`. Two ran at once on four cores.
@@ -794,5 +794,5 @@ These were the first runs in which only a catalog that was never lost says `not_
 | catalog-twice | 91311 | 834c99f | `unavailable` | kept |
 | bad-keeper | 91313 | 834c99f | `not_found` | kept |
 
-`catalog-twice` 91304 refused 18 stores while paused hosts had 19 of the 36 seats. That is the wait of [B21](../journal/bugs/b21-second-catalog.md), which P28 now states as its scope.
+`catalog-twice` 91304 refused 18 stores while paused hosts had 19 of the 36 seats. That is the wait of [B21](bugs/b21-second-catalog.md), which P28 now states as its scope.
 The judge was then given the excuse `half-away`, under which the same record is kept.
