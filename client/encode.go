@@ -108,26 +108,26 @@ func encodeWith(ctx context.Context, encode encoder, entry slot.Entry, file io.R
 	}
 	c.entry, c.head = head.Entry, head.Encode()
 	c.tree = c.head[len(c.head)-len(head.Tree):]
-	if c.bodies != nil && !c.bodiesAreContent() {
+	if c.bodies != nil && !c.bodiesAreContent(ctx) {
 		return nil, errMiscoded
 	}
 	return c, nil
 }
 
-// bodiesAreContent checks a small file's data blocks against its content ID, as a replay does for a large one.
-func (c *encodedFile) bodiesAreContent() bool {
+// bodiesAreContent checks a small file's slots against its content ID, as a replay does for a large one.
+func (c *encodedFile) bodiesAreContent(ctx context.Context) bool {
 	verifier, err := slot.NewVerifier(c.entry, c.tree)
-	layout, k := c.entry.Layout(), c.entry.Code.K
-	data := borrow(int(min(c.entry.Size, erasure.StripeSize)))
-	defer giveBack(data)
-	for i := int64(0); i < layout.Stripes() && err == nil; i++ {
-		_, length, at, size := layout.Stripe(i)
-		for j, body := range c.bodies[:k] {
-			copy((*data)[min(j*size, length):length], body[at:][:size])
+	room := borrow(c.entry.Code.Padded(int(min(c.entry.Size, erasure.StripeSize))))
+	defer giveBack(room)
+	var next int64
+	return err == nil && c.replay(ctx, func(blocks [][]byte) error {
+		stripe, err := c.entry.Layout().Decode(*room, next, blocks)
+		if err == nil {
+			err = verifier.Check(next, stripe.Data())
 		}
-		err = verifier.Check(i, (*data)[:length])
-	}
-	return err == nil
+		next++
+		return err
+	}) == nil
 }
 
 var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so it is not stored: keep it, and test this machine's memory")

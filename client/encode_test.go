@@ -25,8 +25,16 @@ func flipping(index int) encoder {
 
 func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
 	wrongPadding := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
-		coder, _ := erasure.For(entry.Code)
-		return flipping(entry.Code.K-1)(entry, r, func(blocks [][]byte) error { return errors.Join(coder.Encode(blocks), emit(blocks)) })
+		code := entry.Code
+		coder, _ := erasure.For(code)
+		return slot.EncodeAs(entry, r, func(blocks [][]byte) error {
+			stripe := make([]byte, len(blocks[0])/code.Symbols()*code.DataSymbols())
+			err := coder.Decode(stripe, blocks)
+			if len(blocks[0]) < code.Block() {
+				stripe[len(stripe)-1] ^= 1
+			}
+			return errors.Join(err, coder.Encode(blocks, stripe), emit(blocks))
+		})
 	}
 	wrongID := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
 		head, err := slot.EncodeAs(entry, r, emit)

@@ -57,8 +57,10 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 			if w.number == 0 {
 				encoders[w.file] = newEncoder(w.file)
 			}
-			if e := encoders[w.file]; !unread[w.file] && e.verifier != nil && q.satisfies(w) && r.content(e.verifier, w, slices.Clone(w.pieces)) == nil {
-				spoiled = append(spoiled, w)
+			if e := encoders[w.file]; !unread[w.file] && e.verifier != nil && q.satisfies(w) {
+				if _, ok := r.content(e.verifier, w, w.pieces); !ok {
+					spoiled = append(spoiled, w)
+				}
 			}
 		}
 		r.readAllBlocks(ctx, spoiled)
@@ -102,23 +104,12 @@ func (e *encoder) add(r *run, w *row) error {
 	if w.has.count() < r.code.K {
 		return ErrTooFew
 	}
-	var blocks [][]byte
-	if e.verifier != nil {
-		if blocks = r.findContent(e.verifier, w); blocks == nil && 2*(r.code.N-w.has.count()) > r.code.N-r.code.K {
-			return ErrTooFew
-		}
+	stripe, err := e.stripeOf(r, w)
+	if err != nil {
+		return err
 	}
-	if blocks == nil {
-		e.verifier, blocks = nil, slices.Clone(w.pieces)
-		if err := r.coder.Decode(blocks); err != nil {
-			return err
-		}
-	}
-	size := w.blockLen()
-	for i := r.code.K; i < r.code.N; i++ {
-		blocks[i] = make([]byte, size)
-	}
-	if err := r.coder.Encode(blocks); err != nil {
+	blocks := slices.Collect(slices.Chunk(make([]byte, r.code.N*w.blockLen()), w.blockLen()))
+	if err := r.coder.Encode(blocks, stripe.Padded); err != nil {
 		return err
 	}
 	for i, block := range blocks {
@@ -127,6 +118,20 @@ func (e *encoder) add(r *run, w *row) error {
 		}
 	}
 	return nil
+}
+
+// stripeOf returns the file's stripe if a row gives it. Otherwise it gives the content up, and
+// returns what the row's first k blocks give.
+func (e *encoder) stripeOf(r *run, w *row) (slot.Decoded, error) {
+	if e.verifier != nil {
+		if stripe, found := r.findContent(e.verifier, w); found {
+			return stripe, nil
+		} else if 2*(r.code.N-w.has.count()) > r.code.N-r.code.K {
+			return stripe, ErrTooFew
+		}
+	}
+	e.verifier = nil
+	return e.file.layout.Decode(nil, w.number, w.pieces)
 }
 
 // wrongSlots returns the slots whose roots are not those in the file's head. If there are

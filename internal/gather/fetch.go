@@ -170,7 +170,7 @@ type fetched struct {
 var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // readBatch reads a batch, and reads again any stripes that do not match the content ID: first from any k
-// proved blocks, then from the proved data blocks alone, in case the parity was wrongly encoded, and
+// proved blocks, then from the first k alone, which take no arithmetic and so are the least likely to be wrongly encoded, and
 // last from all that there are.
 func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 	first := batch[0].number
@@ -230,15 +230,14 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 }
 
 // decodeMiscoded returns the stripe that some k of a row's proved blocks give. If it finds
-// none, and the data blocks were all there, the stored file is false.
+// none, and the first k were all there, the stored file is false.
 func (f *fetch) decodeMiscoded(w *row) (*[]byte, error) {
 	verifier, err := f.verifier()
 	if err != nil {
 		return nil, err
 	}
-	if blocks := f.findContent(verifier, w); blocks != nil {
-		_, length, _, _ := f.file.layout.Stripe(w.number)
-		return new(slices.Concat(blocks[:f.code.K]...)[:length]), nil
+	if stripe, found := f.findContent(verifier, w); found {
+		return new(stripe.Data()), nil
 	}
 	if slices.Contains(w.from[:f.code.K], nil) {
 		return nil, fmt.Errorf("%w: the %d blocks at hand do not give stripe %d", ErrTooFew, w.has.count(), w.number)
@@ -252,22 +251,12 @@ func (f *fetch) decode(w *row) (*[]byte, error) {
 	if err != nil || w.has.count() < f.code.K {
 		return nil, err
 	}
-	data, size := stripeBuffers.Get().(*[]byte), w.blockLen()
-	*data = sized(*data, f.code.K*size)
-	blocks := slices.Clone(w.pieces)
-	for i, block := range blocks[:f.code.K] {
-		if block == nil {
-			blocks[i] = (*data)[i*size : i*size : (i+1)*size] // to be made where it belongs
-		}
-	}
-	if err := f.coder.Decode(blocks); err != nil {
+	data := stripeBuffers.Get().(*[]byte)
+	stripe, err := f.file.layout.Decode(*data, w.number, w.pieces)
+	if err != nil {
 		return nil, err
 	}
-	for i, block := range blocks[:f.code.K] {
-		copy((*data)[i*size:], block)
-	}
-	_, length, _, _ := f.file.layout.Stripe(w.number)
-	if *data = (*data)[:length]; verifier.Check(w.number, *data) != nil {
+	if *data = stripe.Data(); verifier.Check(w.number, *data) != nil {
 		stripeBuffers.Put(data)
 		return nil, nil
 	}

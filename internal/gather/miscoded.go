@@ -37,22 +37,15 @@ func (r *run) readAllBlocks(ctx context.Context, rows []*row) {
 	}
 }
 
-// content decodes some blocks of a row in place, and returns them if they are the file's. Otherwise it returns nil.
-func (r *run) content(v *slot.Verifier, w *row, blocks [][]byte) [][]byte {
-	if r.coder.Decode(blocks) != nil {
-		return nil
-	}
-	_, length, _, _ := w.file.layout.Stripe(w.number)
+// content returns the stripe that some blocks of a row give, and whether it is the file's.
+func (r *run) content(v *slot.Verifier, w *row, blocks [][]byte) (_ slot.Decoded, ok bool) {
+	stripe, err := w.file.layout.Decode(nil, w.number, blocks)
 	// A wrong slot may spoil only the padding, which the content ID does not cover.
-	data := slices.Concat(blocks[:r.code.K]...)
-	if v.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 }) {
-		return nil
-	}
-	return blocks
+	return stripe, err == nil && v.Check(w.number, stripe.Data()) == nil && stripe.HasZeroPadding()
 }
 
-// findContent returns the decoded blocks of the first choice of k in a row that gives the file's content, or nil.
-func (r *run) findContent(v *slot.Verifier, w *row) [][]byte {
+// findContent returns the file's stripe, if some choice of k of a row's blocks gives it.
+func (r *run) findContent(v *slot.Verifier, w *row) (_ slot.Decoded, found bool) {
 	tried := map[indexes]bool{}
 	for choice := range r.choices(w) {
 		var chosen indexes
@@ -61,12 +54,14 @@ func (r *run) findContent(v *slot.Verifier, w *row) [][]byte {
 			chosen.add(index)
 			blocks[index] = w.pieces[index]
 		}
-		if !tried[chosen] && r.content(v, w, blocks) != nil {
-			return blocks
+		if tried[chosen] {
+			continue
+		} else if stripe, ok := r.content(v, w, blocks); ok {
+			return stripe, true
 		}
 		tried[chosen] = true
 	}
-	return nil
+	return slot.Decoded{}, false
 }
 
 // randomChoices is how many choices of k blocks are drawn for a stripe with too many wrong ones to locate.
@@ -96,7 +91,7 @@ func allChoices(have []int, k int) [][]int {
 	return all
 }
 
-// choices yields sets of k of a row's indexes: each run of k, beginning with the data blocks, then
+// choices yields sets of k of a row's indexes: each run of k, beginning with the first, then
 // those that the code's own decoder finds to agree, and then all the others if they are few, or else random ones.
 func (r *run) choices(w *row) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {

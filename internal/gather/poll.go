@@ -18,7 +18,7 @@ func (r *run) worthPolling(places group.List) bool {
 	for _, p := range places {
 		bytes += p.Entry.Layout().Body()
 	}
-	return bytes*int64(r.code.D)/int64(r.code.Symbols()) >= minPollBytes
+	return float64(bytes)*r.code.RepairCost() >= minPollBytes
 }
 
 // pollLoad asks the sources of a rebuild how busy they are. A rebuild of one batch

@@ -100,7 +100,7 @@ func (w *world) advance(r *rebuild) {
 			inReach++
 		}
 	}
-	d, share := w.Code.D, 1/float64(w.Code.D-w.Code.K+1)
+	d, share := w.Code.D, 1/float64(w.Code.Symbols())
 	if inReach < d {
 		d, share = w.Code.K, 1
 	}

@@ -27,7 +27,7 @@ func BenchmarkEncode(b *testing.B) {
 	eachCode(b, func(b *testing.B, s stripe, size int) {
 		b.SetBytes(int64(size))
 		for b.Loop() {
-			check(b, s.Encode(s.blocks))
+			check(b, s.Encode(s.blocks, s.data))
 		}
 	})
 }
@@ -64,7 +64,7 @@ func benchDecode(b *testing.B, s stripe, lost, subsets int) {
 		for _, j := range absent[i%subsets] {
 			blocks[j] = blocks[j][:0]
 		}
-		check(b, s.Decode(blocks))
+		check(b, s.Decode(s.data, blocks))
 	}
 }
 

@@ -153,10 +153,15 @@ func (c Code) Symbols() int { return c.D - c.K + 1 }
 func (c Code) Block() int { return c.Symbols() * c.Symbol }
 
 // BlockFor returns the length of the blocks of a stripe that holds size bytes.
-// The stripe is padded with zeros to K such blocks.
 func (c Code) BlockFor(size int) int { return c.Symbols() * c.symbolFor(size) }
 
+// DataSymbols returns the number of symbols that a stripe is cut into.
+func (c Code) DataSymbols() int { return c.K * c.Symbols() }
+
+// Padded returns the length of a stripe that holds size bytes, once zeros have filled its symbols.
+func (c Code) Padded(size int) int { return c.DataSymbols() * c.symbolFor(size) }
+
 func (c Code) symbolFor(size int) int {
-	step := c.K * c.Symbols() * symbolAlign
+	step := c.DataSymbols() * symbolAlign
 	return (size + step - 1) / step * symbolAlign
 }

@@ -13,15 +13,25 @@ var ErrTooFew = errors.New("too few blocks")
 // concurrent use. It cannot tell a wrong block from a right one: callers check
 // what comes out.
 //
-// Blocks and shares are passed in a slice of N, by index. The first K blocks are
-// the stripe itself. A missing one has length zero; when it is filled in, its
-// capacity is used if that is enough.
+// Blocks and shares are passed in a slice of N, by index, where a missing one has length
+// zero. A stripe is passed with its padding: see [Code.Padded]. No block need be a part of
+// the stripe. But under every code, decoding from the first K blocks only copies bytes.
 type Coder interface {
-	// Encode overwrites the last N-K blocks with the parity of the first K.
-	Encode(blocks [][]byte) error
-	// Decode fills in those of the first K blocks that are missing, from any K.
-	Decode(blocks [][]byte) error
-	// Restore fills in the block at index, and no other, from any K.
+	// Encode overwrites all N blocks with the encoding of a stripe.
+	Encode(blocks [][]byte, stripe []byte) error
+	// Decode overwrites a stripe with what the first K blocks that are present give.
+	Decode(stripe []byte, blocks [][]byte) error
+	// IsCodeword reports whether N blocks are the encoding of some stripe. It uses other coefficients
+	// and other memory than Encode, so it does not repeat a fault in those.
+	IsCodeword(blocks [][]byte) bool
+
+	Repairer
+}
+
+// Repairer is the part of a [Coder] that makes one block from others.
+type Repairer interface {
+	// Restore fills in the block at index, and no other, from any K. It uses the
+	// missing block's capacity if that is enough.
 	Restore(blocks [][]byte, index int) error
 
 	// ShareSize returns the length of a share of a block of the given length.
@@ -44,10 +54,24 @@ func For(c Code) (Coder, error) {
 	}
 	return coders.get(c, func() Coder {
 		if c.Kind == Regenerating {
-			return regenerating{c, newProductMatrix(c)}
+			return systematic{regenerating{c, newProductMatrix(c)}, c}
 		}
-		return newReedSolomon(c)
+		return systematic{newReedSolomon(c), c}
 	}), nil
+}
+
+// IsCodeword is [Coder.IsCodeword]. It also takes fingerprints for blocks.
+func (c Code) IsCodeword(blocks [][]byte) bool {
+	coder, err := For(c)
+	return err == nil && coder.IsCodeword(blocks)
+}
+
+// checkStripe is [Code.checkParts] for the blocks of a stripe.
+func (c Code) checkStripe(stripe []byte, blocks [][]byte, need int) (size int, err error) {
+	if size, err = c.checkParts(blocks, need); err == nil && (size%c.Symbols() != 0 || len(stripe) != size/c.Symbols()*c.DataSymbols()) {
+		err = fmt.Errorf("code %v: a stripe of %d bytes does not go with blocks of %d", c, len(stripe), size)
+	}
+	return size, err
 }
 
 // checkParts returns the common length of the blocks or shares that are

@@ -33,18 +33,20 @@ var suite = []Code{
 type stripe struct {
 	Code
 	Coder
+	data   []byte
 	blocks [][]byte
 	rng    *rand.Rand
 }
 
 func newStripe(c Code, size int) stripe {
 	source := rand.NewChaCha8([32]byte{byte(c.N)})
-	s := stripe{c, must(For(c)), make([][]byte, c.N), rand.New(source)}
+	s := stripe{c, must(For(c)), make([]byte, c.Padded(size)), make([][]byte, c.N), rand.New(source)}
+	source.Read(s.data)
 	for i := range s.blocks {
 		s.blocks[i] = make([]byte, c.BlockFor(size))
 		source.Read(s.blocks[i]) // Encode must not count on clean buffers.
 	}
-	if err := s.Encode(s.blocks); err != nil {
+	if err := s.Encode(s.blocks, s.data); err != nil {
 		panic(err)
 	}
 	return s
@@ -80,8 +82,8 @@ func (s stripe) shares(helpers []int, target int) [][]byte {
 
 func (s stripe) mustDecode(t *testing.T, have []int) {
 	t.Helper()
-	blocks := s.only(have)
-	if err := s.Decode(blocks); err != nil || !slices.EqualFunc(blocks[:s.K], s.blocks[:s.K], bytes.Equal) {
+	blocks, got := s.only(have), bytes.Repeat([]byte{0xAA}, len(s.data))
+	if err := s.Decode(got, blocks); err != nil || !bytes.Equal(got, s.data) || !slices.EqualFunc(blocks, s.only(have), bytes.Equal) {
 		t.Errorf("blocks %v did not give the stripe back: %v", have, err)
 	}
 }
@@ -110,6 +112,22 @@ func TestAnyKBlocksGiveTheStripeBack(t *testing.T) {
 			s.mustDecode(t, have)
 		}
 	})
+}
+
+func TestOneWrongBitInAnySymbolSpoilsACodeword(t *testing.T) {
+	for _, c := range suite {
+		s := newStripe(c, 1)
+		if !c.IsCodeword(s.blocks) || c.IsCodeword(s.only(s.rng.Perm(c.N)[1:])) {
+			t.Errorf("%v: its blocks are no codeword, or all but one are", c)
+		}
+		for _, symbol := range s.rng.Perm(c.N * c.Symbols())[:min(c.N*c.Symbols(), 10_000/c.N)] {
+			b := &s.blocks[symbol%c.N][symbol/c.N*symbolAlign]
+			if *b ^= 1; c.IsCodeword(s.blocks) {
+				t.Errorf("%v: a wrong symbol %d of block %d has passed", c, symbol/c.N, symbol%c.N)
+			}
+			*b ^= 1
+		}
+	}
 }
 
 func TestAnyKBlocksGiveAnyOtherBack(t *testing.T) {
@@ -173,8 +191,8 @@ func TestBadArgumentsAreErrors(t *testing.T) {
 		order := s.rng.Perm(s.N)
 		target, others, dst := order[0], order[1:], make([]byte, len(s.blocks[0]))
 		for name, err := range map[string]error{
-			"Encode":     s.Encode(s.only(others)),
-			"Decode":     s.Decode(s.only(others[:s.K-1])),
+			"Encode":     s.Encode(s.only(others), s.data),
+			"Decode":     s.Decode(s.data, s.only(others[:s.K-1])),
 			"Restore":    s.Restore(s.only(others[:s.K-1]), target),
 			"Regenerate": s.Regenerate(dst, s.shares(others[:s.D-1], target), target),
 		} {
@@ -185,8 +203,9 @@ func TestBadArgumentsAreErrors(t *testing.T) {
 		uneven := s.only(order)
 		uneven[0] = uneven[0][1:]
 		for name, err := range map[string]error{
-			"uneven blocks":  s.Decode(uneven),
-			"a short slice":  s.Decode(s.blocks[1:]),
+			"uneven blocks":  s.Decode(s.data, uneven),
+			"a short stripe": s.Encode(s.blocks, s.data[1:]),
+			"a short slice":  s.Decode(s.data, s.blocks[1:]),
 			"no such block":  s.Restore(s.only(others), s.N),
 			"no such target": s.Share(dst[:s.ShareSize(len(dst))], s.blocks[0], 0, -1),
 			"a short share":  s.Share(dst[:1], s.blocks[0], 0, 1),

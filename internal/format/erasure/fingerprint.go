@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -111,17 +110,4 @@ func (f *Fingerprinter) draw(count int) matrix {
 		f.factors.Read(row)
 	}
 	return m
-}
-
-// IsCodeword reports whether n blocks, or their fingerprints, are the encoding of some stripe.
-func (c Code) IsCodeword(blocks [][]byte) bool {
-	coder, err := For(c)
-	if err != nil {
-		return false
-	}
-	made := make([][]byte, len(blocks))
-	for i, block := range blocks {
-		made[i] = slices.Clone(block)
-	}
-	return coder.Encode(made) == nil && slices.EqualFunc(made, blocks, bytes.Equal)
 }

@@ -32,10 +32,9 @@ func TestRightBlocksAreFoundAmongWrongOnes(t *testing.T) {
 		for _, damage := range damages {
 			for try := range 40 {
 				blocks := newMatrix(code.N, code.BlockFor(1))
-				for _, block := range blocks[:code.K] {
-					source.Read(block)
-				}
-				if err := coder.Encode(blocks); err != nil {
+				data := make([]byte, code.Padded(1))
+				source.Read(data)
+				if err := coder.Encode(blocks, data); err != nil {
 					t.Fatal(err)
 				}
 				order, missing := rng.Perm(code.N), try%2*rng.IntN(code.N-code.K)

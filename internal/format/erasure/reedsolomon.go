@@ -20,14 +20,14 @@ func newReedSolomon(c Code) *reedSolomon {
 	return &reedSolomon{code: c, parity: newKernel(m), decoder: newLibrary(m)}
 }
 
-func (rs *reedSolomon) Encode(blocks [][]byte) error {
+func (rs *reedSolomon) makeParity(blocks [][]byte) error {
 	if _, err := rs.code.checkParts(blocks, rs.code.N); err != nil {
 		return err
 	}
 	return rs.parity.apply(blocks[rs.code.K:], blocks[:rs.code.K])
 }
 
-func (rs *reedSolomon) Decode(blocks [][]byte) error {
+func (rs *reedSolomon) fillData(blocks [][]byte) error {
 	if _, err := rs.code.checkParts(blocks, rs.code.K); err != nil {
 		return err
 	}

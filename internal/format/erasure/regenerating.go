@@ -40,7 +40,7 @@ func (r regenerating) program(p purpose, have, want blockSet) *program {
 	})
 }
 
-func (r regenerating) Encode(blocks [][]byte) error {
+func (r regenerating) makeParity(blocks [][]byte) error {
 	size, err := r.code.checkParts(blocks, r.code.N)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (r regenerating) Encode(blocks [][]byte) error {
 	return r.extend(blocks, size, parity)
 }
 
-func (r regenerating) Decode(blocks [][]byte) error { return r.fill(blocks, 0, r.code.K) }
+func (r regenerating) fillData(blocks [][]byte) error { return r.fill(blocks, 0, r.code.K) }
 
 func (r regenerating) Restore(blocks [][]byte, index int) error {
 	if err := r.code.checkIndex(index); err != nil {

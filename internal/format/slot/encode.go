@@ -59,14 +59,13 @@ func Replay(entry Entry, tree []byte, r io.Reader, emit func(blocks [][]byte) er
 	})
 }
 
-// encodeStripes reads each stripe into the start of a buffer, where it is already
-// the first k blocks, puts the others after it, and hands both to use.
+// encodeStripes reads each stripe, and hands it to use with its blocks.
 func encodeStripes(e Entry, r io.Reader, use func(i int64, data []byte, blocks [][]byte) error) error {
 	coder, err := erasure.For(e.Code)
 	if err != nil {
 		return err
 	}
-	borrowed := borrow(&stripeBuffers, e.Code.N*e.Code.Block())
+	borrowed := borrow(&stripeBuffers, e.Code.Padded(erasure.StripeSize)+e.Code.N*e.Code.Block())
 	defer stripeBuffers.Put(borrowed)
 	buf, blocks := *borrowed, make([][]byte, e.Code.N)
 	for i := range stripes(e.Size) {
@@ -74,11 +73,12 @@ func encodeStripes(e Entry, r io.Reader, use func(i int64, data []byte, blocks [
 		if n, err := io.ReadFull(r, buf[:fileLen]); err != nil {
 			return fmt.Errorf("read byte %d of %d: %w", fileOff+int64(n), e.Size, unexpected(err))
 		}
-		clear(buf[fileLen : e.Code.K*blockLen])
+		padded := e.Code.Padded(fileLen)
+		clear(buf[fileLen:padded])
 		for j := range blocks {
-			blocks[j] = buf[j*blockLen : (j+1)*blockLen]
+			blocks[j] = buf[padded+j*blockLen:][:blockLen]
 		}
-		if err := coder.Encode(blocks); err != nil {
+		if err := coder.Encode(blocks, buf[:padded]); err != nil {
 			return err
 		}
 		if err := use(i, buf[:fileLen], blocks); err != nil {

@@ -29,8 +29,7 @@ func (e Entry) Layout() Layout { return Layout{code: e.Code, size: e.Size, signe
 func (l Layout) Stripes() int64 { return stripes(l.size) }
 
 // Stripe returns where stripe i lies in the file, and where its block lies in
-// each slot's body. The file's bytes are the first fileLen of the first k
-// blocks, end to end.
+// each slot's body.
 func (l Layout) Stripe(i int64) (fileOff int64, fileLen int, bodyOff int64, blockLen int) {
 	fileOff, fileLen = stripe(l.size, i)
 	return fileOff, fileLen, i * int64(l.code.Block()), l.code.BlockFor(fileLen)
@@ -53,6 +52,12 @@ func (l Layout) Head() int64 { return EntrySize + l.roots() + l.tree() }
 
 // Span returns the bytes that a slot takes on a shelf, a multiple of [Align].
 func (l Layout) Span() int64 { return (l.bodyAt() + l.Body() + Align - 1) / Align * Align }
+
+// Charge returns the bytes that the file counts for against a quota: what its slots take on their
+// shelves, without the code's redundancy.
+func (l Layout) Charge() int64 {
+	return l.Span() * int64(l.code.DataSymbols()) / int64(l.code.Symbols())
+}
 
 // BodyAt returns where the body starts within that span.
 func (l Layout) BodyAt() int64 { return l.bodyAt() }

@@ -9,40 +9,46 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
-// ErrMiscoded means that this machine has made blocks that do not give their stripe back.
+// ErrMiscoded means that some blocks are not the encoding of their stripe.
 var ErrMiscoded = errors.New("the blocks are not the encoding of the file")
 
-// CheckBlocks returns [ErrMiscoded] unless the n blocks of stripe i have zeros for padding, and each run of k
-// parity blocks decodes to the data blocks. Any k blocks fix all the others, so all are then right.
-// Decoding uses other coefficients and other memory than encoding, so it does not repeat a fault in those.
+// CheckBlocks returns [ErrMiscoded] unless the n blocks of stripe i are the encoding of a stripe that has
+// zeros for padding.
 func (l Layout) CheckBlocks(i int64, blocks [][]byte) error {
+	if !l.code.IsCodeword(blocks) {
+		return fmt.Errorf("stripe %d: %w", i, ErrMiscoded)
+	}
+	room := borrow(&checkBuffers, l.code.Padded(erasure.StripeSize))
+	defer checkBuffers.Put(room)
+	stripe, err := l.Decode(*room, i, blocks)
+	if err == nil && !stripe.HasZeroPadding() {
+		return fmt.Errorf("padding of stripe %d: %w", i, ErrMiscoded)
+	}
+	return err
+}
+
+// Decoded is a stripe as some blocks give it. Nothing in it has been checked.
+type Decoded struct {
+	Padded []byte // as [erasure.Coder.Encode] takes it
+	length int
+}
+
+// Data returns the file's bytes.
+func (d Decoded) Data() []byte { return d.Padded[:d.length] }
+
+// HasZeroPadding reports whether the rest is zeros. The content ID does not cover it.
+func (d Decoded) HasZeroPadding() bool {
+	return bytes.Count(d.Padded[d.length:], []byte{0}) == len(d.Padded)-d.length
+}
+
+// Decode returns stripe i from any k of its blocks, in buf if that has the capacity.
+func (l Layout) Decode(buf []byte, i int64, blocks [][]byte) (Decoded, error) {
 	coder, err := erasure.For(l.code)
 	if err != nil {
-		return err
+		return Decoded{}, err
 	}
-	k, n := l.code.K, l.code.N
-	_, length, _, size := l.Stripe(i)
-	room := borrow(&checkBuffers, k*l.code.Block())
-	defer checkBuffers.Put(room)
-	some := make([][]byte, n)
-	for from := k; from < n; from += k {
-		clear(some)
-		for j := range k {
-			some[j] = (*room)[j*size : j*size : (j+1)*size]
-		}
-		first := min(from, n-k)
-		copy(some[first:first+k], blocks[first:])
-		if err := coder.Decode(some); err != nil {
-			return err
-		}
-		if !slices.EqualFunc(some[:k], blocks[:k], bytes.Equal) {
-			return fmt.Errorf("stripe %d: %w", i, ErrMiscoded)
-		}
-	}
-	for j, block := range blocks[:k] {
-		if padding := block[min(max(length-j*size, 0), size):]; bytes.Count(padding, []byte{0}) != len(padding) {
-			return fmt.Errorf("padding of stripe %d: %w", i, ErrMiscoded)
-		}
-	}
-	return nil
+	_, length, _, _ := l.Stripe(i)
+	padded := l.code.Padded(length)
+	d := Decoded{slices.Grow(buf[:0], padded)[:padded], length}
+	return d, coder.Decode(d.Padded, blocks)
 }

@@ -86,11 +86,8 @@ func TestLastKProvedSlotsGiveAnyRangeBack(t *testing.T) {
 			for i, r := range readers {
 				blocks[i] = must(r.Next(nil))
 			}
-			if err := must(erasure.For(code)).Decode(blocks); err != nil {
-				t.Fatal(err)
-			}
 			offset, length, _, _ := l.Stripe(stripe)
-			got := bytes.Join(blocks[:code.K], nil)[:length]
+			got := must(l.Decode(nil, stripe, blocks)).Data()
 			if err := verifier.Check(stripe, got); err != nil || !bytes.Equal(got, f.data[offset:][:length]) {
 				t.Fatalf("stripe %d came back changed: %v", stripe, err)
 			}

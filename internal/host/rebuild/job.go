@@ -228,4 +228,4 @@ func (j *job) bytesLeft() int64 {
 }
 
 // traffic returns the bytes of shares that it takes to make so many of slots.
-func (j *job) traffic(bytes int64) int64 { return bytes * int64(j.code.D) / int64(j.code.Symbols()) }
+func (j *job) traffic(bytes int64) int64 { return int64(float64(bytes) * j.code.RepairCost()) }
