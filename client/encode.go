@@ -60,9 +60,9 @@ func isSmall(e slot.Entry) bool { return int64(e.Code.N)*e.Layout().Body() <= sm
 // stripe, and the head as each pass builds it.
 func memoryFor(e slot.Entry) int64 {
 	layout := e.Layout()
-	perSlot := int64((feedDepth+2)*feedPiece + e.Code.Block())
+	perSlot := max((feedDepth+2)*feedPiece, layout.HasherMemory()) + int64(e.Code.Block())
 	if isSmall(e) {
-		perSlot = layout.Body() + min(layout.Body(), int64(e.Code.Block()))
+		perSlot = layout.Body() + layout.HasherMemory() + min(layout.Body(), int64(e.Code.Block()))
 	}
 	return min(int64(e.Code.N)*perSlot+3*layout.Head(), memoryBudget)
 }

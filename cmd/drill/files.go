@@ -54,7 +54,7 @@ every byte. CPU is that of all the product's processes together.`,
 	f.StringVar(&d.listing, "swarm", "", "use the running swarm of this `swarm.json` instead of starting one")
 	f.IntVar(&d.options.Hosts, "hosts", 40, "number of hosts")
 	f.IntVar(&d.options.Keepers, "keepers", 1, "number of keepers")
-	f.StringVar(&d.options.Code, "code", "", "rs or msr (default: the product's)")
+	f.StringVar(&d.options.Code, "code", "", "rs, msr or lanes (default: the product's)")
 	f.IntVar(&d.small.Count, "small", 2000, "number of small files")
 	f.Var(&d.small.Size, "small-size", "of each")
 	f.IntVar(&d.small.AtOnce, "at-once", 32, "small files in flight")

@@ -48,7 +48,7 @@ If interrupted, it prints the figures so far.`,
 	f.BoolVar(&likeTrueWeight, "like-true-weight", false, "start from that of \"drill storm --true-weight\"")
 	f.Float64Var(&p.Days, "days", p.Days, "of faults; a day is 48 deadlines")
 	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "the swarm's repair deadline")
-	f.StringVar(&kind, "code", kind, "rs or msr")
+	f.StringVar(&kind, "code", kind, "rs, msr or lanes")
 	f.IntVar(&p.Code.K, "k", p.Code.K, "slots that give a file back")
 	f.IntVar(&p.Code.N, "n", p.Code.N, "slots of a file")
 

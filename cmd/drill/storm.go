@@ -59,7 +59,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.IntVar(&p.Keepers, "keepers", p.Keepers, "number of keepers")
 	f.IntVar(&p.Regions, "regions", p.Regions, "number of regions")
 	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "the swarm's repair deadline")
-	f.StringVar(&p.Code, "code", p.Code, "rs or msr (default: the product's)")
+	f.StringVar(&p.Code, "code", p.Code, "rs, msr or lanes (default: the product's)")
 	f.IntVar(&p.K, "k", p.K, "slots that give a file back")
 	f.IntVar(&p.N, "n", p.N, "slots of a file")
 	f.IntVar(&p.Helpers, "helpers", p.Helpers, "slots that one is rebuilt from (default: the code's)")

@@ -13,7 +13,7 @@ import (
 // The reply is a [Load], and then every piece asked for, in order: a big-endian uint32 length and as
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
-// more piece: the host's signature of their [Receipt].
+// more piece: any proofs that [slot.Stored.Shares] gives, and then the host's signature of their [Receipt].
 var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest, ToRevoked: true}
 
 // AskLoad lets a rebuilder choose its helpers before it reads from any.
@@ -62,7 +62,7 @@ const (
 type ReadRequest struct {
 	Shelf  group.ShelfID `cbor:"1,keyasint"`
 	Form   Form          `cbor:"2,keyasint"`
-	Target int           `cbor:"3,keyasint"` // an index; for Shares only
+	Target int           `cbor:"3,keyasint"` // an index, or an [erasure.Code.PatchTarget]; for Shares only
 	Spans  []Span        `cbor:"4,keyasint"`
 	// Strict has the reply break off at an error of the disk, which may pass, so that a length of zero is certain.
 	Strict bool `cbor:"5,keyasint,omitempty"`

@@ -9,8 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-// Receipt lists the shares in one reply. A share is no leaf of any tree, so its
-// helper signs for it instead. Both ends draw the receipt up as the shares pass,
+// Receipt lists the shares in one reply. Most shares are no part of any tree, so their
+// helper signs for them instead. Both ends draw the receipt up as the shares pass,
 // and only the signature is sent.
 //
 // A root, an index, a stripe and a target allow exactly one share, whoever asked
@@ -36,7 +36,7 @@ type Digest [16]byte
 // UnmarshalCBOR refuses bytes of another length.
 func (d *Digest) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(item, d[:]) }
 
-// SignatureSize is the length of the piece that ends a reply of shares.
+// SignatureSize is the length of the signature that ends a reply of shares.
 const SignatureSize = ed25519.SignatureSize
 
 // DigestOf returns the digest of a share.

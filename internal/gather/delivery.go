@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -30,6 +32,8 @@ type delivery struct {
 	got      atomic.Int64
 	heard    atomic.Int64                 // nanoseconds from the start to the last signOfLife bytes
 	evidence atomic.Pointer[api.Evidence] // once the host has signed for its shares
+
+	unchecked atomic.Pointer[unchecked] // from the end of a reply of proved shares, until they are checked
 }
 
 // metered reads a reply, and counts it.
@@ -78,8 +82,15 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 		return err
 	}
 	reply, receipt := metered{body, d, r.inflow, r.watchdog}, api.Receipt{Index: index, Target: q.target}
+	var proved *unchecked
+	if provesShares(q, index, stripes) {
+		proved = &unchecked{stripes: stripes}
+	}
 	for i, s := range stripes {
-		piece, err := readPiece(reply, r.pieceSize(q, s, index)+maxProof)
+		piece, err := readPiece(reply, r.pieceSize(q, s, index)+s.file.layout.MaxBlockProof())
+		if proved != nil {
+			proved.shares = append(proved.shares, piece)
+		}
 		if piece != nil {
 			if q.form == api.Shares {
 				receipt.Add(s.file.Entry.Root, s.number, piece)
@@ -91,7 +102,7 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 		// The race may end with the last piece. So read what follows before yielding it: the signature, and the
 		// end of the reply, which frees the connection.
 		if err == nil && i == len(stripes)-1 {
-			err = r.readClose(body, d, receipt)
+			err = r.readClose(body, d, receipt, proved)
 		}
 		if err != nil || !yield(piece) {
 			return err
@@ -112,11 +123,18 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 	return nil
 }
 
-func (r *run) readClose(body io.Reader, d *delivery, receipt api.Receipt) error {
+func (r *run) readClose(body io.Reader, d *delivery, receipt api.Receipt, proved *unchecked) error {
 	if d.query.form == api.Shares {
-		sig, err := readPiece(body, api.SignatureSize)
+		limit := int64(api.SignatureSize)
+		if proved != nil {
+			limit += int64(len(proved.stripes)) * merkle.MaxRangeProofSize
+		}
+		sig, err := readPiece(body, limit)
 		if err != nil {
 			return err
+		} else if proofs := len(sig) - api.SignatureSize; proved != nil && proofs >= 0 {
+			proved.proofs, sig = sig[:proofs], slices.Clone(sig[proofs:])
+			d.unchecked.Store(proved)
 		}
 		if !identity.IsSignature(sig, r.network.name(), d.source.Peer.ID, receipt) {
 			return fmt.Errorf("%w: the signature is not for the shares that were sent", errWrong)

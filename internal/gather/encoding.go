@@ -7,7 +7,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -86,7 +85,7 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 // encoder hashes all n slots of a file as its stripes come, in order.
 type encoder struct {
 	file     *file
-	slots    []*merkle.Hasher
+	slots    []slot.BodyHasher
 	verifier *slot.Verifier // nil once the content could not be found
 }
 
@@ -94,7 +93,7 @@ func newEncoder(f *file) *encoder {
 	e := &encoder{file: f}
 	e.verifier, _ = slot.NewVerifier(f.Entry, f.head().Tree)
 	for range f.Entry.Code.N {
-		e.slots = append(e.slots, merkle.NewHasher(f.layout.Body(), nil))
+		e.slots = append(e.slots, f.layout.NewBodyHasher())
 	}
 	return e
 }

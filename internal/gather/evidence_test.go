@@ -103,7 +103,7 @@ func TestAnHonestHelperCannotBeFramed(t *testing.T) {
 }
 
 func TestAnHonestHelperDoesNotSignForItsRot(t *testing.T) {
-	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
+	simulateUnder(t, flatShapes, []int{mib}, func(t *testing.T, s *swarm) {
 		h, root := s.hosts[9], s.places[0].Entry.Root
 		s.rot(h.shelf, 0, 2)
 		e := s.receiptOf(h, 0, 0)

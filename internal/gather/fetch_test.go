@@ -242,7 +242,7 @@ func TestFetchWaitsForSlowHostsWhenThereAreNoOthers(t *testing.T) {
 }
 
 func TestHealthIsPerStripe(t *testing.T) {
-	simulate(t, []int{6 * mib}, func(t *testing.T, s *swarm) {
+	simulateUnder(t, flatShapes, []int{6 * mib}, func(t *testing.T, s *swarm) {
 		// Each stripe is good on just k hosts, and no host has two thirds of a slot.
 		for stripe := range 24 {
 			for i := range s.code.N - s.code.K {
@@ -359,7 +359,7 @@ func TestAFullLinkOfOurOwnStartsNoHedgingStorm(t *testing.T) {
 					fetching.Go(func() { s.fetch(file) })
 				}
 				fetching.Wait()
-				ratio := float64(s.sent(s.hosts...)) / float64(readers*len(data))
+				ratio := float64(s.sent(s.hosts...)) / float64(readers*len(data)*s.code.K*s.code.Symbols()/s.code.DataSymbols()) // k blocks, unpadded
 				if t.Logf("%d readers of %d bytes: %.2f", readers, len(data), ratio); ratio > 1.15 {
 					t.Errorf("%d readers of %d bytes: moved %.2f times that", readers, len(data), ratio)
 				}

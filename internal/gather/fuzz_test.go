@@ -86,7 +86,8 @@ func FuzzReply(f *testing.F) {
 	must(f, err)
 	head, err := stored.Head()
 	must(f, err)
-	want, err := stored.Blocks(1, 2).Next(nil)
+	from, to := head.Layout().BodyRange(1, 2)
+	want, err := io.ReadAll(io.NewSectionReader(stored.Body(), from, to-from))
 	must(f, err)
 	last := stripe{newFile(s.places[0]), 1}
 	last.file.head = func() *slot.Head { return &head }

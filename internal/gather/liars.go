@@ -43,7 +43,7 @@ func (r *run) truePiece(proof *row, q query, index int) ([]byte, error) {
 	if err != nil || q.form != api.Shares || index == q.target {
 		return block, err
 	}
-	share := make([]byte, r.coder.ShareSize(len(block)))
+	share := make([]byte, r.code.ShareSymbols(q.target)*r.coder.ShareSize(len(block)))
 	return share, r.coder.Share(share, block, index, q.target)
 }
 
@@ -85,11 +85,15 @@ func (r *run) askSuspects(ctx context.Context, found suspects) {
 
 // caught records that a host sent wrong bytes, and complains of it, with its signature if there is one.
 func (r *run) caught(host identity.ID, at stripe, evidence *api.Evidence) {
+	r.noteLiar(host)
+	r.complain(host, at, api.Wrong, evidence)
+}
+
+func (r *run) noteLiar(host identity.ID) {
 	r.mu.Lock()
 	r.liars[host] = true
 	r.mu.Unlock()
 	r.scores.penalize(host, costLied, time.Now())
-	r.complain(host, at, api.Wrong, evidence)
 }
 
 func (r *run) isLiar(host identity.ID) bool {

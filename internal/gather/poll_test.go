@@ -7,7 +7,7 @@ import (
 )
 
 func TestARebuildPassesOverBusySlowAndAbsentHelpersFromTheStart(t *testing.T) {
-	simulate(t, []int{3 * mib}, func(t *testing.T, s *swarm) {
+	simulate(t, []int{3*mib + 256*kib}, func(t *testing.T, s *swarm) {
 		for _, h := range s.hosts {
 			h.saidUp, h.load = 100*mbit, 4
 		}
@@ -27,7 +27,7 @@ func TestARebuildPassesOverBusySlowAndAbsentHelpersFromTheStart(t *testing.T) {
 }
 
 func TestABoastGainsNothing(t *testing.T) {
-	simulate(t, []int{3 * mib}, func(t *testing.T, s *swarm) {
+	simulate(t, []int{3*mib + 256*kib}, func(t *testing.T, s *swarm) {
 		for _, h := range s.hosts {
 			h.saidUp = 100 * mbit
 		}

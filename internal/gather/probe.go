@@ -101,8 +101,7 @@ type prober struct {
 }
 
 func (t *prober) readAll(ctx context.Context) {
-	target := (t.Source.Index + 1 + rand.IntN(max(t.code.N-1, 1))) % t.code.N
-	asRebuilder, asReader := shares(t.code, target), blocks(t.code)
+	asRebuilder, asReader := shares(t.code, t.drawTarget()), blocks(t.code)
 	batch := t.batchAround(asReader)
 	unproved := [][]*row{t.ask(ctx, asReader, batch)}
 	if !t.silent {
@@ -114,10 +113,19 @@ func (t *prober) readAll(ctx context.Context) {
 		t.wrong = t.wrong || t.disprovesReceipt(proof)
 		for _, rows := range unproved {
 			if at := slices.IndexFunc(rows, func(w *row) bool { return w.stripe == proof.stripe }); at >= 0 {
-				t.wrong = t.wrong || t.contradicts(proof, claimsIn(rows[at])[0])
+				t.wrong = t.wrong || t.contradicts(proof, claimsIn(rows[at])[0]) || claimsIn(rows[at])[0].failsProofs()
 			}
 		}
 	}
+}
+
+// drawTarget returns the slot for which to ask for shares. If those of the complaint had proofs, it is that
+// one: the proofs may be all that was wrong, and no signature covers them.
+func (t *prober) drawTarget() int {
+	if e := t.Evidence; e != nil && t.file.layout.ProvesShares(t.Source.Index, e.Receipt.Target) {
+		return e.Receipt.Target
+	}
+	return (t.Source.Index + 1 + rand.IntN(max(t.code.N-1, 1))) % t.code.N
 }
 
 // disprovesReceipt reports whether a proved block shows that the host signed for a wrong share.

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -12,6 +13,7 @@ import (
 type query struct {
 	form        api.Form
 	need        int                   // pieces, of distinct indexes
+	least       int                   // unless zero, so many pieces are worth having even if there cannot be enough
 	target      int                   // an index whose piece is enough by itself, or noTarget
 	admits      func(api.Source) bool // nil for every source
 	hasFallback bool                  // the caller has another query to try, so a stalled source is not waited for
@@ -25,6 +27,9 @@ func blocks(c erasure.Code) query { return query{form: api.Blocks, need: c.K, ta
 
 func shares(c erasure.Code, target int) query {
 	q := query{form: api.Shares, need: c.D, target: target, hasFallback: c.D > c.K}
+	if c.MaxPatch() > 0 {
+		q.least = c.D - c.MaxPatch()
+	}
 	if q.hasFallback {
 		// To wait out each silent host in turn takes longer than k blocks do.
 		q.admits = func(s api.Source) bool { return !s.Silent || s.Index == target }
@@ -36,7 +41,7 @@ func proved(c erasure.Code, target int) query {
 	return query{form: api.ProvedBlocks, need: c.K, target: target}
 }
 
-// provedData leaves parity aside, as it may be wrongly encoded.
+// provedData takes only the first k blocks, as the others may be wrongly encoded.
 func provedData(c erasure.Code, target int) query {
 	q := proved(c, target)
 	q.admits = func(s api.Source) bool { return s.Index < c.K || s.Index == target }
@@ -65,11 +70,18 @@ func (q query) enough(have *indexes) bool {
 
 func (q query) satisfies(w *row) bool { return q.enough(&w.has) }
 
+// worthWaiting reports whether a row that is not full has anything to gain from the pieces that it may still get.
+func (q query) worthWaiting(w *row, possible *indexes) bool {
+	return q.enough(possible) || q.least > 0 && possible.count() >= q.least && *possible != w.has
+}
+
 // worth returns how many bytes of a slot one piece goes towards making.
 func (q query) worth(s stripe, index int) int {
-	switch {
+	switch code := s.file.Entry.Code; {
 	case q.form == api.Heads:
 		return int(s.file.layout.Head())
+	case q.target >= code.N: // All the patch shares together are worth the shares that are missing.
+		return s.blockLen() * code.ShareSymbols(q.target) / code.D / q.need
 	case index == q.target:
 		return s.blockLen()
 	}
@@ -82,14 +94,27 @@ func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequ
 	if q.form == api.Shares {
 		req.Target = q.target
 	}
-	for i, s := range stripes {
-		if i == 0 || stripes[i-1] != (stripe{s.file, s.number - 1}) {
-			offset, _ := source.OffsetOf(s.file.Offset)
-			req.Spans = append(req.Spans, api.Span{Offset: offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
-		}
-		req.Spans[len(req.Spans)-1].To = s.number + 1
+	for from, to := range spansOf(stripes) {
+		first := stripes[from]
+		offset, _ := source.OffsetOf(first.file.Offset)
+		req.Spans = append(req.Spans, api.Span{Offset: offset, Root: [8]byte(first.file.Entry.Root[:]), From: first.number, To: stripes[to-1].number + 1})
 	}
 	return req
+}
+
+// spansOf yields the bounds of each run of one file's consecutive stripes.
+func spansOf(stripes []stripe) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		from := 0
+		for i, s := range stripes {
+			if i+1 < len(stripes) && stripes[i+1] == (stripe{s.file, s.number + 1}) {
+				continue
+			} else if !yield(from, i+1) {
+				return
+			}
+			from = i + 1
+		}
+	}
 }
 
 // partSize returns the length of a usual piece, without its proof.
@@ -98,7 +123,7 @@ func (r *run) partSize(q query, s stripe) int {
 	case api.Heads:
 		return int(s.file.layout.Head())
 	case api.Shares:
-		return r.coder.ShareSize(s.blockLen())
+		return r.code.ShareSymbols(q.target) * r.coder.ShareSize(s.blockLen())
 	}
 	return s.blockLen()
 }
@@ -110,10 +135,6 @@ func (r *run) pieceSize(q query, s stripe, index int) int64 {
 	}
 	return int64(r.partSize(q, s))
 }
-
-// maxProof is more than a proof adds to a block: a few pages of the slot's tree,
-// and the rest of the two leaves in which the block begins and ends.
-const maxProof = 64 << 10
 
 // check checks as much of a piece as its form allows, and strips its proof. It
 // returns nil for a wrong one.

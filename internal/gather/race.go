@@ -17,6 +17,9 @@ const (
 	costDoubtful = 4
 	costChance   = 0.4 // at most, at random, so that readers spread over equals
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
+	// costOfLane favours a helper that reads only its share over one that must read a whole block for it,
+	// until it seems three or four times as slow. With less, the noise in scores has helpers read 4 bytes for each that they send.
+	costOfLane = -1.6
 )
 
 // reviewEvery is the longest between two reviews of a race.
@@ -48,14 +51,21 @@ type candidate struct {
 // race returns a row for each stripe, as full as the sources could make it. It
 // returns when every row has enough pieces or no hope of them, or ctx ends.
 func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
-	c := &race{run: r, query: q, events: make(chan event, 64), over: make(chan struct{})}
-	for _, s := range stripes {
-		c.rows = append(c.rows, newRow(s, r.code.N))
+	rows := make([]*row, len(stripes))
+	for i, s := range stripes {
+		rows[i] = newRow(s, r.code.N)
 	}
+	r.fill(ctx, q, rows)
+	return rows
+}
+
+// fill is [run.race] for rows that may have some pieces already.
+func (r *run) fill(ctx context.Context, q query, rows []*row) {
+	c := &race{run: r, query: q, rows: rows, events: make(chan event, 64), over: make(chan struct{})}
 	sources := r.usable(q)
 	costs := r.scores.costs(sources, time.Now())
 	for i, source := range sources {
-		c.candidates = append(c.candidates, &candidate{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
+		c.candidates = append(c.candidates, &candidate{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(rows))})
 	}
 	defer c.finish(ctx)
 
@@ -80,7 +90,6 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 			open = false
 		}
 	}
-	return c.rows
 }
 
 func (c *race) costOf(s api.Source, remembered float64) float64 {
@@ -94,6 +103,7 @@ func (c *race) costOf(s api.Source, remembered float64) float64 {
 	} else if s.Doubtful {
 		cost += costDoubtful
 	}
+	_, hasLane := c.code.Lane(s.Index, c.target)
 	switch {
 	case s.Index == c.target && cost+costOfCopy < 0:
 		return math.Inf(-1)
@@ -101,6 +111,8 @@ func (c *race) costOf(s api.Source, remembered float64) float64 {
 		return math.Inf(1) // A copy is first or last: asked in between, it would waste the requests before it.
 	case s.Index >= c.code.K && c.plainRead() && !spread:
 		return cost + costParity
+	case c.form == api.Shares && hasLane:
+		return cost - costChance*chance + costOfLane // All who have a lane are wanted, so there is nothing to spread.
 	}
 	return cost
 }
@@ -124,7 +136,7 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 			continue
 		}
 		sure, possible := c.prospects(i)
-		if w.hopeless = !c.enough(&possible); w.hopeless {
+		if w.hopeless = !c.worthWaiting(w, &possible); w.hopeless {
 			continue
 		}
 		open = true
@@ -189,7 +201,8 @@ func (c *race) prospects(row int) (sure, possible indexes) {
 	return sure, possible
 }
 
-// apply records an event, and reports whether it was a setback.
+// apply records an event, and reports whether the rows' prospects must be judged again: after a setback,
+// or when a row that cannot be filled may have all that it will get.
 func (c *race) apply(e event) bool {
 	q := e.request
 	if q.candidate.failed {
@@ -210,7 +223,7 @@ func (c *race) apply(e event) bool {
 	if c.progress != nil {
 		c.progress(c.worth(c.rows[row].stripe, q.candidate.Index))
 	}
-	return false
+	return c.least > 0 && !q.running()
 }
 
 // keep puts a piece, if there is one, in its row. Shares are held back until the host has signed for them

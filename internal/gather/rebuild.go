@@ -146,7 +146,7 @@ func (m *rebuild) pass(ctx context.Context, files []*file) (left []*file, err er
 		claims := make([][]claim, f.layout.Stripes())
 		err := m.write(f, blocks, func(w *row, q query) {
 			if !q.checked() {
-				claims[w.number] = claimsIn(w)
+				claims[w.number] = append(claims[w.number], claimsIn(w)...)
 			}
 		})
 		damaged := errors.Is(err, slot.ErrDamaged)
@@ -292,7 +292,9 @@ func (m *rebuild) write(f *file, blocks *stream, seen func(*row, query)) error {
 			if next.err != nil {
 				return next.err
 			}
-			seen(next.row, next.query)
+			if seen(next.row, next.query); next.patch != nil {
+				seen(next.patch, next.query)
+			}
 			if _, err := body.Write(next.block); err != nil {
 				return err
 			}

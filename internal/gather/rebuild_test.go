@@ -185,7 +185,7 @@ func TestACopyIsWaitedForWhenNothingElseWillDo(t *testing.T) {
 }
 
 func TestRepairingReadsOnlyTheStripesThatRotted(t *testing.T) {
-	simulate(t, []int{4 * mib}, func(t *testing.T, s *swarm) {
+	simulateUnder(t, flatShapes, []int{4 * mib}, func(t *testing.T, s *swarm) {
 		own := s.hosts[0].shelf
 		s.rot(own, 0, 9)
 		// Nobody else has stripe 2, so only what is left of the slot can supply it.
@@ -201,7 +201,7 @@ func TestRepairingReadsOnlyTheStripesThatRotted(t *testing.T) {
 
 // Padded blocks end inside a leaf, and a wrong bit there spoils the proofs of two.
 func TestRotInALeafThatTwoBlocksShareIsRepaired(t *testing.T) {
-	simulate(t, []int{4 * mib}, func(t *testing.T, s *swarm) {
+	simulateUnder(t, flatShapes, []int{4 * mib}, func(t *testing.T, s *swarm) {
 		own, helper, layout := s.hosts[0].shelf, s.hosts[1], s.places[0].Entry.Layout()
 		whole := slices.Clone(own.bytes)
 		_, _, seam, _ := layout.Stripe(9)
@@ -542,8 +542,9 @@ func TestProgressShowsLongBeforeABatchIsDone(t *testing.T) {
 		})
 		_, err := s.Rebuild(t.Context(), job)
 		must(t, err)
-		if got := progress.Load(); got < mib*99/100 || got > mib*11/10 || !bytes.Equal(shelf.bytes, s.hosts[0].shelf.bytes) {
-			t.Errorf("progress of %d bytes for a slot of %d, or another slot than was lost", got, mib)
+		body := int64(8 * mib * s.code.Symbols() / s.code.DataSymbols())
+		if got := progress.Load(); got < body*99/100 || got > body*11/10 || !bytes.Equal(shelf.bytes, s.hosts[0].shelf.bytes) {
+			t.Errorf("progress of %d bytes for a slot of %d, or another slot than was lost", got, body)
 		}
 	})
 }

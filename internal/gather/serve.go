@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"sync"
+	"iter"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -23,12 +22,10 @@ type Reply struct {
 	Failed func(offset int64, err error)
 	Load   api.Load
 
-	w            io.Writer
-	block, share []byte
-	receipt      api.Receipt
+	w       io.Writer
+	proofs  []byte // of the shares sent so far
+	receipt api.Receipt
 }
-
-var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // maxPieces bounds the work of one request. Our own ask for at most a batch.
 const maxPieces = 4096
@@ -40,10 +37,7 @@ func (r *Reply) Send(w io.Writer, req api.ReadRequest) error {
 	if err != nil {
 		return err
 	}
-	block := blockBuffers.Get().(*[]byte)
-	defer func() { *block = r.block; blockBuffers.Put(block) }()
-	r.block = *block
-	r.w, r.receipt = w, api.Receipt{Index: req.Shelf.Index, Target: req.Target}
+	r.w, r.proofs, r.receipt = w, nil, api.Receipt{Index: req.Shelf.Index, Target: req.Target}
 	if _, err := w.Write(r.Load[:]); err != nil {
 		return err
 	}
@@ -59,7 +53,7 @@ func (r *Reply) Send(w io.Writer, req api.ReadRequest) error {
 		}
 	}
 	if req.Form == api.Shares {
-		return r.sendPiece(identity.Signature(r.Self, r.receipt))
+		return r.sendPiece(append(r.proofs, identity.Signature(r.Self, r.receipt)...))
 	}
 	return nil
 }
@@ -78,22 +72,18 @@ func countPieces(req api.ReadRequest) (n int64, err error) {
 }
 
 func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
-	var next func(n int64) ([]byte, error)
 	stored, failure := r.Slot(span.Offset)
+	pieces, n := noPieces(span), span.From
 	if failure == nil && [8]byte(stored.Entry.Root[:]) == span.Root {
-		next, failure = r.pieces(req, span, stored)
+		pieces = r.pieces(req, span, stored)
 	}
-	for n := span.From; n < span.To; n++ {
-		var piece []byte
-		if next != nil {
-			var err error
-			if piece, err = next(n); err != nil {
-				piece, failure = nil, err
-			} else if req.Form == api.Shares {
-				r.receipt.Add(stored.Entry.Root, n, piece)
-			}
+	for piece, err := range pieces {
+		if err != nil {
+			piece, failure = nil, err
+		} else if piece != nil && req.Form == api.Shares {
+			r.receipt.Add(stored.Entry.Root, n, piece)
 		}
-		if req.Strict && mayPass(failure) {
+		if n++; req.Strict && mayPass(failure) {
 			return failure
 		} else if err := r.sendPiece(piece); err != nil {
 			return err
@@ -118,34 +108,28 @@ func (r *Reply) sendPiece(piece []byte) error {
 	return err
 }
 
-// pieces returns what makes a span's pieces, to be called for each in turn. It
-// is nil if the slot has no such pieces. Each comes from a block that was just
-// checked against the root, so an honest host never signs for its rot.
-func (r *Reply) pieces(req api.ReadRequest, span api.Span, stored *slot.Stored) (func(n int64) ([]byte, error), error) {
-	code := stored.Entry.Code
+// pieces yields a piece or an error for each stripe of a span. Each comes from bytes that
+// were just checked against the root, so an honest host never signs for its rot.
+func (r *Reply) pieces(req api.ReadRequest, span api.Span, stored *slot.Stored) iter.Seq2[[]byte, error] {
 	switch {
 	case req.Form == api.Heads:
-		return func(int64) ([]byte, error) { return encodedHead(stored) }, nil
-	case span.To > stored.Entry.Layout().Stripes(), req.Target < 0, req.Target >= code.N:
-		return nil, nil
+		return func(yield func([]byte, error) bool) { yield(encodedHead(stored)) }
+	case span.To > stored.Entry.Layout().Stripes(), stored.Entry.Code.ShareSymbols(req.Target) == 0:
+		return noPieces(span)
 	case req.Form == api.ProvedBlocks:
-		return stored.ProvedBlock, nil
+		return stored.ProvedBlocks(span.From, span.To)
 	case req.Form == api.Blocks || req.Target == stored.Index:
-		return r.blocks(stored, span), nil
+		return stored.Blocks(span.From, span.To)
 	}
-	coder, err := erasure.For(code)
-	if err != nil {
-		return nil, err
-	}
-	next := r.blocks(stored, span)
-	return func(n int64) ([]byte, error) {
-		block, err := next(n)
-		if err != nil {
-			return nil, err
+	return stored.Shares(req.Target, span.From, span.To, &r.proofs)
+}
+
+// noPieces is for a span that the shelf does not have.
+func noPieces(span api.Span) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for n := span.From; n < span.To && yield(nil, nil); n++ {
 		}
-		r.share = sized(r.share, coder.ShareSize(len(block)))
-		return r.share, coder.Share(r.share, block, stored.Index, req.Target)
-	}, nil
+	}
 }
 
 func encodedHead(stored *slot.Stored) ([]byte, error) {
@@ -154,28 +138,4 @@ func encodedHead(stored *slot.Stored) ([]byte, error) {
 		return nil, err
 	}
 	return head.Encode(), nil
-}
-
-func (r *Reply) blocks(stored *slot.Stored, span api.Span) func(n int64) ([]byte, error) {
-	var blocks *slot.ProvedReader
-	return func(n int64) ([]byte, error) {
-		if blocks == nil {
-			blocks = stored.Blocks(n, span.To)
-		}
-		block, err := blocks.Next(r.block)
-		if err != nil {
-			blocks = nil // Start afresh beyond a bad sector.
-			return nil, err
-		}
-		r.block = block
-		return block, nil
-	}
-}
-
-// sized returns a buffer of n bytes: buf, if that is large enough.
-func sized(buf []byte, n int) []byte {
-	if cap(buf) < n {
-		return make([]byte, n)
-	}
-	return buf[:n]
 }

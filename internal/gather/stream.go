@@ -3,9 +3,9 @@ package gather
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
@@ -14,6 +14,7 @@ type made struct {
 	block []byte
 	err   error
 	row   *row
+	patch *row // the patch shares, if it took any
 	query query
 }
 
@@ -68,11 +69,14 @@ func (m *rebuild) makeBatch(ctx context.Context, batch []stripe, ways []query) [
 				lacking, stripes = append(lacking, &blocks[i]), append(stripes, s)
 			}
 		}
-		for i, w := range m.race(ctx, q, stripes) {
+		rows, refuted := m.raceChecked(ctx, q, stripes)
+		defer m.complainOfRefuted(refuted, blocks)
+		for i, w := range rows {
 			if q.satisfies(w) {
 				*lacking[i] = m.makeBlock(q, w)
 			}
 		}
+		m.patch(ctx, q, rows, lacking)
 	}
 	return blocks
 }
@@ -80,17 +84,20 @@ func (m *rebuild) makeBatch(ctx context.Context, batch []stripe, ways []query) [
 // reuseGoodBlocks returns a batch's blocks, with those filled in that are still good on the shelf.
 func (m *rebuild) reuseGoodBlocks(batch []stripe) []made {
 	blocks := make([]made, len(batch))
-	var stored *slot.Stored
 	for i, s := range batch {
-		if i == 0 || s.file != batch[i-1].file {
-			stored, _ = m.Shelf.Slot(s.file.Offset) // Mostly there is none.
-		}
 		blocks[i] = made{err: ErrTooFew, row: newRow(s, m.code.N)}
-		if stored != nil && stored.Entry == s.file.Entry {
-			if block, err := stored.Blocks(s.number, s.number+1).Next(nil); err == nil {
-				blocks[i].block, blocks[i].err = block, nil
+	}
+	for i, to := range spansOf(batch) {
+		stored, _ := m.Shelf.Slot(batch[i].file.Offset) // Mostly there is none.
+		if stored == nil || stored.Entry != batch[i].file.Entry {
+			continue
+		}
+		for block, err := range stored.Blocks(batch[i].number, batch[to-1].number+1) {
+			if err == nil {
+				blocks[i].block, blocks[i].err = slices.Clone(block), nil
 				m.Progress(len(block))
 			}
+			i++
 		}
 	}
 	return blocks

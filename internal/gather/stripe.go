@@ -78,7 +78,7 @@ func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 		var batch []stripe
 		var bytes int
 		for s := range stripes {
-			batch, bytes = append(batch, s), bytes+q.need*r.partSize(q, s)
+			batch, bytes = append(batch, s), bytes+r.batchWeight(q, s)
 			if bytes >= r.batchSize() || len(batch) == api.MaxSpans {
 				if !yield(batch) {
 					return
@@ -90,6 +90,15 @@ func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 			yield(batch)
 		}
 	}
+}
+
+// batchWeight returns the bytes that a stripe counts for in a batch. Under the lane code k blocks are longer
+// than their stripe. They count as long as that, so that a batch has eight, which hosts read together.
+func (r *run) batchWeight(q query, s stripe) int {
+	if q.form == api.Heads {
+		return r.partSize(q, s)
+	}
+	return min(q.need*r.partSize(q, s), r.code.DataSymbols()*r.coder.ShareSize(s.blockLen()))
 }
 
 // files returns the files at some places, whose heads are read a batch at a time.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,9 +74,18 @@ type host struct {
 
 // simulate runs a test under each code, with 24 hosts that hold files of these sizes.
 func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
+	simulateUnder(t, slices.Concat(flatShapes, laneShapes), sizes, test)
+}
+
+var (
+	// flatShapes keep their blocks end to end. Those of the last are padded, and so end inside a leaf.
+	flatShapes = []erasure.Code{{Kind: erasure.ReedSolomon, D: 8}, {Kind: erasure.Regenerating, D: 15}, {Kind: erasure.Regenerating, D: 16}}
+	laneShapes = []erasure.Code{{Kind: erasure.Lanes, D: 16}}
+)
+
+func simulateUnder(t *testing.T, shapes []erasure.Code, sizes []int, test func(*testing.T, *swarm)) {
 	t.Parallel()
-	// The blocks of the last are padded, and so end inside a leaf.
-	for _, shape := range []erasure.Code{{Kind: erasure.ReedSolomon, D: 8}, {Kind: erasure.Regenerating, D: 15}, {Kind: erasure.Regenerating, D: 16}} {
+	for _, shape := range shapes {
 		t.Run(fmt.Sprint(shape.Kind, shape.D), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				code, err := erasure.Code{Kind: shape.Kind, K: 8, N: 24}.WithHelpers(shape.D)
@@ -175,7 +185,7 @@ func (s *swarm) store(size int, spoil func(head *slot.Head, bodies [][]byte)) in
 func reroot(head *slot.Head, bodies [][]byte) {
 	var roots []byte
 	for i, body := range bodies {
-		head.Roots[i] = merkle.Sum(body)
+		head.Roots[i], _ = head.Layout().SlotRoot(body)
 		roots = append(roots, head.Roots[i][:]...)
 	}
 	claim := head.Entry.Append(nil)[:slot.EntrySize-merkle.HashSize]
@@ -183,12 +193,14 @@ func reroot(head *slot.Head, bodies [][]byte) {
 	head.Root = merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
 }
 
-// rot flips a bit in the middle of one block on a shelf, in a leaf that is its own.
+// rot flips a bit in the middle of one block on a shelf, in a leaf that is its own. In a tile it
+// flips one in each symbol, whose leaves other blocks share.
 func (s *swarm) rot(shelf *memShelf, file int, stripe int64) {
 	stored, err := shelf.Slot(s.places[file].Offset)
 	must(s.t, err)
-	_, _, at, length := stored.Entry.Layout().Stripe(stripe)
-	shelf.bytes[stored.BodyAt()+at+int64(length/2)] ^= 1
+	for _, r := range stored.Entry.Layout().BlockRanges(stripe) {
+		shelf.bytes[stored.BodyAt()+r.From+r.Len()/2] ^= 1
+	}
 }
 
 // lose wipes one slot from a shelf.
@@ -400,7 +412,8 @@ func sleep(ctx context.Context, d time.Duration) error {
 // memShelf is a [Shelf] in memory.
 type memShelf struct {
 	index  int
-	broken error // fails every Restore
+	broken error        // fails every Restore
+	read   atomic.Int64 // bytes
 
 	mu    sync.RWMutex
 	bytes []byte
@@ -419,6 +432,7 @@ func (m *memShelf) WriteAt(p []byte, at int64) (int, error) {
 func (m *memShelf) ReadAt(p []byte, at int64) (int, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	m.read.Add(int64(len(p)))
 	return bytes.NewReader(m.bytes).ReadAt(p, at)
 }
 
@@ -434,7 +448,7 @@ func (m *memShelf) Restore(place group.Place, head slot.Head, write func(io.Writ
 	if err := errors.Join(write(&body), m.broken); err != nil {
 		return err
 	}
-	if merkle.Sum(body.Bytes()) != head.Roots[m.index] {
+	if root, _ := head.Layout().SlotRoot(body.Bytes()); root != head.Roots[m.index] {
 		return slot.ErrDamaged
 	}
 	return slot.Write(m, place.Offset, head, m.index, &body)

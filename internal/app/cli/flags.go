@@ -16,10 +16,10 @@ func addDirFlag(cmd *cobra.Command, usage string) *string {
 }
 
 func addSettingsFlags(flags *pflag.FlagSet, s *config.Settings) {
-	flags.StringVar(&s.Code, "code", s.Code, "the erasure code: rs or msr")
+	flags.StringVar(&s.Code, "code", s.Code, "the erasure code: rs, msr or lanes")
 	flags.IntVar(&s.K, "k", s.K, "slots that give a file back")
 	flags.IntVar(&s.N, "n", s.N, "slots of a file in all")
-	flags.IntVar(&s.Helpers, "helpers", s.Helpers, "slots that msr rebuilds one from: more move fewer bytes, while that many survive (default 16 for 8-of-24; at least 2k-1)")
+	flags.IntVar(&s.Helpers, "helpers", s.Helpers, "slots that msr or lanes rebuilds one from: more cost fewer bytes, while that many survive (default 16 for 8-of-24; for msr at least 2k-1, for lanes n less a divisor of n)")
 	flags.Var(&s.Deadline, "deadline", "how soon a lost slot is rebuilt; most timers are a fraction of it")
 	flags.Var(&s.Period, "period", "time between two challenges of a slot (default 2/3 of the deadline)")
 	flags.Var(&s.ShelfSize, "shelf-size", "size at which a group is full (default: the keepers choose)")

@@ -50,7 +50,7 @@ func (p Encoded) Falsify(first int) Encoded {
 	for i := first; i < len(p.bodies); i++ {
 		p.bodies[i] = make([]byte, len(p.bodies[i]))
 		rand.Read(p.bodies[i])
-		p.Roots[i] = merkle.Sum(p.bodies[i])
+		p.Roots[i], _ = p.Layout().SlotRoot(p.bodies[i]) // The length is right.
 		p.Miscoded = p.Size > 0
 	}
 	p.Root = p.root()

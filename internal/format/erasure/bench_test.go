@@ -6,7 +6,7 @@ import (
 )
 
 func eachCode(b *testing.B, bench func(b *testing.B, s stripe, size int)) {
-	for _, c := range []Code{rs(8, 24), msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), rs(16, 48), msr(16, 48, 31)} {
+	for _, c := range []Code{rs(8, 24), msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), rs(16, 48), msr(16, 48, 31), laned(8, 24, 16), laned(12, 32, 24)} {
 		for _, size := range []int{StripeSize, 64 << 10} {
 			b.Run(fmt.Sprintf("%v/%dKiB", c, size>>10), func(b *testing.B) {
 				b.ReportAllocs()
@@ -28,6 +28,16 @@ func BenchmarkEncode(b *testing.B) {
 		b.SetBytes(int64(size))
 		for b.Loop() {
 			check(b, s.Encode(s.blocks, s.data))
+		}
+	})
+}
+
+// BenchmarkIsCodeword counts bytes of the file.
+func BenchmarkIsCodeword(b *testing.B) {
+	eachCode(b, func(b *testing.B, s stripe, size int) {
+		b.SetBytes(int64(size))
+		for b.Loop() {
+			s.Code.IsCodeword(s.blocks)
 		}
 	})
 }

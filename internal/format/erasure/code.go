@@ -27,16 +27,18 @@ const (
 	ReedSolomon Kind = 1
 	// Regenerating rebuilds a block from a small share of each of d blocks.
 	Regenerating Kind = 2
+	// Lanes rebuilds a block by copying one symbol from each of d blocks. It takes more disk than the others.
+	Lanes Kind = 3
 )
 
 // ParseKind is the inverse of [Kind.String].
 func ParseKind(name string) (Kind, error) {
-	for _, kind := range []Kind{ReedSolomon, Regenerating} {
+	for _, kind := range []Kind{ReedSolomon, Regenerating, Lanes} {
 		if name == kind.String() {
 			return kind, nil
 		}
 	}
-	return 0, fmt.Errorf("unknown code %q: choose rs or msr", name)
+	return 0, fmt.Errorf("unknown code %q: choose rs, msr or lanes", name)
 }
 
 // String returns the name that flags and settings use.
@@ -46,6 +48,8 @@ func (k Kind) String() string {
 		return "rs"
 	case Regenerating:
 		return "msr"
+	case Lanes:
+		return "lanes"
 	}
 	return fmt.Sprintf("kind(%d)", uint8(k))
 }
@@ -62,10 +66,14 @@ type Code struct {
 
 // NewCode returns the code of the given kind that turns k blocks into n, with
 // the fewest helpers that the kind allows: k, or 2k-1 if it is regenerating.
+// The lane code takes less disk the more it has, so it gets all but a few.
 func NewCode(kind Kind, k, n int) (Code, error) {
 	c := Code{Kind: kind, K: k, N: n}
-	if kind == Regenerating {
+	switch kind {
+	case Regenerating:
 		return c.WithHelpers(2*k - 1)
+	case Lanes:
+		return c.WithHelpers(usualLanes(k, n))
 	}
 	return c.WithHelpers(k)
 }
@@ -84,8 +92,8 @@ func UsualCode(kind Kind, k, n int) (Code, error) {
 	return c, err
 }
 
-// WithHelpers returns c with d helpers. A rebuild then moves d/(d-k+1) bytes for
-// each that it makes, but needs d slots to have survived to be that cheap.
+// WithHelpers returns c with d helpers. A rebuild needs d slots to have survived
+// to be as cheap as [Code.RepairCost] says.
 func (c Code) WithHelpers(d int) (Code, error) {
 	c.D = d
 	if err := c.validateShape(); err != nil {
@@ -113,8 +121,10 @@ func (c Code) validateShape() error {
 		return fmt.Errorf("code %v: choose k and n with 1 <= k < n <= %d", c, MaxN)
 	case c.Kind == Regenerating:
 		return c.validateRegenerating()
+	case c.Kind == Lanes:
+		return c.validateLanes()
 	case c.Kind != ReedSolomon:
-		return fmt.Errorf("code %v: this version has only rs and msr", c)
+		return fmt.Errorf("code %v: this version has only rs, msr and lanes", c)
 	case c.D != c.K:
 		return fmt.Errorf("code %v: a rebuild reads from k helpers, not %d", c, c.D)
 	}
@@ -136,7 +146,7 @@ func (c Code) validateRegenerating() error {
 
 // String returns the code as people write it.
 func (c Code) String() string {
-	if c.Kind == Regenerating {
+	if c.Kind == Regenerating || c.Kind == Lanes {
 		return fmt.Sprintf("%v %d-of-%d d=%d", c.Kind, c.K, c.N, c.D)
 	}
 	return fmt.Sprintf("%v %d-of-%d", c.Kind, c.K, c.N)
@@ -147,7 +157,12 @@ func (c Code) Stripe() int { return StripeSize }
 
 // Symbols returns the number of equal symbols in a block. A helper's share is
 // as long as one of them.
-func (c Code) Symbols() int { return c.D - c.K + 1 }
+func (c Code) Symbols() int {
+	if c.Kind == Lanes {
+		return c.D
+	}
+	return c.D - c.K + 1
+}
 
 // Block returns the length of a full stripe's blocks.
 func (c Code) Block() int { return c.Symbols() * c.Symbol }
@@ -156,7 +171,12 @@ func (c Code) Block() int { return c.Symbols() * c.Symbol }
 func (c Code) BlockFor(size int) int { return c.Symbols() * c.symbolFor(size) }
 
 // DataSymbols returns the number of symbols that a stripe is cut into.
-func (c Code) DataSymbols() int { return c.K * c.Symbols() }
+func (c Code) DataSymbols() int {
+	if c.Kind == Lanes { // Each two of k blocks have a symbol's worth in common.
+		return c.K*c.D - c.K*(c.K-1)/2
+	}
+	return c.K * c.Symbols()
+}
 
 // Padded returns the length of a stripe that holds size bytes, once zeros have filled its symbols.
 func (c Code) Padded(size int) int { return c.DataSymbols() * c.symbolFor(size) }

@@ -5,7 +5,11 @@ import "testing"
 func TestValidateRefuses(t *testing.T) {
 	for _, c := range []Code{
 		{},
-		{Kind: 3, K: 8, N: 24, D: 8, Symbol: 32 << 10},
+		{Kind: Lanes, K: 8, N: 24, D: 17, Symbol: 2432},
+		{Kind: Lanes, K: 13, N: 24, D: 12, Symbol: 3392},
+		{Kind: Lanes, K: 8, N: 24, D: 24, Symbol: 1600},
+		{Kind: Lanes, K: 8, N: 64, D: 56, Symbol: 640},
+		{Kind: 4, K: 8, N: 24, D: 8, Symbol: 32 << 10},
 		{Kind: ReedSolomon, K: 0, N: 24, D: 0, Symbol: 32 << 10},
 		{Kind: ReedSolomon, K: 8, N: 8, D: 8, Symbol: 32 << 10},
 		{Kind: ReedSolomon, K: 8, N: MaxN + 1, D: 8, Symbol: 32 << 10},
@@ -23,7 +27,7 @@ func TestValidateRefuses(t *testing.T) {
 func TestBlocksHoldTheStripeWithSlightPadding(t *testing.T) {
 	for _, c := range suite {
 		for size := 0; size <= StripeSize; size += 64 {
-			if padding := c.K*c.BlockFor(size) - size; padding < 0 || padding >= c.K*c.Symbols()*symbolAlign {
+			if padding := c.BlockFor(size)/c.Symbols()*c.DataSymbols() - size; padding < 0 || padding >= c.DataSymbols()*symbolAlign {
 				t.Fatalf("%v pads %d bytes with %d", c, size, padding)
 			}
 		}
@@ -34,7 +38,7 @@ func TestBlocksHoldTheStripeWithSlightPadding(t *testing.T) {
 }
 
 func TestKindsAreParsed(t *testing.T) {
-	for name, want := range map[string]Kind{"rs": ReedSolomon, "msr": Regenerating, "RS": 0, "": 0} {
+	for name, want := range map[string]Kind{"rs": ReedSolomon, "msr": Regenerating, "lanes": Lanes, "RS": 0, "": 0} {
 		if got, err := ParseKind(name); got != want || (err == nil) != (want != 0) {
 			t.Errorf("%q: %v, %v", name, got, err)
 		}
@@ -66,7 +70,7 @@ func TestTheRegeneratingCodeWithTheFewestHelpers(t *testing.T) {
 }
 
 func TestTheUsualCodeHasOneMoreHelperOnlyIfItCanSpareOne(t *testing.T) {
-	for _, want := range []Code{msr(8, 24, 16), msr(8, 23, 15), msr(4, 12, 7), msr(16, 48, 31), rs(8, 24)} {
+	for _, want := range []Code{msr(8, 24, 16), msr(8, 23, 15), msr(4, 12, 7), msr(16, 48, 31), rs(8, 24), laned(8, 24, 16), laned(12, 32, 24), laned(2, 6, 3), laned(3, 11, 10)} {
 		if got := must(UsualCode(want.Kind, want.K, want.N)); got != want {
 			t.Errorf("%v, want %v", got, want)
 		}

@@ -37,7 +37,7 @@ type Repairer interface {
 	// ShareSize returns the length of a share of a block of the given length.
 	ShareSize(blockLen int) int
 	// Share writes to dst, of ShareSize bytes, what the holder of block number
-	// helper gives towards rebuilding block number target.
+	// helper gives towards rebuilding block number target. A patch share is [Code.ShareSymbols] times as long.
 	Share(dst, block []byte, helper, target int) error
 	// Regenerate writes block number target to dst, of a block's length, from
 	// the shares of any D other blocks.
@@ -53,7 +53,10 @@ func For(c Code) (Coder, error) {
 		return nil, err
 	}
 	return coders.get(c, func() Coder {
-		if c.Kind == Regenerating {
+		switch c.Kind {
+		case Lanes:
+			return lanes{c}
+		case Regenerating:
 			return systematic{regenerating{c, newProductMatrix(c)}, c}
 		}
 		return systematic{newReedSolomon(c), c}
@@ -105,15 +108,16 @@ func (c Code) checkIndex(index int) error {
 
 // checkShare checks the arguments of [Coder.Share].
 func (c Code) checkShare(dst, block []byte, helper, target int) error {
-	if err := errors.Join(c.checkIndex(helper), c.checkIndex(target)); err != nil {
-		return err
+	symbols := c.ShareSymbols(target)
+	if symbols == 0 || len(dst)%symbols != 0 {
+		return fmt.Errorf("code %v has no share of %d bytes for target %d", c, len(dst), target)
 	}
-	return c.checkShareSize(len(dst), len(block))
+	return errors.Join(c.checkIndex(helper), c.checkShareSize(len(dst)/symbols, len(block)))
 }
 
 // checkRegenerate checks the arguments of [Coder.Regenerate], and returns a
 // copy of shares without the target's own.
-func (c Code) checkRegenerate(dst []byte, shares [][]byte, target int) ([][]byte, error) {
+func (c Code) checkRegenerate(dst []byte, shares [][]byte, target, need int) ([][]byte, error) {
 	if err := c.checkIndex(target); err != nil {
 		return nil, err
 	}
@@ -121,7 +125,7 @@ func (c Code) checkRegenerate(dst []byte, shares [][]byte, target int) ([][]byte
 	if target < len(others) {
 		others[target] = nil
 	}
-	size, err := c.checkParts(others, c.D)
+	size, err := c.checkParts(others, need)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ var suite = []Code{
 	rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(4, 12), rs(10, 30), rs(16, 48), rs(43, 128),
 	msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), msr(8, 24, 23), msr(1, 2, 1), msr(1, 4, 3), msr(2, 4, 3), msr(3, 7, 6),
 	msr(4, 12, 7), msr(10, 50, 19), msr(8, 80, 19), msr(16, 48, 31), msr(32, 128, 63),
+	laned(8, 24, 16), laned(12, 32, 24), laned(20, 48, 40), laned(1, 2, 1), laned(1, 4, 2), laned(2, 4, 2), laned(3, 7, 6), laned(6, 9, 6), laned(5, 12, 10),
 }
 
 // stripe is an encoded stripe of random bytes.

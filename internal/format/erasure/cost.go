@@ -4,9 +4,16 @@ package erasure
 func (c Code) DiskCost() float64 { return float64(c.N*c.Symbols()) / float64(c.DataSymbols()) }
 
 // RepairCost returns the bytes of shares that a rebuild takes for each byte that it makes. With
-// too few helpers it takes k whole blocks instead.
+// too few helpers it takes more: k whole blocks, unless the coder is a [Patcher].
 func (c Code) RepairCost() float64 { return float64(c.D) / float64(c.Symbols()) }
 
 // ReadCost returns the bytes that helpers read from their disks for each byte that a rebuild makes.
-// Each reads a whole block to make its share.
-func (c Code) ReadCost() float64 { return float64(c.D) }
+// Each reads a whole block to make its share, unless the share is a lane. Even then some must, as they stand in
+// for helpers that are gone or slow.
+func (c Code) ReadCost() float64 {
+	const standIns = 0.1 // of the helpers, in a storm
+	if c.Kind == Lanes {
+		return 1 + standIns*float64(c.D)
+	}
+	return float64(c.D)
+}

@@ -55,7 +55,7 @@ func (f *Fingerprinter) Add(run [][]byte) error {
 	products := slices.Repeat(run[:1], fingerprintRounds) // A lone block needs no factor: those of its chunks are new too.
 	if len(run) > 1 {
 		products = w.blocks(fingerprintRounds, len(run[0]))
-		if err := newKernel(f.draw(len(run))).apply(products, run); err != nil {
+		if err := newKernel(f.draw(len(run))).apply(products, run, false); err != nil {
 			return err
 		}
 	}

@@ -36,22 +36,38 @@ type kernel struct {
 
 func newKernel(m matrix) *kernel { return &kernel{matrix: m} }
 
-// apply overwrites out with the matrix times in. All have one length.
-func (k *kernel) apply(out, in [][]byte) error {
-	if len(out)*len(out[0]) < tileWorth {
-		k.applyByTerms(out, in)
-		return nil
+// identity is the kernel that takes each input to the output of the same number.
+var identity = new(kernel)
+
+// apply overwrites out with the matrix times in, or adds that to it. All have one length.
+func (k *kernel) apply(out, in [][]byte, add bool) error {
+	switch {
+	case k == identity:
+		for i := range out {
+			if add {
+				subtle.XORBytes(out[i], out[i], in[i])
+			} else {
+				copy(out[i], in[i])
+			}
+		}
+	case len(out)*len(out[0]) < tileWorth:
+		k.applyByTerms(out, in, add)
+	default:
+		k.once.Do(func() { k.tiles = tilesOf(k.matrix) })
+		return k.applyByTiles(out, in, add)
 	}
-	k.once.Do(func() { k.tiles = tilesOf(k.matrix) })
-	return k.applyByTiles(out, in)
+	return nil
 }
 
-func (k *kernel) applyByTerms(out, in [][]byte) {
+func (k *kernel) applyByTerms(out, in [][]byte, add bool) {
 	var lib reedsolomon.LowLevel
 	for i, row := range k.matrix {
-		lib.GalMulSlice(row[0], in[0], out[i])
-		for j := 1; j < len(row); j++ {
-			lib.GalMulSliceXor(row[j], in[j], out[i])
+		for j, factor := range row {
+			if j == 0 && !add {
+				lib.GalMulSlice(factor, in[j], out[i])
+			} else {
+				lib.GalMulSliceXor(factor, in[j], out[i])
+			}
 		}
 	}
 }
@@ -100,19 +116,19 @@ func newLibrary(m matrix) reedsolomon.Encoder {
 	return lib
 }
 
-func (k *kernel) applyByTiles(out, in [][]byte) error {
+func (k *kernel) applyByTiles(out, in [][]byte, add bool) error {
 	room := tileRooms.Get().(*tileRoom)
 	defer tileRooms.Put(room)
 	for _, t := range k.tiles {
 		sums := out[t.rows.from:t.rows.to]
 		products := sums
-		if t.columns.from > 0 {
+		if add || t.columns.from > 0 {
 			products = room.spare(len(sums), len(sums[0]))
 		}
 		if err := t.lib.Encode(append(append(room.args[:0], in[t.columns.from:t.columns.to]...), products...)); err != nil {
 			return err
 		}
-		if t.columns.from > 0 {
+		if add || t.columns.from > 0 {
 			for i, sum := range sums {
 				subtle.XORBytes(sum, sum, products[i])
 			}

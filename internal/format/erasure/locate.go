@@ -37,7 +37,10 @@ func (c Code) Choices(blocks [][]byte) iter.Seq[[]int] {
 
 // suspects returns lists of the blocks that seem wrong.
 func (c Code) suspects(blocks [][]byte, have []int) [][]int {
-	if c.Kind == Regenerating {
+	switch c.Kind {
+	case Lanes:
+		return lanes{c}.suspects(blocks, have)
+	case Regenerating:
 		return newProductMatrix(c).suspects(blocks, have)
 	}
 	// Block i of the Cauchy code is a polynomial's value at i, divided by i's distances from the data blocks.
@@ -73,7 +76,7 @@ func (pm productMatrix) suspects(blocks [][]byte, have []int) (opinions [][]int)
 		for j, b := range nodes[:inBasis] {
 			f[i][j] = symbols[b]
 		}
-		evaluate.applyByTerms(f[i][inBasis:], symbols)
+		evaluate.applyByTerms(f[i][inBasis:], symbols, false)
 	}
 	sums := newMatrix(len(nodes), size)
 	for j := pm.zeros; j < len(nodes); j++ {
@@ -140,7 +143,7 @@ func syndromesOf(samples []sample, checks int) (syndromes rowSpace) {
 		}
 	}
 	sums, syndrome := newMatrix(checks, len(values[0])), make([]byte, checks)
-	newKernel(parity).applyByTerms(sums, values)
+	newKernel(parity).applyByTerms(sums, values, false)
 	for at := 0; at < len(values[0]) && len(syndromes) < checks; at++ {
 		for j, sum := range sums {
 			syndrome[j] = sum[at]

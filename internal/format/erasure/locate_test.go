@@ -22,6 +22,7 @@ func TestRightBlocksAreFoundAmongWrongOnes(t *testing.T) {
 	}
 	for _, shape := range []Code{
 		{Kind: Regenerating, K: 8, N: 24, D: 16}, {Kind: Regenerating, K: 4, N: 12, D: 7}, {Kind: Regenerating, K: 1, N: 4, D: 1},
+		{Kind: Lanes, K: 8, N: 24, D: 16}, {Kind: Lanes, K: 5, N: 12, D: 10}, {Kind: Lanes, K: 3, N: 6, D: 3}, {Kind: Lanes, K: 1, N: 4, D: 2},
 		{Kind: Regenerating, K: 2, N: 8, D: 6}, {Kind: ReedSolomon, K: 8, N: 24, D: 8}, {Kind: ReedSolomon, K: 1, N: 3, D: 1},
 	} {
 		code, err := shape.WithHelpers(shape.D)

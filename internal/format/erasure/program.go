@@ -16,7 +16,31 @@ type program struct {
 type step struct {
 	kernel  *kernel
 	out, in []ref
+	adds    bool // to what out has, and does not overwrite it
 }
+
+// job is all that a program depends on.
+type job struct {
+	code       Code
+	purpose    purpose
+	have, want blockSet
+	patchers   blockSet // whose patch shares it has
+}
+
+type purpose uint8
+
+const (
+	extend purpose = iota
+	share
+	regenerate
+	encode
+	decode
+	reencode
+)
+
+// programs lets the stripes of a file, or the files of a shelf, share the work
+// of planning. There are far too many subsets of hosts to keep one for each.
+var programs = cache[job, *program]{limit: 64}
 
 // ref names a symbol of a block, or of the temporary ones.
 type ref struct{ block, symbol int16 }
@@ -34,9 +58,24 @@ func symbolsOf(block, count int) []ref {
 	return refs
 }
 
-func (p *program) add(k *kernel, out, in []ref) { p.steps = append(p.steps, step{k, out, in}) }
+func (p *program) add(k *kernel, out, in []ref) { p.steps = append(p.steps, step{k, out, in, false}) }
 
-// workspace is the memory of one run: at most about two stripes.
+// accumulate is [program.add] for a product that is added to what out has.
+func (p *program) accumulate(k *kernel, out, in []ref) {
+	p.steps = append(p.steps, step{k, out, in, true})
+}
+
+// newTemps names some temporary symbols that nothing uses yet.
+func (p *program) newTemps(count int) []ref {
+	refs := make([]ref, count)
+	for i := range refs {
+		refs[i] = symbolOf(temporary, p.temps+i)
+	}
+	p.temps += count
+	return refs
+}
+
+// workspace is the memory of one run: a few stripes at most.
 type workspace struct {
 	temps   []byte
 	symbols [][]byte
@@ -60,7 +99,7 @@ func (p *program) run(blocks [][]byte, size int) error {
 		w.symbols = w.symbols[:0]
 		w.resolve(s.out, blocks, size)
 		w.resolve(s.in, blocks, size)
-		if err := s.kernel.apply(w.symbols[:len(s.out)], w.symbols[len(s.out):]); err != nil {
+		if err := s.kernel.apply(w.symbols[:len(s.out)], w.symbols[len(s.out):], s.adds); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func (rs *reedSolomon) makeParity(blocks [][]byte) error {
 	if _, err := rs.code.checkParts(blocks, rs.code.N); err != nil {
 		return err
 	}
-	return rs.parity.apply(blocks[rs.code.K:], blocks[:rs.code.K])
+	return rs.parity.apply(blocks[rs.code.K:], blocks[:rs.code.K], false)
 }
 
 func (rs *reedSolomon) fillData(blocks [][]byte) error {
@@ -57,7 +57,7 @@ func (rs *reedSolomon) Share(dst, block []byte, helper, target int) error {
 }
 
 func (rs *reedSolomon) Regenerate(dst []byte, shares [][]byte, target int) error {
-	blocks, err := rs.code.checkRegenerate(dst, shares, target)
+	blocks, err := rs.code.checkRegenerate(dst, shares, target, rs.code.D)
 	if err != nil {
 		return err
 	}

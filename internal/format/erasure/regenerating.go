@@ -9,27 +9,8 @@ type regenerating struct {
 	algebra productMatrix
 }
 
-// job is all that a program depends on.
-type job struct {
-	code       Code
-	purpose    purpose
-	have, want blockSet
-}
-
-type purpose uint8
-
-const (
-	extend purpose = iota
-	share
-	regenerate
-)
-
-// programs lets the stripes of a file, or the files of a shelf, share the work
-// of planning. There are far too many subsets of hosts to keep one for each.
-var programs = cache[job, *program]{limit: 64}
-
 func (r regenerating) program(p purpose, have, want blockSet) *program {
-	return programs.get(job{r.code, p, have, want}, func() *program {
+	return programs.get(job{code: r.code, purpose: p, have: have, want: want}, func() *program {
 		switch p {
 		case share:
 			return r.algebra.sharing(want.list()[0])
@@ -103,7 +84,7 @@ func (r regenerating) Share(dst, block []byte, helper, target int) error {
 }
 
 func (r regenerating) Regenerate(dst []byte, shares [][]byte, target int) error {
-	parts, err := r.code.checkRegenerate(dst, shares, target)
+	parts, err := r.code.checkRegenerate(dst, shares, target, r.code.D)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 // Package merkle opens up the tree inside BLAKE3, so that a part of some data
-// can be checked against the plain BLAKE3 of the whole: one cell by a proof, or
-// a range by a stream.
+// can be checked against the plain BLAKE3 of the whole: one cell or some ranges by
+// a proof, or a long range by a stream.
 //
 // The data's size is never taken from a proof. Callers must know it from the
 // same source as the hash.

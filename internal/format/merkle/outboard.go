@@ -115,20 +115,20 @@ func (h *Hasher) Write(p []byte) (int, error) {
 			leaf = h.partial
 		}
 		if len(leaf) == length {
-			if err := h.addLeaf(leaf); err != nil {
+			if err := h.addNode(h.shape.hashLeaf(h.leaves, leaf)); err != nil {
 				return 0, err
 			}
+			h.partial = h.partial[:0]
 		}
 	}
 	h.written += int64(len(p))
 	return len(p), nil
 }
 
-// addLeaf carries a leaf's node upwards through the pages that it completes.
-func (h *Hasher) addLeaf(data []byte) error {
+// addNode carries the next leaf's node upwards through the pages that it completes.
+func (h *Hasher) addNode(node [HashSize]byte) error {
 	leaf := h.leaves
-	node := h.shape.hashLeaf(leaf, data)
-	h.leaves, h.partial = leaf+1, h.partial[:0]
+	h.leaves++
 	for level := range h.pages {
 		page, _ := above(leaf, level)
 		offset, length := h.shape.page(level, page)

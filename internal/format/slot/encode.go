@@ -101,7 +101,7 @@ func borrow(pool *sync.Pool, size int) *[]byte {
 // encoder works out a file's head.
 type encoder struct {
 	head   Head
-	bodies []*merkle.Hasher
+	bodies []BodyHasher
 }
 
 func newEncoder(entry Entry) (*encoder, error) {
@@ -111,10 +111,10 @@ func newEncoder(entry Entry) (*encoder, error) {
 	l, n := entry.Layout(), entry.Code.N
 	e := &encoder{
 		head:   Head{Entry: entry, Roots: make([]Hash, n), Tree: make([]byte, 0, l.tree())},
-		bodies: make([]*merkle.Hasher, n),
+		bodies: make([]BodyHasher, n),
 	}
 	for i := range e.bodies {
-		e.bodies[i] = merkle.NewHasher(l.Body(), nil)
+		e.bodies[i] = l.NewBodyHasher()
 	}
 	return e, nil
 }

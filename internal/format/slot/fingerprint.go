@@ -1,7 +1,6 @@
 package slot
 
 import (
-	"io"
 	"slices"
 	"sync"
 
@@ -54,20 +53,48 @@ var runBuffers sync.Pool
 func (f *Fingerprinter) AddRun(s *Stored, stripe int64, check bool) (next int64, _ error) {
 	l := s.Entry.Layout()
 	next = l.runEnd(stripe)
-	_, _, start, length := l.Stripe(stripe)
+	_, _, _, length := l.Stripe(stripe)
 	buf := borrow(&runBuffers, erasure.FingerprintRun*l.code.Block())
 	defer runBuffers.Put(buf)
-	bytes := (*buf)[:int(next-stripe)*length]
-	run := slices.Collect(slices.Chunk(bytes, length))
+	run, read := (*buf)[:int(next-stripe)*length], s.readUnchecked
 	if check {
-		blocks := s.Blocks(stripe, next)
-		for _, block := range run {
-			if _, err := blocks.Next(block); err != nil {
-				return next, damage(err)
-			}
-		}
-	} else if err := merkle.ReadAt(io.NewSectionReader(prefetched{s}, s.BodyAt(), l.Body()), bytes, start); err != nil {
+		read = s.readChecked
+	}
+	if err := read(run, stripe, next); err != nil {
 		return next, damage(err)
 	}
-	return next, f.sums.Add(run)
+	return next, f.sums.Add(slices.Collect(slices.Chunk(run, length)))
+}
+
+// readChecked fills run with the blocks of the stripes in [from, to), end to end.
+func (s *Stored) readChecked(run []byte, from, to int64) error {
+	for block, err := range s.Blocks(from, to) {
+		if err != nil {
+			return err
+		}
+		run = run[copy(run, block):]
+	}
+	return nil
+}
+
+// A run must lie in one tile.
+const _ = -uint(tileStripes % erasure.FingerprintRun)
+
+// readUnchecked is [Stored.readChecked] without the check.
+func (s *Stored) readUnchecked(run []byte, from, to int64) error {
+	l, body := s.Entry.Layout(), s.bodyTree(prefetched{s}).Data
+	_, _, start, length := l.Stripe(from)
+	if !l.tiled() {
+		return merkle.ReadAt(body, run, start)
+	}
+	symbols, symbol := make([]byte, len(run)/l.code.Symbols()), length/l.code.Symbols()
+	for lane, at := range l.laneRanges(from, to) {
+		if err := merkle.ReadAt(body, symbols, at.From); err != nil {
+			return err
+		}
+		for i := range int(to - from) {
+			copy(run[i*length+lane*symbol:], symbols[i*symbol:][:symbol])
+		}
+	}
+	return nil
 }

@@ -13,7 +13,7 @@ import (
 // batchSizes have an empty file, short last stripes, and more stripes than make one run.
 var batchSizes = []int{1000, 0, (erasure.FingerprintRun+1)*erasure.StripeSize + 70_000, erasure.StripeSize, 1000}
 
-var fingerprintCodes = []erasure.Code{rs(4, 5), msr(4, 8, 7)}
+var fingerprintCodes = []erasure.Code{rs(4, 5), msr(4, 8, 7), laned(4, 9, 6)}
 
 func encodeBatch(code erasure.Code) (files []file) {
 	for _, size := range batchSizes {

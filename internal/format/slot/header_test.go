@@ -12,7 +12,7 @@ import (
 // stretch could begin or end inside a header's tag, it could guess the tag a byte at a time.
 func TestNoCheckedStretchOfASlotCanSplitATag(t *testing.T) {
 	const tagAt = headerSize - sumSize - tagSize
-	for _, code := range []erasure.Code{rs(1, 2), rs(3, 7), rs(8, 24), msr(4, 9, 8), msr(8, 24, 23)} {
+	for _, code := range []erasure.Code{rs(1, 2), rs(3, 7), rs(8, 24), msr(4, 9, 8), msr(8, 24, 23), laned(8, 24, 16)} {
 		for _, size := range []int64{0, 1, 5001, erasure.StripeSize, 3*erasure.StripeSize + 17, 1<<32 + 1} {
 			l := Entry{Size: size, Code: code}.Layout()
 			// Within each part, hashes, cells and blocks are multiples of a hash's length.

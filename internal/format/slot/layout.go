@@ -28,8 +28,8 @@ func (e Entry) Layout() Layout { return Layout{code: e.Code, size: e.Size, signe
 // Stripes returns the number of stripes. An empty file has none.
 func (l Layout) Stripes() int64 { return stripes(l.size) }
 
-// Stripe returns where stripe i lies in the file, and where its block lies in
-// each slot's body.
+// Stripe returns where stripe i lies in the file, and where its block lies among
+// a slot's blocks, end to end. [Layout.BlockRanges] says where it lies in the body.
 func (l Layout) Stripe(i int64) (fileOff int64, fileLen int, bodyOff int64, blockLen int) {
 	fileOff, fileLen = stripe(l.size, i)
 	return fileOff, fileLen, i * int64(l.code.Block()), l.code.BlockFor(fileLen)
@@ -41,7 +41,7 @@ func (l Layout) Body() int64 {
 	return full*int64(l.code.Block()) + int64(l.code.BlockFor(rest))
 }
 
-// BodyRange returns where the blocks of the stripes in [from, to) lie in a body.
+// BodyRange returns where the blocks of the stripes in [from, to) lie among a slot's blocks.
 func (l Layout) BodyRange(from, to int64) (start, end int64) {
 	block := int64(l.code.Block())
 	return min(from*block, l.Body()), min(to*block, l.Body())

@@ -143,12 +143,16 @@ type plainSlot struct {
 	index              byte
 	entry, roots, root []byte
 	tree, body         plainTree
+	stripes            []byte // of each byte of a tiled body
 }
 
 func newPlainSlot(f file, index int) plainSlot {
-	s := plainSlot{index: byte(index), tree: newPlainTree(newPlainTree(f.data).height(8)), body: newPlainTree(f.bodies[index])}
-	for _, body := range f.bodies {
-		s.roots = append(s.roots, plainHash(body)...)
+	s := plainSlot{index: byte(index), tree: newPlainTree(newPlainTree(f.data).height(8))}
+	for i := range f.bodies {
+		body, stripes := f.plainBody(i)
+		if s.roots = append(s.roots, plainHash(body)...); i == index {
+			s.body, s.stripes = newPlainTree(body), stripes
+		}
 	}
 	c := f.Code
 	claim := slices.Concat([]byte{1, byte(c.Kind), byte(c.K), byte(c.N), byte(c.D)},
@@ -185,6 +189,16 @@ func (s plainSlot) proof(seed Seed, offset uint64) []byte {
 	return proof
 }
 
+func (s plainSlot) provedBlocks(f file, from int64) (stream []byte) {
+	if f.Code.Kind != 3 || f.Size <= 256<<10 {
+		return s.body.stream(int(from)*f.Code.Block(), len(s.body.data))
+	}
+	for stripe := from; stripe < f.Layout().Stripes(); stripe++ {
+		stream = append(append(stream, f.block(int(s.index), stripe)...), s.body.rangesProof(len(s.body.heights), 0, s.stripes, byte(stripe))...)
+	}
+	return stream
+}
+
 func matchesThePlainSlot(t *testing.T, f file) {
 	const index, offset = 1, 5 * Align
 	d, plain := f.shelve(t, index), newPlainSlot(f, index)
@@ -199,8 +213,7 @@ func matchesThePlainSlot(t *testing.T, f file) {
 	}
 	from := f.Layout().Stripes() / 2
 	var stream bytes.Buffer
-	err := s.WriteProved(&stream, from, f.Layout().Stripes())
-	if err != nil || !bytes.Equal(stream.Bytes(), plain.body.stream(int(from)*f.Code.Block(), len(plain.body.data))) {
+	if err := s.WriteProved(&stream, from, f.Layout().Stripes()); err != nil || !bytes.Equal(stream.Bytes(), plain.provedBlocks(f, from)) {
 		t.Errorf("the proved blocks differ: %v", err)
 	}
 }

@@ -10,14 +10,24 @@ import (
 )
 
 // WriteProved writes the slot's blocks of the stripes in [from, to), with what
-// ties each to the slot's root. It checks nothing: that is for the reader.
+// ties each to the slot's root. It need not check them: that is for the reader.
 func (s *Stored) WriteProved(w io.Writer, from, to int64) error {
 	l := s.Entry.Layout()
 	if err := l.checkRange(from, to); err != nil {
 		return err
 	}
-	start, end := l.BodyRange(from, to)
-	return s.bodyTree(s.shelf).WriteRange(w, start, end)
+	if !l.tiled() {
+		start, end := l.BodyRange(from, to)
+		return s.bodyTree(s.shelf).WriteRange(w, start, end)
+	}
+	for proved, err := range s.tiledBlocks(from, to, true) {
+		if err != nil {
+			return err
+		} else if _, err := w.Write(proved); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l Layout) checkRange(from, to int64) error {
@@ -30,7 +40,7 @@ func (l Layout) checkRange(from, to int64) error {
 // ProvedReader reads what [Stored.WriteProved] wrote, and yields only blocks
 // that match the slot's root. It thereby shows which host is at fault.
 type ProvedReader struct {
-	body     *merkle.RangeReader
+	fill     func(block []byte, stripe int64) error
 	layout   Layout
 	next, to int64
 	err      error // that ended the stream
@@ -44,8 +54,14 @@ func NewProvedReader(r io.Reader, h Head, index int, from, to int64) *ProvedRead
 	}
 	l := h.Layout()
 	start, _ := l.BodyRange(from, to)
+	body := merkle.NewRangeReader(r, h.Roots[index], l.Body(), start)
 	return &ProvedReader{
-		body:   merkle.NewRangeReader(r, h.Roots[index], l.Body(), start),
+		fill: func(block []byte, stripe int64) error {
+			if l.tiled() {
+				return l.fillFromTile(block, stripe, r, h.Roots[index])
+			}
+			return body.Fill(block)
+		},
 		layout: l,
 		next:   from,
 		to:     to,
@@ -67,12 +83,35 @@ func (r *ProvedReader) Next(buf []byte) ([]byte, error) {
 	r.next++
 	_, _, _, length := r.layout.Stripe(stripe)
 	block := slices.Grow(buf[:0], length)[:length]
-	switch err := r.body.Fill(block); {
-	case errors.Is(err, merkle.ErrMismatch):
-		return nil, fmt.Errorf("block of stripe %d: %w", stripe, ErrDamaged)
-	case err != nil:
-		r.err = fmt.Errorf("read block of stripe %d: %w", stripe, err)
-		return nil, r.err
+	if err := blockError(stripe, r.fill(block, stripe)); errors.Is(err, ErrDamaged) {
+		return nil, err
+	} else if err != nil {
+		r.err = err
+		return nil, err
 	}
 	return block, nil
+}
+
+// fillFromTile reads one block of a tiled body, and then the proof of its symbols.
+func (l Layout) fillFromTile(block []byte, stripe int64, r io.Reader, root Hash) error {
+	ranges := l.BlockRanges(stripe)
+	proof := make([]byte, merkle.RangesProofSize(l.Body(), ranges))
+	for _, part := range [][]byte{block, proof} {
+		if _, err := io.ReadFull(r, part); err != nil {
+			return unexpected(err)
+		}
+	}
+	if !merkle.CheckRanges(root, l.Body(), ranges, block, proof) {
+		return merkle.ErrMismatch
+	}
+	return nil
+}
+
+// MaxBlockProof returns more than a proof adds to a block. In a body that is not tiled that is a few pages
+// of the slot's tree, and the rest of the two leaves in which the block begins and ends.
+func (l Layout) MaxBlockProof() int64 {
+	if l.tiled() {
+		return int64(l.code.Symbols()) * merkle.MaxRangeProofSize
+	}
+	return 64 << 10
 }

@@ -21,7 +21,7 @@ func everyShape(t *testing.T, test func(t *testing.T, f file)) {
 	const stripe = erasure.StripeSize
 	for _, code := range []erasure.Code{
 		rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(10, 30), rs(16, 48), rs(43, 128),
-		msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), msr(16, 48, 31),
+		msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), msr(16, 48, 31), laned(8, 24, 16), laned(12, 32, 24), laned(1, 2, 1),
 	} {
 		for _, size := range []int{0, 1, 513, 8 << 10, 64 << 10, 128<<10 + 1, stripe - 1, stripe, stripe + 1, 3 * stripe, 9*stripe + 777} {
 			t.Run(fmt.Sprintf("%v/%d", code, size), func(t *testing.T) { test(t, encode(code, randomBytes(size))) })
@@ -34,8 +34,8 @@ func TestHashesAreThoseOfAnotherBLAKE3(t *testing.T) {
 		if f.CID != blake3.Sum256(f.data) {
 			t.Error("the content ID is not the file's BLAKE3")
 		}
-		for i, body := range f.bodies {
-			if f.Roots[i] != blake3.Sum256(body) || int64(len(body)) != f.Layout().Body() {
+		for i := range f.bodies {
+			if body, _ := f.plainBody(i); f.Roots[i] != blake3.Sum256(body) || int64(len(body)) != f.Layout().Body() {
 				t.Errorf("slot %d: root or length is not that of its %d bytes", i, len(body))
 			}
 		}
@@ -53,7 +53,7 @@ func TestStoredSlotGivesBackWhatWasWritten(t *testing.T) {
 		if s.Entry != f.Entry || s.Index != index {
 			t.Errorf("opened as slot %d of %+v", s.Index, s.Entry)
 		}
-		if !bytes.Equal(must(s.Head()).Encode(), f.Encode()) || !bytes.Equal(must(io.ReadAll(s.Body())), f.bodies[index]) {
+		if body, _ := f.plainBody(index); !bytes.Equal(must(s.Head()).Encode(), f.Encode()) || !bytes.Equal(must(io.ReadAll(s.Body())), body) {
 			t.Error("head or body changed")
 		}
 		if err := s.Verify(); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
-// Writer lays a slot out on a shelf as its body arrives. Until Close succeeds
+// Writer lays a slot out on a shelf as its blocks arrive. Until Close succeeds
 // there is no new header, so [Open] does not find a slot there. Syncing is up to
 // the caller; as a disk may reorder writes, only [Stored.Verify] can vouch for a
 // slot that was not synced before a crash.
@@ -17,8 +17,7 @@ type Writer struct {
 	at     int64
 	head   Head
 	header header
-	body   *io.OffsetWriter
-	hasher *merkle.Hasher
+	body   BodyHasher
 	err    error // the first; a writer that has failed never writes a header
 }
 
@@ -39,16 +38,12 @@ func (k Key) NewWriter(w io.WriterAt, at int64, h Head, index int) (*Writer, err
 		at:     at,
 		head:   h,
 		header: header,
-		body:   io.NewOffsetWriter(w, at+l.bodyAt()),
-		hasher: merkle.NewHasher(l.Body(), io.NewOffsetWriter(w, at+l.bodyOutboardAt())),
+		body:   l.newBodyWriter(io.NewOffsetWriter(w, at+l.bodyAt()), io.NewOffsetWriter(w, at+l.bodyOutboardAt())),
 	}, nil
 }
 
-// Write takes the next bytes of the body. They are checked only by Close.
+// Write takes the next bytes of the slot's blocks. They are checked only by Close.
 func (w *Writer) Write(p []byte) (n int, err error) {
-	if w.err == nil {
-		_, w.err = w.hasher.Write(p) // First, as it refuses bytes beyond the body.
-	}
 	if w.err == nil {
 		n, w.err = w.body.Write(p)
 	}
@@ -67,7 +62,7 @@ func (w *Writer) Close() error {
 var zeros [Align]byte
 
 func (w *Writer) complete() error {
-	root, err := w.hasher.Sum()
+	root, err := w.body.Sum()
 	if err != nil {
 		return fmt.Errorf("body: %w", err)
 	}
@@ -75,7 +70,7 @@ func (w *Writer) complete() error {
 		return fmt.Errorf("body: %w", ErrDamaged)
 	}
 	l := w.head.Layout()
-	if _, err := w.body.Write(zeros[:l.Span()-l.bodyAt()-l.Body()]); err != nil {
+	if _, err := w.shelf.WriteAt(zeros[:l.Span()-l.bodyAt()-l.Body()], w.at+l.bodyAt()+l.Body()); err != nil {
 		return err
 	}
 	treeOutboard := io.NewOffsetWriter(w.shelf, w.at+l.treeOutboardAt())
@@ -102,7 +97,7 @@ func Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 // Write is a [Writer] fed with the next [Layout.Body] bytes of body. A small slot
 // is laid out in memory, which turns five writes into two.
 func (k Key) Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
-	if h.Validate() != nil || h.Layout().Span() > copySize {
+	if h.Validate() != nil || h.Layout().Span() > copySize || h.Layout().tiled() {
 		return k.write(w, at, h, index, body)
 	}
 	buf := borrow(&copyBuffers, copySize)
