@@ -92,7 +92,7 @@ func TestEachMissingHelperCostsKSymbolsAndNoBlock(t *testing.T) {
 		for _, helpers := range []int{15, 12, 8} {
 			s.forget()
 			s.leave(helpers)
-			r, least := s.rebuild(0), float64(helpers+(s.code.D-helpers)*s.code.K)/float64(s.code.D)
+			r, least := s.rebuild(0), s.code.RepairCostWith(helpers)
 			if s.wantGaps(r, nil, nil); r.ratio > 1.03*least {
 				t.Errorf("with %d helpers, moved %.2f bytes a byte, where %.2f is the least", helpers, r.ratio, least)
 			}

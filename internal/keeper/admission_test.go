@@ -12,7 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -78,7 +78,7 @@ func (op byHand) beginStore(size int) (finish func()) {
 // lateForecast returns an error if a storm would not heal in time.
 func (s *swarm) lateForecast() error {
 	time.Sleep(2 * s.deadline.Beat())
-	if r := s.anyStatus(); r.StormHeal > planner.UnderWayShare*r.Deadline {
+	if r := s.anyStatus(); r.StormHeal > forecast.UnderWayShare*r.Deadline {
 		return fmt.Errorf("the swarm has taken %d bytes, and a storm would heal in %.0f s of %.0f", r.Bytes, r.StormHeal, r.Deadline)
 	}
 	return nil

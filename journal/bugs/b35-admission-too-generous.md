@@ -9,7 +9,7 @@ With 5% of the hosts lost at once, a swarm that was still taking stores healed i
 The forecast supposed that the hosts leave over a third of the deadline, and took that third off. Stores were admitted until it reached the whole deadline.
 
 ## Fix
-The forecast is for a loss that comes all at once, and stores are admitted up to 0.85 of the deadline (`planner/forecast.go`). Without the third, forecasts of 0.85, 0.87 and 1.12
+The forecast is for a loss that comes all at once, and stores are admitted up to 0.85 of the deadline (`keeper/forecast/forecast.go`). Without the third, forecasts of 0.85, 0.87 and 1.12
 were met by storms of 0.83 to 0.87, 0.91 and 1.14. `status` also says so when the forecast is past the deadline, as after many hosts have left.
 
 ## Cost

@@ -8,7 +8,7 @@ At aa941aa the last slot was back after 1.02, 0.99 and 1.01 of the deadline, so 
 No fetch failed, and no honest host lost a slot. [The figures](../../docs/results.md#at-the-limit-of-admission).
 
 ## Cause
-Repair has become slower since f0f747d, and the forecast's allowance (`inefficiency` in `planner/forecast.go`) was measured before that.
+Repair has become slower since f0f747d, and the forecast's allowance (`inefficiency` in `keeper/forecast/forecast.go`) was measured before that.
 It now moves 2.36 bytes for each one lost, where it moved 2.16, and uses 0.58 of the hosts' uploads, where it used 0.63. Which fixes cost that was not traced. The extra rebuilds of B31 and B34 are the first to look at.
 
 ## What was tried

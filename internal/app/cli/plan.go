@@ -12,7 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/plan"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 func newPlan() *cobra.Command {
@@ -73,7 +73,7 @@ func describePlan(n plan.Network, f plan.Figures) string {
 		row("room\tstores are admitted up to %s", size(float64(f.MostBytes)))
 	} else {
 		row("too much\tover %.0f%% of the deadline of %v, so stores are refused from %s on; add hosts, or faster links or disks",
-			100*planner.AdmitShare, unit.Duration(n.Deadline), size(float64(f.MostBytes)))
+			100*forecast.AdmitShare, unit.Duration(n.Deadline), size(float64(f.MostBytes)))
 	}
 	row("any loss in a year\t%s, from churn and %g storms", odds(f.YearlyLoss), n.Storms)
 	row("\nGONE AT ONCE\tANY FILE IS LOST\tA GIVEN FILE IS LOST")

@@ -3,8 +3,8 @@ package plan
 import (
 	"math"
 
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
 // A swarm is stood for by hosts of so many links, each at so many ages.
@@ -32,7 +32,7 @@ func (n Network) usable(groups int64) float64 {
 			many = d.draws
 		}
 	}
-	return float64(planner.Uploads(n.Code, d.aged())) / (links * ages * average)
+	return float64(forecast.Uploads(n.Code, d.aged())) / (links * ages * average)
 }
 
 // links returns rates that are evenly spaced in doublings, from slow to fast.
@@ -66,7 +66,7 @@ func (d deal) gain(weight float64) float64 {
 
 // aged follows a host of each link through its life, and returns it as it was at
 // each age. Its disk never fills, which is the worse case.
-func (d deal) aged() (hosts []planner.Helper) {
+func (d deal) aged() (hosts []forecast.Helper) {
 	const step = 1.0 / 64 // of a mean stay
 	means := make([]placement.Means, len(d.ups))
 	for i, up := range d.ups {
@@ -81,13 +81,13 @@ func (d deal) aged() (hosts []planner.Helper) {
 			for next := -math.Log(1 - (float64(i)+0.5)/ages); age < next; age = min(age+step, next) {
 				m.Shelves += int(min(step, next-age) * average * d.gain(placement.Weigh(m, typical)))
 			}
-			hosts = append(hosts, planner.Helper{Up: m.Up, Shelves: m.Shelves, Weight: placement.Weigh(m, typical)})
+			hosts = append(hosts, forecast.Helper{Up: m.Up, Shelves: m.Shelves, Weight: placement.Weigh(m, typical)})
 		}
 	}
 	return hosts
 }
 
-func shelvesOf(hosts []planner.Helper) (total int64) {
+func shelvesOf(hosts []forecast.Helper) (total int64) {
 	for _, h := range hosts {
 		total += int64(h.Shelves)
 	}

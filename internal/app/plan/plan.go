@@ -13,8 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
 const (
@@ -79,7 +79,7 @@ func (n Network) validate() error {
 		return errors.New("the spread of links is between 0 and 4 doublings")
 	case n.file().Validate() != nil:
 		return n.file().Validate()
-	case slots*float64(n.file().Layout().Span()) > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
+	case slots*float64(n.file().Layout().Span())*n.Code.ReadCost() > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
 		return errors.New("that network is too large to reckon with")
 	}
 	return nil
@@ -95,15 +95,15 @@ func (n Network) Figures() (Figures, error) {
 	f.HostBytes, f.Groups = n.hostBytes(f.Files), n.groups(f.Files)
 	f.Usable = n.usable(f.Groups)
 
-	heal := planner.Forecast(n.Network, held)
-	f.StormHeal, f.Admitted = heal.Seconds(), planner.Admits(n.Network, held)
+	heal := forecast.HealTime(n.Network, held)
+	f.StormHeal, f.Admitted = heal.Seconds(), forecast.Admits(n.Network, held)
 
 	f.Proofs = float64(held.Slots) / n.ProofPeriod().Seconds()
 	f.Keepers = max(leastKeepers, 1+int(math.Ceil(f.Proofs/proofsPerKeeper))) // and one to lose
 	proofTraffic := f.Proofs * float64(slot.ProofSize(n.file()))
 	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
 	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
-	f.RepairBytes = float64(f.HostBytes) * n.Churn * month / day * planner.Cost(n.Code)
+	f.RepairBytes = float64(f.HostBytes) * n.Churn * month / day * n.Code.RepairCost()
 
 	for _, share := range []float64{0.05, 0.10, 0.15, 0.20, 0.30, 0.40} {
 		f.AtOnce = append(f.AtOnce, n.atOnce(share, f.Groups))
@@ -117,16 +117,16 @@ func (n Network) Figures() (Figures, error) {
 
 func (n Network) file() slot.Entry { return slot.Entry{Code: n.Code, Size: n.FileSize} }
 
-func (n Network) holdings(files int64) planner.Holdings {
+func (n Network) holdings(files int64) forecast.Holdings {
 	slots, hosts := files*int64(n.Code.N), int64(n.Hosts)
 	links := int64(n.usable(n.groups(files)) * float64(hosts*n.Link))
-	return planner.Holdings{Bytes: slots * n.file().Layout().Span(), Slots: slots, Links: links, Disks: hosts * n.Disk}
+	return forecast.Holdings{Stored: forecast.Stored{}.Plus(n.Code, slots, slots*n.file().Layout().Span()), Links: links, Disks: hosts * n.Disk}
 }
 
 // mostFiles returns how many files the keepers would admit.
 func (n Network) mostFiles() int64 {
-	limit := min(math.MaxInt, most/int64(n.Code.N)/n.file().Layout().Span())
-	return int64(sort.Search(int(limit), func(files int) bool { return !planner.Admits(n.Network, n.holdings(int64(files)+1)) }))
+	limit := min(math.MaxInt, most/int64(math.Ceil(n.Code.ReadCost()))/int64(n.Code.N)/n.file().Layout().Span())
+	return int64(sort.Search(int(limit), func(files int) bool { return !forecast.Admits(n.Network, n.holdings(int64(files)+1)) }))
 }
 
 func (n Network) hostBytes(files int64) int64 {
@@ -134,7 +134,7 @@ func (n Network) hostBytes(files int64) int64 {
 }
 
 func (n Network) groups(files int64) int64 {
-	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(n.hostBytes(files), n.Link, planner.Cost(n.Code), n.Deadline.Move()))
+	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(n.hostBytes(files), n.Link, n.Code.RepairCost(), n.Deadline.Move()))
 	each := min(group.MaxFiles, 1+(shelf-1)/n.file().Layout().Span())
 	return 1 + (files-1)/each
 }

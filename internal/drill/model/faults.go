@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 // vice is what a host does when it is asked for a shelf that it has dropped.
@@ -182,15 +182,15 @@ func (w *world) reviewStorm() {
 
 // forecast returns the heal time that keepers would now admit stores by.
 func (w *world) forecast() time.Duration {
-	var helpers []planner.Helper
+	var helpers []forecast.Helper
 	for _, h := range w.hosts {
 		if h != nil && h.standing == good {
-			helpers = append(helpers, planner.Helper{Up: h.rate, Shelves: h.held, Weight: w.swarm.Hosts[h.num].Weight})
+			helpers = append(helpers, forecast.Helper{Up: h.rate, Shelves: h.held, Weight: w.swarm.Hosts[h.num].Weight})
 		}
 	}
 	shelves := int64(w.Groups * w.Code.N)
-	return planner.Forecast(settings.Network{Code: w.Code, Deadline: w.deadline}, planner.Holdings{
-		Bytes: shelves * int64(w.ShelfSize), Slots: shelves * int64(w.Files),
-		Links: planner.Uploads(w.Code, helpers), Disks: math.MaxInt64,
+	return forecast.HealTime(settings.Network{Code: w.Code, Deadline: w.deadline}, forecast.Holdings{
+		Stored: forecast.Stored{}.Plus(w.Code, shelves*int64(w.Files), shelves*int64(w.ShelfSize)),
+		Links:  forecast.Uploads(w.Code, helpers), Disks: math.MaxInt64,
 	})
 }

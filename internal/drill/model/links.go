@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
 // link is a host's line, as a fluid: no packets, no round trips, no disk.
@@ -65,7 +64,7 @@ func (w *world) stop(r *rebuild) {
 // start on within a third of a move's time.
 func (w *world) spare(num group.HostNum) int {
 	l := &w.links[num]
-	left := float64(w.hosts[num].rate)*(w.deadline.Move()/3).Seconds()/planner.Cost(w.Code) - l.owed
+	left := float64(w.hosts[num].rate)*(w.deadline.Move()/3).Seconds()/w.Code.RepairCost() - l.owed
 	if left < 0 {
 		return 0
 	}
@@ -102,7 +101,10 @@ func (w *world) advance(r *rebuild) {
 	}
 	d, share := w.Code.D, 1/float64(w.Code.Symbols())
 	if inReach < d {
-		d, share = w.Code.K, 1
+		if d = w.Code.K; w.Code.MaxPatch() > 0 {
+			d = max(d, inReach)
+		}
+		share = w.Code.RepairCostWith(inReach) / float64(d)
 	}
 	to := &w.links[r.builder]
 	each, offered := level(offers, d, min(r.owed*share, to.down.offer()/float64(d)))

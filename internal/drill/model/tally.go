@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ type usage struct {
 // usage adds proofs, which are reckoned and not carried, to what the link counted.
 func (w *world) usage(h *host) usage {
 	w.hold(h, 0)
-	file := slot.Entry{Code: w.Code, Size: int64(w.ShelfSize) * int64(w.Code.DataSymbols()) / int64(w.Code.Symbols()) / int64(w.Files)}
+	file := slot.Entry{Code: w.Code, Size: int64(math.Round(float64(w.ShelfSize)*float64(w.Code.N)/w.Code.DiskCost())) / int64(w.Files)}
 	proofs := h.slotTime * float64(w.Files) / settings.Network{Deadline: w.deadline}.ProofPeriod().Seconds()
 	u := usage{sent: w.links[h.num].sent + proofs*float64(slot.ProofSize(file)), received: w.links[h.num].received, stay: w.now - h.joined}
 	if h.left {

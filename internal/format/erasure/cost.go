@@ -3,9 +3,18 @@ package erasure
 // DiskCost returns the bytes of all n slots for each byte of a file, without padding.
 func (c Code) DiskCost() float64 { return float64(c.N*c.Symbols()) / float64(c.DataSymbols()) }
 
-// RepairCost returns the bytes of shares that a rebuild takes for each byte that it makes. With
-// too few helpers it takes more: k whole blocks, unless the coder is a [Patcher].
-func (c Code) RepairCost() float64 { return float64(c.D) / float64(c.Symbols()) }
+// RepairCost returns the bytes of shares that a rebuild takes for each byte that it makes.
+func (c Code) RepairCost() float64 { return c.RepairCostWith(c.D) }
+
+// RepairCostWith is [Code.RepairCost] when only so many slots can help. With fewer than d, a rebuild
+// takes patch shares if the code has them, and else k whole blocks.
+func (c Code) RepairCostWith(helpers int) float64 {
+	missing := c.D - min(max(helpers, c.K), c.D)
+	if missing > c.MaxPatch() {
+		return float64(c.K)
+	}
+	return float64(c.D-missing+missing*c.K) / float64(c.Symbols())
+}
 
 // ReadCost returns the bytes that helpers read from their disks for each byte that a rebuild makes.
 // Each reads a whole block to make its share, unless the share is a lane. Even then some must, as they stand in

@@ -104,9 +104,9 @@ func TestWrongRowsThatDifferByALowDegreeAreFound(t *testing.T) {
 }
 
 func TestWhatEachCodeCosts(t *testing.T) {
-	for c, want := range map[Code][2]float64{rs(8, 24): {3, 8}, msr(8, 24, 16): {3, 16.0 / 9}, laned(8, 24, 16): {3.84, 1}} {
-		if got := [2]float64{c.DiskCost(), c.RepairCost()}; got != want {
-			t.Errorf("%v: disk and repair cost %v, want %v", c, got, want)
+	for c, want := range map[Code][3]float64{rs(8, 24): {3, 8, 8}, msr(8, 24, 16): {3, 16.0 / 9, 8}, laned(8, 24, 16): {3.84, 1, 23.0 / 16}} {
+		if got := [3]float64{c.DiskCost(), c.RepairCost(), c.RepairCostWith(15)}; got != want {
+			t.Errorf("%v: disk, a repair, and one with 15 helpers cost %v, want %v", c, got, want)
 		}
 	}
 }

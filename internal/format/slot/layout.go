@@ -53,12 +53,6 @@ func (l Layout) Head() int64 { return EntrySize + l.roots() + l.tree() }
 // Span returns the bytes that a slot takes on a shelf, a multiple of [Align].
 func (l Layout) Span() int64 { return (l.bodyAt() + l.Body() + Align - 1) / Align * Align }
 
-// Charge returns the bytes that the file counts for against a quota: what its slots take on their
-// shelves, without the code's redundancy.
-func (l Layout) Charge() int64 {
-	return l.Span() * int64(l.code.DataSymbols()) / int64(l.code.Symbols())
-}
-
 // BodyAt returns where the body starts within that span.
 func (l Layout) BodyAt() int64 { return l.bodyAt() }
 

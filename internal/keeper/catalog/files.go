@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 // Find returns every place where a file has been committed, as far as this
@@ -120,11 +121,11 @@ func (c *Catalog) addToIndex(id group.ID, list group.List) error {
 
 // Totals sums up the swarm.
 type Totals struct {
-	Files     int64
-	Bytes     int64 // of the files, before redundancy
-	Groups    int64 // that have seats
-	Seats     int64 // that are held, in groups that have files
-	SlotBytes int64 // that slots take on all shelves together, committed or only kept
+	Files  int64
+	Bytes  int64           // of the files, before redundancy
+	Groups int64           // that have seats
+	Seats  int64           // that are held, in groups that have files
+	Stored forecast.Stored // its bytes include those of slots that were never committed, and are only kept
 
 	MiscodedSlots int64 // that have been written off
 }
@@ -139,7 +140,7 @@ func (c *Catalog) Totals() Totals {
 			t.Files += int64(len(list))
 			t.Seats += int64(rec.Code.N)
 			t.Bytes += c.state.entries.bytes[id]
-			t.SlotBytes += c.state.entries.spans[id] * int64(rec.Code.N)
+			t.Stored = t.Stored.Plus(rec.Code, int64(len(list)*rec.Code.N), c.state.entries.spans[id]*int64(rec.Code.N))
 		}
 	}
 	return t
@@ -149,7 +150,7 @@ func (c *Catalog) Totals() Totals {
 func (t *Totals) count(rec *group.Record, sign int64) {
 	if len(rec.Seats) > 0 {
 		t.Groups += sign
-		t.SlotBytes += sign * rec.Uncommitted
+		t.Stored = t.Stored.Plus(rec.Code, 0, sign*rec.Uncommitted)
 	}
 	for _, w := range rec.WriteOffs {
 		t.MiscodedSlots += sign * int64(w.Slots.Count())
@@ -161,5 +162,5 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 	}
 	t.Files += sign * int64(rec.Contents.Files)
 	t.Bytes += sign * rec.Contents.Bytes
-	t.SlotBytes += sign * rec.Contents.Span * int64(rec.Code.N)
+	t.Stored = t.Stored.Plus(rec.Code, sign*int64(rec.Contents.Files*rec.Code.N), sign*rec.Contents.Span*int64(rec.Code.N))
 }

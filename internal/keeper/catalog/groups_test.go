@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
@@ -36,7 +37,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 	check := func() {
 		t.Helper()
 		b.sync()
-		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, Seats: 3, SlotBytes: 3 * list[99].End()}
+		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, Seats: 3, Stored: forecast.Stored{}.Plus(rec.Code, 300, 3*list[99].End())}
 		for _, k := range []*keeper{a, b} {
 			k.wantFiles(rec.ID, list)
 			if k.Totals() != want || k.Usage(operator.ID) != 100*fileCost || len(k.MissingLists()) > 0 {
@@ -409,11 +410,11 @@ func TestGapsBetweenFilesAreNotCountedAsHeld(t *testing.T) {
 	list[1].Offset = 1 << 30 // after places that were given back
 	a.commit(rec, list)
 	want := int64(code.N) * 2 * slot.Align
-	if got := a.Totals().SlotBytes; got != want {
+	if got := a.Totals().Stored.Bytes; got != want {
 		t.Errorf("the open group counts as %d bytes, and its slots take %d", got, want)
 	}
 	a.markIndexed(rec.ID)
-	if got := a.Totals().SlotBytes; got != want {
+	if got := a.Totals().Stored.Bytes; got != want {
 		t.Errorf("the sealed group counts as %d bytes, and its slots take %d", got, want)
 	}
 }
@@ -433,7 +434,7 @@ func TestUncommittedSlotsAreChargedAndCounted(t *testing.T) {
 	a.commit(rec, files(1))
 	a.markIndexed(rec.ID)
 	must(t, a.ChargeUncommitted(t.Context(), rec.ID, map[identity.ID]int64{operator.ID: fileCost}, 3*slot.Align))
-	if used, held := a.Usage(operator.ID), a.Totals().SlotBytes; used != 2*fileCost || held != 6*slot.Align {
+	if used, held := a.Usage(operator.ID), a.Totals().Stored.Bytes; used != 2*fileCost || held != 6*slot.Align {
 		t.Errorf("after a file and the three slots of another, usage is %d and the hosts hold %d", used, held)
 	}
 }

@@ -12,9 +12,11 @@ import (
 )
 
 // Cost returns what a file counts against a quota: all that its n slots take on
-// the hosts, divided by the code's redundancy of n/k. For a large file that is
+// the hosts, divided by the code's [erasure.Code.DiskCost]. For a large file that is
 // about its size. A small one counts with its padding, 32 KiB at least at 8 of 24.
-func Cost(e slot.Entry) int64 { return e.Layout().Span() * int64(e.Code.K) }
+func Cost(e slot.Entry) int64 {
+	return e.Layout().Span() * int64(e.Code.DataSymbols()) / int64(e.Code.Symbols())
+}
 
 // Usage returns all that an operator has been charged.
 func (c *Catalog) Usage(operator identity.ID) int64 {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -16,9 +16,9 @@ func (s *Service) Admit(v *view.View, span int64) error {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: LagWarning(v.ProofLag)}
 	}
 	network := s.Settings
-	if after := v.Holdings.With(network.Code, span); !planner.Admits(network, after) {
+	if after := v.Holdings.With(network.Code, span); !forecast.Admits(network, after) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
-			planner.Forecast(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
+			forecast.HealTime(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
 	}
 	if !v.Room.Admits(span * int64(network.Code.N)) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: the room that its hosts have left is kept for repairs; it needs more hosts or space"}
@@ -49,10 +49,9 @@ func (s *Service) admitTicket(v *view.View, t *ticket) error {
 	}
 	// The view may lack the latest commits. A store is committed before it leaves the table, so one of the two shows it.
 	network, held, keepers := s.Settings, v.Holdings, float64(max(1, len(v.Working)))
-	totals := s.Catalog.Totals()
-	held.Bytes, held.Slots = totals.SlotBytes, totals.Files*int64(network.Code.N)
-	if !planner.Admits(network, own.onTopOf(held, network.Code, keepers/operatorShare)) ||
-		!planner.HealsWithin(planner.UnderWayShare, network, all.onTopOf(held, network.Code, keepers)) {
+	held.Stored = s.Catalog.Totals().Stored
+	if !forecast.Admits(network, own.onTopOf(held, network.Code, keepers/operatorShare)) ||
+		!forecast.HealsWithin(forecast.UnderWayShare, network, all.onTopOf(held, network.Code, keepers)) {
 		t.admitted = 0
 		return s.busy("the swarm is nearly full: the stores that are under way may take all that it could heal in time")
 	}
@@ -70,10 +69,9 @@ func (u *underWay) add(t *ticket) {
 
 // onTopOf returns some holdings with these stores, counted several times: a keeper does not know the others' tickets, so it
 // takes each to have as much under way. But its largest counts once, or a file that fits could be refused for ever.
-func (u underWay) onTopOf(h planner.Holdings, code erasure.Code, times float64) planner.Holdings {
+func (u underWay) onTopOf(h forecast.Holdings, code erasure.Code, times float64) forecast.Holdings {
 	count := func(all, once int64) int64 { return int64(code.N) * (once + int64(times*float64(all-once))) }
-	h.Bytes += count(u.span, u.largest)
-	h.Slots += count(u.files, u.files/max(1, u.tickets))
+	h.Stored = h.Plus(code, count(u.files, u.files/max(1, u.tickets)), count(u.span, u.largest))
 	return h
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -153,7 +152,7 @@ func (s *Service) ShelfSize(v *view.View) int64 {
 	if size := s.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	return placement.ShelfSize(v.HeldByEach(), v.Link, planner.Cost(s.Settings.Code), s.Deadline.Move())
+	return placement.ShelfSize(v.HeldByEach(), v.Link, s.Settings.Code.RepairCost(), s.Deadline.Move())
 }
 
 // placeInOpenGroup places t in the best open group whose hosts are no worse than given, if

@@ -11,9 +11,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -263,12 +263,8 @@ func (t *hostTable) now() (_ judge.Time, blind bool) {
 	return t.clock.Now(), t.blind
 }
 
-func (s *Service) holdings(v *view.View) planner.Holdings {
-	totals := s.Catalog.Totals()
-	return planner.Holdings{
-		Bytes: totals.SlotBytes, Slots: totals.Files * int64(s.Settings.Code.N),
-		Links: v.Capacity.Links, Disks: v.Capacity.Disks,
-	}
+func (s *Service) holdings(v *view.View) forecast.Holdings {
+	return forecast.Holdings{Stored: s.Catalog.Totals().Stored, Links: v.Capacity.Links, Disks: v.Capacity.Disks}
 }
 
 // countUnfilled finds the shelves that must not lower their hosts' weights, lest an

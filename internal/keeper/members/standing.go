@@ -167,5 +167,5 @@ func (s *Service) ShareHeldBy(num group.HostNum) judge.Share {
 			held += s.ContentsOf(rec).Span
 		}
 	}
-	return judge.ShareOf(held, s.Catalog.Totals().SlotBytes)
+	return judge.ShareOf(held, s.Catalog.Totals().Stored.Bytes)
 }

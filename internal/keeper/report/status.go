@@ -11,9 +11,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -94,7 +94,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.countWriteOffs(&r)
 	s.reportTrash(v, &r)
 	s.reportWithheld(v, &r)
-	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), planner.Forecast(s.Settings, v.Holdings).Seconds()
+	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), forecast.HealTime(s.Settings, v.Holdings).Seconds()
 	if r.ProofLag = v.ProofLag.Seconds(); s.load.Behind(v.ProofLag) {
 		r.Storing, r.Warnings = false, append(r.Warnings, intake.LagWarning(v.ProofLag))
 	} else if err := s.intake.Admit(v, slot.Align); err != nil && r.Storing {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
 // What stands in for a figure that a host has not given, in bytes a second.
@@ -47,14 +47,14 @@ func (v *View) countSeats(code erasure.Code) (all, ofGuests, surplus int64) {
 // capacityOf returns the capacity of the members, with or without the guests.
 func (v *View) capacityOf(code erasure.Code, guests bool) Capacity {
 	var holders, others Capacity // their downloads and disks
-	helpers := make([]planner.Helper, 0, len(v.Hosts))
+	helpers := make([]forecast.Helper, 0, len(v.Hosts))
 	// A host's own figure counts for at most a few typical hosts, since a false one would let in
 	// files that the swarm could not heal.
 	most := 4 * cmp.Or(v.Link, AssumedLink)
 	for h := range v.All() {
 		if h.Record.Standing == api.Good && (guests || !h.Guest) {
 			up := min(most, cmp.Or(h.Status.Up, v.Link, AssumedLink))
-			helpers = append(helpers, planner.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
+			helpers = append(helpers, forecast.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
 			sum := &holders
 			if h.Shelves == 0 {
 				sum = &others
@@ -67,5 +67,5 @@ func (v *View) capacityOf(code erasure.Code, guests bool) Capacity {
 	if holders.Links > 0 {
 		others = Capacity{min(others.Links, holders.Links/100), min(others.Disks, holders.Disks/100)}
 	}
-	return Capacity{min(planner.Uploads(code, helpers), holders.Links+others.Links), holders.Disks + others.Disks}
+	return Capacity{min(forecast.Uploads(code, helpers), holders.Links+others.Links), holders.Disks + others.Disks}
 }

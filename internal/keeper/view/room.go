@@ -5,7 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 // roomMargin is how many times a loss the room that is kept for it must be. The lost hosts' own room
@@ -46,7 +46,7 @@ func (v *View) MeasureRoom(code erasure.Code) (r Room) {
 		}
 	}
 	if members > code.N {
-		r.Reserve = roomMargin * max(planner.StormShare, float64(most)/float64(max(1, seats)))
+		r.Reserve = roomMargin * max(forecast.StormShare, float64(most)/float64(max(1, seats)))
 		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
 		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free) +
 			max(0, short(min(guests.held, guestSeats*r.Shelf), guests.owed, guests.free))

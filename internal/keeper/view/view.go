@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
@@ -34,7 +35,7 @@ type View struct {
 	Keepers    []catalog.Keeper
 	Working    []identity.ID
 	ProofLag   time.Duration // of the slowest keeper
-	Holdings   planner.Holdings
+	Holdings   forecast.Holdings
 
 	// The rest may be older, by up to half a beat. Times are steady ones.
 	Counted   time.Duration

@@ -5,16 +5,13 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
-
-// Cost returns the bytes that a rebuild reads for each that it makes: d shares,
-// each a (d-k+1)th of a block. That is k for Reed-Solomon, where d is k.
-func Cost(code erasure.Code) float64 { return float64(code.D) / float64(code.D-code.K+1) }
 
 // Floor returns the least time in which links that total rate bytes a second
 // could rebuild so many lost bytes.
 func Floor(code erasure.Code, lost, rate int64) time.Duration {
-	return seconds(float64(lost)*Cost(code), float64(rate))
+	return forecast.TransferTime(float64(lost)*code.RepairCost(), float64(rate))
 }
 
 // Early reports whether to rebuild the shelves of silent hosts before the grace

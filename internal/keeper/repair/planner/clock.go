@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
@@ -109,11 +110,8 @@ func (r *round) start(h *history, mv *Move) {
 
 // turn returns the time in which an honest host would meet a need.
 func (r *round) turn(need seats.Need, rec *group.Record) time.Duration {
-	code := rec.Code
-	if r.QuickSources(rec) < code.D+2 {
-		code.D = code.K // With a slow helper or two, the host reads k whole blocks instead of d shares.
-	}
-	return max(r.deadline.Move(), Floor(code, need.Bytes, r.Link/linkSharing))
+	cost := rec.Code.RepairCostWith(r.QuickSources(rec) - 2) // A helper or two may turn out to be slow.
+	return max(r.deadline.Move(), forecast.TransferTime(float64(need.Bytes)*cost, float64(r.Link/linkSharing)))
 }
 
 func (mv *Move) late(now time.Time) bool { return now.After(mv.due) }
@@ -160,7 +158,7 @@ func (r *round) lags(mv *Move, need seats.Need, rec *group.Record) bool {
 	if took < r.deadline.Move() || mv.released || mv.Extra || need.Reason != seats.Lost || need.Extant || r.onLastSources(need, rec) {
 		return false
 	}
-	left := seconds(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
+	left := forecast.TransferTime(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
 	fresh := max(2*r.deadline.Move(), r.turn(need, rec)*usualSharing/linkSharing)
 	return left > fresh && mv.madeAt.Add(left).After(r.deadlineOf(need))
 }

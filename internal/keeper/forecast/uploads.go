@@ -1,4 +1,4 @@
-package planner
+package forecast
 
 import "github.com/ferrowood/holdfast/internal/format/erasure"
 
@@ -17,7 +17,7 @@ func Uploads(code erasure.Code, helpers []Helper) int64 {
 	shares := sustainableRate(helpers, parts, others/float64(code.D))
 	// With too few helpers worth waiting for, a rebuilder turns to k whole blocks.
 	blocks := sustainableRate(helpers, parts, others/float64(code.K))
-	return int64(max(shares, blocks*Cost(code)/float64(code.K)))
+	return int64(max(shares, blocks*code.RepairCost()/float64(code.K)))
 }
 
 // sustainableRate returns the highest total rate that the helpers can send, when each can take on at most

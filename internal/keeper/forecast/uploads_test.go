@@ -1,4 +1,4 @@
-package planner
+package forecast
 
 import (
 	"math"
@@ -43,7 +43,7 @@ func TestOneHostCannotShutOutStoresThoughEveryRebuildAsksIt(t *testing.T) {
 		t.Errorf("all alike: %d", got)
 	}
 	helpers[0].Up = 0
-	if got, want := Uploads(code, helpers), 99_000*Cost(code)/8; got != int64(want) {
+	if got, want := Uploads(code, helpers), 99_000*code.RepairCost()/8; got != int64(want) {
 		t.Errorf("%d bytes a second, where whole blocks are worth %.0f", got, want)
 	}
 }

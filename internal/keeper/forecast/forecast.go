@@ -1,4 +1,6 @@
-package planner
+// Package forecast works out how long a swarm would take to heal a storm, and so whether it may take
+// more files. It does no I/O. Keepers and `holdfast plan` both use it, so they agree.
+package forecast
 
 import (
 	"time"
@@ -7,10 +9,26 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
+// Stored sums some slots, which may be under several codes.
+type Stored struct {
+	Bytes  int64 // on all shelves together
+	Slots  int64
+	Shares int64 // bytes that helpers would send to rebuild them all
+	Reads  int64 // bytes that helpers would read for that
+}
+
+// Plus returns the sums with some more slots of one code, which take so many bytes together.
+// The same numbers, negated, take them away again.
+func (s Stored) Plus(code erasure.Code, slots, bytes int64) Stored {
+	return Stored{
+		Bytes: s.Bytes + bytes, Slots: s.Slots + slots,
+		Shares: s.Shares + int64(float64(bytes)*code.RepairCost()), Reads: s.Reads + int64(float64(bytes)*code.ReadCost()),
+	}
+}
+
 // Holdings is what a swarm holds, and what its hosts have to heal it with.
 type Holdings struct {
-	Bytes int64 // on all shelves together
-	Slots int64
+	Stored
 	Links int64 // bytes a second that all the hosts could pass among them; see [Uploads]
 	Disks int64 // bytes a second that all their disks could read
 }
@@ -38,14 +56,13 @@ const (
 	inefficiency = 1.4
 )
 
-// Forecast returns the longest that a slot would wait, from its loss, if a
+// HealTime returns the longest that a slot would wait, from its loss, if a
 // twentieth of the hosts left now, all at once.
-func Forecast(network settings.Network, h Holdings) time.Duration {
-	d, code := network.Deadline, network.Code
-	lost, surviving := StormShare*float64(h.Bytes), 1-StormShare
+func HealTime(network settings.Network, h Holdings) time.Duration {
+	d, surviving := network.Deadline, 1-StormShare
 	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
-	byLinks := seconds(lost*Cost(code)+StormShare*float64(h.Slots)*slotBytes, surviving*(float64(h.Links)-proofs))
-	byDisks := seconds(lost*float64(code.D), surviving*float64(h.Disks)) // a helper reads a whole block for each share
+	byLinks := TransferTime(StormShare*(float64(h.Shares)+float64(h.Slots)*slotBytes), surviving*(float64(h.Links)-proofs))
+	byDisks := TransferTime(StormShare*float64(h.Reads), surviving*float64(h.Disks))
 
 	noticed := d.NoticeLoss()
 	backlog := time.Duration(inefficiency * float64(max(byLinks, byDisks)))
@@ -57,17 +74,17 @@ func Admits(network settings.Network, h Holdings) bool { return HealsWithin(Admi
 
 // HealsWithin reports whether the forecast is under a share of the deadline.
 func HealsWithin(share float64, network settings.Network, h Holdings) bool {
-	return float64(Forecast(network, h)) < share*float64(network.Deadline)
+	return float64(HealTime(network, h)) < share*float64(network.Deadline)
 }
 
 // With returns the holdings with one more file, whose slots take span bytes each.
 func (h Holdings) With(code erasure.Code, span int64) Holdings {
-	h.Bytes, h.Slots = h.Bytes+span*int64(code.N), h.Slots+int64(code.N)
+	h.Stored = h.Plus(code, int64(code.N), span*int64(code.N))
 	return h
 }
 
-// seconds returns how long some bytes take at a rate, or ten years if that is less.
-func seconds(bytes, rate float64) time.Duration {
+// TransferTime returns how long some bytes take at a rate, or ten years if that is less.
+func TransferTime(bytes, rate float64) time.Duration {
 	const forever = 10 * 365 * 24 * time.Hour
 	return time.Duration(min(forever.Seconds(), bytes/max(1, rate)) * float64(time.Second))
 }
