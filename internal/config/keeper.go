@@ -44,6 +44,11 @@ type Settings struct {
 }
 
 // DefaultSettings are those of the chain's network.
+//
+// The code "lanes" moves 28% fewer bytes to repair the same files, and its helpers read far less from their
+// disks. It is not the default yet: it takes 28% more disk, readers fetch 28% more, and a host can
+// pass its proofs cheaply with lanes that it asks of others. Choose it where repair traffic limits what
+// the network can hold, and the hosts are invited. journal/the-lane-code.md has the figures and what is left to do.
 var DefaultSettings = Settings{Code: "msr", K: 8, N: 24, Deadline: unit.Duration(settings.DefaultDeadline)}
 
 // minDeadline makes a heartbeat 8 ms, which is as fast as a busy machine can

@@ -42,6 +42,7 @@ func Draw(seed uint64, named ...Kind) Simulation {
 	s := drawOriginal(seed)
 	if seed%weekEvery != 0 { // A week's swarm has no seat for a guest.
 		s.Shape.Invitations, s.Shape.GuestEvery = drawInvitations(randFor(seed, "invitations"))
+		s.Shape.Settings.Code = drawLanes(randFor(seed, "lanes"), s.Shape.Settings.Code)
 	}
 	for _, kind := range Kinds {
 		if kind.added && !kind.undrawn && seed%weekEvery != 0 && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
@@ -149,6 +150,18 @@ func drawCode(rng *rand.Rand) erasure.Code {
 		kind, shape = erasure.Regenerating, [2]int{8, 24}
 	}
 	code, err := erasure.UsualCode(kind, shape[0], shape[1])
+	if err != nil {
+		panic(err)
+	}
+	return code
+}
+
+// drawLanes gives a quarter of the seeds the lane code, with the k and n that they have drawn.
+func drawLanes(rng *rand.Rand, drawn erasure.Code) erasure.Code {
+	if rng.IntN(4) > 0 {
+		return drawn
+	}
+	code, err := erasure.UsualCode(erasure.Lanes, drawn.K, drawn.N)
 	if err != nil {
 		panic(err)
 	}
