@@ -15,6 +15,7 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	operators' large messages  largeBudget               32
 //
 // A stranger who stalls a request can make its connection cost about three times as much. See journal/a-hosts-memory.md.
+// Under the lane code a long read holds 0.6 MB more, and an upload 0.4 MB, which the table does not allow for.
 const (
 	// MemoryLimit is for the collector, in bytes. It would otherwise let garbage double the heap, and do far
 	// worse while it is short of processor. The program's own pages come on top of it.

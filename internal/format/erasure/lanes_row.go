@@ -1,6 +1,10 @@
 package erasure
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+)
 
 // This file has the lane code's arithmetic along one row. Row a is a polynomial of degree at most d that is
 // zero at a. Its coefficients of degree k and more are its top ones. As a function of a, each of those has a
@@ -55,17 +59,31 @@ func (l lanes) topCoefficients(a, count int) matrix {
 	return m
 }
 
-// sharing returns the program that makes a share, as its block 0, from the helper's block, as its block 1.
-func (l lanes) sharing(helper, target int) *program {
-	var m matrix
+// shareWeights returns the matrix that takes a helper's block to a share that is not one of its symbols.
+func (l lanes) shareWeights(helper, target int) matrix {
 	if target < l.code.N {
-		m = rowWeights(helper, l.partners(helper), []int{target}, l.code.D)
-	} else {
-		m = l.topCoefficients(helper, l.code.ShareSymbols(target))
+		return rowWeights(helper, l.partners(helper), []int{target}, l.code.D)
 	}
+	return l.topCoefficients(helper, l.code.ShareSymbols(target))
+}
+
+// sharing returns the program that makes such a share, as its block 0, from the helper's block, as its block 1.
+func (l lanes) sharing(helper, target int) *program {
 	p := new(program)
-	p.add(newKernel(m), symbolsOf(0, len(m)), symbolsOf(1, l.code.D))
+	p.add(newKernel(l.shareWeights(helper, target)), symbolsOf(0, l.code.ShareSymbols(target)), symbolsOf(1, l.code.D))
 	return p
+}
+
+// ShareByLanes is [Repairer.Share] for a helper of the lane code that has no lane for its target, and reads
+// one lane at a time. Starting from zeros, it must add every symbol of its block to the share.
+func (c Code) ShareByLanes(helper, target int) (add func(share []byte, lane int, symbol []byte)) {
+	weights := lanes{c}.shareWeights(helper, target)
+	return func(share []byte, lane int, symbol []byte) {
+		var lib reedsolomon.LowLevel
+		for i, row := range weights {
+			lib.GalMulSliceXor(row[lane], symbol, share[i*len(symbol):][:len(symbol)])
+		}
+	}
 }
 
 // regeneration returns the program that makes a block from the shares of some helpers. If those are fewer

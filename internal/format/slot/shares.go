@@ -27,12 +27,14 @@ func (l Layout) ProvesShares(helper, target int) bool {
 	return ok
 }
 
-// Shares yields the slot's shares for another slot, for the stripes in [from, to). Like [Stored.Blocks], it checks
+// Shares yields the slot's shares for another slot or for a patch, for the stripes in [from, to). Like [Stored.Blocks], it checks
 // what it reads. If they have proofs, it appends those to proofs.
 func (s *Stored) Shares(target int, from, to int64, proofs *[]byte) iter.Seq2[[]byte, error] {
 	l := s.Entry.Layout()
 	lane, ok := l.code.Lane(s.Index, target)
-	if !ok {
+	if !ok && l.tiled() && to-from > tileWindow {
+		return s.summedShares(target, from, to)
+	} else if !ok {
 		return s.computedShares(target, from, to)
 	}
 	return s.pieces(from, to, l.tileEnd, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
@@ -71,6 +73,40 @@ func (s *Stored) computedShares(target int, from, to int64) iter.Seq2[[]byte, er
 			}
 		}
 	}
+}
+
+// summedSymbols bounds the symbols of the shares that are summed together: 164 KiB at 8 of 24.
+const summedSymbols = 64
+
+// summedShares is [Stored.computedShares] for many stripes of a tiled body. It reads one lane at a time,
+// so that its reads can be long without its holding all their blocks.
+func (s *Stored) summedShares(target int, from, to int64) iter.Seq2[[]byte, error] {
+	l := s.Entry.Layout()
+	symbols, add := int64(l.code.ShareSymbols(target)), l.code.ShareByLanes(s.Index, target)
+	end := func(stripe int64) int64 { return min(stripe+max(summedSymbols/symbols, tileWindow), l.tileEnd(stripe)) }
+	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+		shares, errs := make([][]byte, to-from), make([]error, to-from)
+		for i := range to - from {
+			shares[i] = make([]byte, symbols*l.laneRange(0, from+i, from+i+1).Len())
+		}
+		for lane, at := range l.laneRanges(from, to) {
+			run := s.bodyTree(prefetched{s}).Excerpt(root, []merkle.Range{at})
+			for i := range to - from {
+				if symbol, err := run.Bytes(l.laneRange(lane, from+i, from+i+1)); err != nil {
+					errs[i] = blockError(from+i, err)
+				} else {
+					add(shares[i], lane, symbol)
+				}
+			}
+			run.Release()
+		}
+		for i, share := range shares {
+			if !yield(share, errs[i]) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // CheckShares reports whether proofs begins with those for a helper's shares of some consecutive stripes, and returns

@@ -97,10 +97,14 @@ func TestAHelperReadsOnlyTheLaneThatItSendsAndProvesIt(t *testing.T) {
 		if rest, ok := f.CheckShares(helper, target, from, shares, proofs); !ok || len(rest) > 0 {
 			t.Errorf("the shares for slot %d fail their proofs", target)
 		}
-		if target == 3 {
-			continue // It is in the helper's own class.
+		sent := len(slices.Concat(shares...))
+		if target == 3 { // It is in the helper's own class.
+			if d.bytes > f.Code.D*sent*21/20 {
+				t.Errorf("to stand in with %d bytes, a helper read %d", sent, d.bytes)
+			}
+			continue
 		}
-		if sent := len(slices.Concat(shares...)); d.bytes > sent*11/10 || len(proofs) > sent/100 {
+		if d.bytes > sent*11/10 || len(proofs) > sent/100 {
 			t.Errorf("to send %d bytes, a helper read %d and added %d", sent, d.bytes, len(proofs))
 		}
 		for _, share := range [][]byte{shares[0], shares[len(shares)-1]} {
@@ -123,11 +127,12 @@ func TestRotInOneLaneCostsOnlyTheStripesOfItsLeaf(t *testing.T) {
 	if _, ok := f.CheckShares(helper, target, 0, shares, proofs); !ok || shares[rotten] != nil {
 		t.Error("the rotten share was sent, or the others fail their proofs")
 	}
+	summed, _ := collectShares(s, helper+1, 0, 40)
 	stripe, lost := int64(0), 0
 	for block, err := range s.Blocks(0, 40) {
-		if shares[stripe] == nil && errors.Is(err, ErrDamaged) {
+		if shares[stripe] == nil && summed[stripe] == nil && errors.Is(err, ErrDamaged) {
 			lost++
-		} else if shares[stripe] == nil || !bytes.Equal(block, f.block(helper, stripe)) {
+		} else if shares[stripe] == nil || summed[stripe] == nil || !bytes.Equal(block, f.block(helper, stripe)) {
 			t.Errorf("stripe %d: %v", stripe, err)
 		}
 		stripe++
