@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -148,5 +149,21 @@ func TestUnderTheLaneCodeAFileWithJustKRightSlotsIsReadAndKeepsThem(t *testing.T
 		file := s.store(300*kib, spoil(wrong...))
 		s.wantWrong(map[int]group.Indexes{file: setOf(wrong...)})
 		s.fetch(file)
+	})
+}
+
+func TestAHostHasSharesForEveryTargetThatExistsAndNoOther(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{1, 3*mib + 1}, func(t *testing.T, s *swarm) {
+		h := s.hosts[9]
+		for target := range erasure.MaxN {
+			for file, place := range s.places {
+				e := s.receiptOf(h, file, target)
+				if exists := target < s.code.N+s.code.D-s.code.K; exists != (len(e.Receipt.Runs) > 0) || h.failed > 0 {
+					t.Fatalf("target %d, file %d: signed for %d runs, and met %d failures", target, file, len(e.Receipt.Runs), h.failed)
+				} else if exists && s.tryWith(api.Complaint{Host: h.Peer.ID, Offset: place.Offset, Stripe: 12, Evidence: &e}) != api.Served {
+					t.Errorf("target %d, file %d: an honest host's shares were found wrong", target, file)
+				}
+			}
+		}
 	})
 }
