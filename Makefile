@@ -31,7 +31,7 @@ test: build
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4 --parallel $$(($(CORES) < 4 ? 1 : 2))
 
-# Every node as its own process, judged from outside against docs/promise-list.md.
+# Every node as its own process, judged from outside against docs/guarantees.md.
 # It needs Linux and root, and a run takes two cores. See check/README.md.
 FIRST_SEED = $(shell date +%s)
 AT_ONCE = 2
@@ -41,7 +41,7 @@ check: build
 	done; test -z "$$missing" || { echo "the check needs: apt-get install$$missing"; exit 1; }
 	check/all bin/holdfast $(FIRST_SEED) $(AT_ONCE)
 
-# The real nodes in a simulator, on every core. See docs/simulator.md.
+# The real nodes in a simulator, on every core. See docs/testing.md.
 SEEDS = 1-100
 sim:
 	@go run ./cmd/drill sim --seeds $(SEEDS) $(SIMFLAGS)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Judges a record against the promises of docs/promise-list.md: judge.py RECORD [--strict] [--all]
+"""Judges a record against the promises of docs/guarantees.md: judge.py RECORD [--strict] [--all]
 
 A set of moments is an integer, with a bit for each tenth of a second. Whatever is uncertain counts for the product:
 it owes an answer only for what was *surely* there, and is accused only of what was *surely* missing.

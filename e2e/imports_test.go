@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// order lists the product's packages from the bottom up, as docs/architecture.md
+// order lists the product's packages from the bottom up, as docs/design.md
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/unit

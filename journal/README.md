@@ -1,7 +1,7 @@
 # Journal
 
 There is one entry for each design decision. Each opens with the problem, the options, the choice and a figure. Then it gives every option that
-was tried, with its measurements, what failed, and our wrong guesses. [docs/results.md](../docs/results.md) has the figures that were reached.
+was tried, with its measurements, what failed, and our wrong guesses. [Performance](../docs/performance.md) has the figures that were reached.
 Some commits that older entries name are not in this history.
 
 [Bugs have an index of their own](bugs/README.md).
@@ -26,8 +26,8 @@ three are how we know that it works.
 | [A simulator that replays](a-simulator-that-replays.md) | The real nodes run under a seeded scheduler, so every failure can be run again exactly. |
 
 ## Terms
-The product's words are in the [glossary](../README.md#glossary), and its timers, such as the beat, the grace and the period, are in
-[docs/architecture.md](../docs/architecture.md#timers). The journal also uses these:
+The product's words are in the [glossary](../docs/design.md#glossary), and its timers, such as the beat, the grace and the period, are in
+[the design](../docs/design.md#timers). The journal also uses these:
 
 | term | meaning |
 |---|---|
@@ -37,9 +37,9 @@ The product's words are in the [glossary](../README.md#glossary), and its timers
 | a storm; the calm | the repair that follows the loss of a region, 5% of the hosts; the time before that loss |
 | heal time | the longest that any slot takes from its loss until a new host has proved it, often given as a share of the deadline |
 | weight | how much each host holds in a storm, in deadlines of its link's traffic. *True weight* is the target's |
-| a drill | a test or benchmark on a whole swarm: see [docs/drill.md](../docs/drill.md) |
+| a drill | a test or benchmark on a whole swarm: see [Testing](../docs/testing.md) |
 | a seed | one run with random faults, named by the number that they are drawn from |
-| the checker | what compares a run's record with the promises. Names such as `repaired` and `not-robbed` are [its checks](../docs/promises.md) |
+| the checker | what compares a run's record with the promises. Names such as `repaired` and `not-robbed` are [its checks](../internal/drill/verdict/doc.go) |
 | to trickle; to stall | to send so slowly that a reader gets nothing in time; to answer pings, but not challenges |
 | a probe | a read or a ping that tests a host. A *routine* probe is a read that no complaint has caused |
 | a strike | an offence of sending wrong bytes, which the code calls a lie. Three ban a host |
@@ -56,6 +56,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Packing lists follow the shelves, and only grow](lists-follow-the-shelves.md) | A file that k shelves prove joins its list at any time. |
 | [When a keeper may say `not_found` after losing its catalog](waiting-for-hosts-by-seats.md) | Keepers first hear from the hosts of nine tenths of the seats. |
 | [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | Bans, offences and the schedule of challenges, and the bugs that came of forgetting them. |
+| [Only a catalog that was never lost says `not_found`](not-found-only-if-never-lost.md) | After a loss nobody can prove that a file is absent, so one rule replaced many conditions. |
 
 ## Formats and disks
 | entry | in short |
@@ -64,6 +65,10 @@ An entry describes the code as it was then, so it may name files that have since
 | [Formats that can grow](formats-that-can-grow.md) | Numbered fields, unknown rows, and a network's ID that is not its key. |
 | [Changing a shelf in place, safely across power cuts](changing-a-shelf-in-place.md) | The order of writes, tested by a power cut at each. |
 | [Making `put --remove` safe](removing-a-stored-file.md) | A file is deleted only once its ID is on a synced list and nobody is writing it. |
+| [Kinds of entry](kinds-of-entry.md) | Parts, lists and versions fit in the 81 bytes of a file's entry. |
+| [Files of any size, in parts](files-in-parts.md) | Parts are subtrees of the file's BLAKE3, so its content ID stays the same. |
+| [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
+| [Paths that a disk takes for one](paths-that-a-disk-takes-for-one.md) | A restore must not succeed with a file missing. |
 
 ## Hostile hosts, operators and keepers
 | entry | in short |
@@ -81,6 +86,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [Bounding what an operator can use up](what-an-operator-can-use-up.md) | Quotas, tickets and waits. |
 | [Seven reviews that attacked the hosts' protections](getting-round-the-hosts-guards.md) | What each reviewer broke, and the fixes. |
 | [Attacks by hosts and operators on the rules for lists, bans and recovery](attacks-by-strangers.md) | Twelve attacks that worked, and those that did not. |
+| [Invitations and vouchers](invited-seats.md) | Keys are free, so most seats go to hosts that can show an invitation. |
+| [Placing shelves on invited hosts](placing-invited-hosts.md) | The limit on one invitation, and hosts that stand in so that no repair waits. |
 
 ## Keeping repair going
 | entry | in short |
@@ -93,6 +100,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A file that cannot be rebuilt must not delay the rest of its shelf](a-hole-and-its-neighbours.md) | The rebuilder leaves a hole and goes on. |
 | [A review of every ignored error](errors-that-were-dropped.md) | What each means, and where it is reported now. |
 | [Breaking each thing that a keeper needs](breaking-what-a-keeper-needs.md) | Three reviews that broke keepers under load, and what `status` said. |
+| [Keepers gossip through etcd when their calls fail](gossip-through-etcd.md) | Repair goes on however the keepers are split. |
 
 ## Healing fast
 | entry | in short |
@@ -121,6 +129,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
 | [When a client gives up on a slow host or keeper](when-a-client-stops-waiting.md) | Telling slow from dead. |
 | [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
+| [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |
 
 ## Testing, and the shape of the code
 | entry | in short |
@@ -140,6 +149,15 @@ An entry describes the code as it was then, so it may name files that have since
 |---|---|
 | [What a volunteer's host tells its owner, and how it is found](a-volunteers-host.md) | Standing, addresses behind NAT, traffic, and when it is safe to leave. |
 | [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
+| [Hosts have two kinds of address](two-kinds-of-address.md) | A host is listed under IPv4 and IPv6, and a seat needs IPv4. |
+
+## Records
+| entry | in short |
+|---|---|
+| [Every run of the check](runs-of-the-check.md) | Each run of the black-box check, with its commit, its seed and the bugs that it found. |
+| [Results up to the first release](results-of-the-first-release.md) | Every bar that was set, and the figure that was reached. |
+| [Scale up to the first release](scale-of-the-first-release.md) | The target's counts, 10,000 hosts on real machines, a modelled month, and what would break at ten times the target. |
+| [Attacks and defences](attacks-and-defences.md) | Each attack that was considered for the first release, and what stops it. |
 
 ## The baseline
 Commit `8c4fe251f4e3cf14f6bfab2a2b93d679d04f0ad8` is the first whole version: Reed-Solomon 8 of 24, and no link scheduler.

@@ -7,7 +7,7 @@
 
 ## The problem
 Drills last minutes, on swarms that were filled just before. Nothing had shown what the policies do to 40,000 hosts after
-weeks of churn, which is 81 million moves. The figures are in [docs/scale.md](../docs/scale.md); this is how they were got,
+weeks of churn, which is 81 million moves. The figures are in [the record of scale](scale-of-the-first-release.md); this is how they were got,
 and what they changed.
 
 ## Making it cheap

@@ -26,7 +26,7 @@ only with a later one, and syncs it. The keeper sets the flag whenever the recor
 and repairing in place needed no change. After a swap it sends one more label. Every rebuild now ends with a seal.
 
 ## What we decided
-[The architecture](../docs/architecture.md#a-recovery) has the states and these cases as tables.
+[Package `seats`](../internal/keeper/seats/doc.go) has the states and these cases.
 - **Between a swap and its assignment** the record is all that says who has the seat. If the catalog is lost just then, the move is undone or made
   again, with the new shelf as a source. Nothing is lost, since the old shelf is handed over only later. To assign before the swap would give
   an assignment to every host that lost a race for the seat.

@@ -80,4 +80,4 @@ one failed store. So the record lists their offsets.
 
 ## Not attacked
 The client's challenge and the pause in bans were only read, and their own tests run. What is still open is in the
-[threat model](../docs/threat-model.md#what-is-not).
+[threat model](attacks-and-defences.md#what-is-not).

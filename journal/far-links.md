@@ -7,7 +7,7 @@
 - **Figure.** A crowd fetching one file went from 36% of its hosts' links to 75%, against a bar of 80%. A restore fills 90% of its link.
 
 Unless said otherwise these are single runs
-on a busy machine; [the results](../docs/results.md#stores-and-fetches) have repeated ones.
+on a busy machine; [the results](results-of-the-first-release.md#stores-and-fetches) have repeated ones.
 
 ## A crowd read from eight hosts
 A hundred operators fetching one file of 8 MiB got 36% of its 24 hosts' links, which is about 8 of 24. Readers preferred the eight data

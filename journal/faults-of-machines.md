@@ -7,7 +7,7 @@
 - **Figure.** Thirteen kinds of fault and four new checks found [six bugs in the product](what-the-simulator-found.md) in about 1,000 seeds.
 
 ## The checks
-Each is defined in [docs/promises.md](../docs/promises.md).
+Each is defined in [the statement of the judge's rules](../internal/drill/verdict/doc.go).
 
 - **`kept`**, the check that a dropped slot survives elsewhere, took as a successor any host that had the slot within the last deadline,
   even a dead one. Now the successor must have been running within one move of the drop, which is how long a handover may last, and the file

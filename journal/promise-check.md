@@ -10,7 +10,7 @@
   passed 11 seeds of 24, and five later rounds passed 50 of 50. [The latest](#the-round-after-the-last-fixes) passed 18 of 20.
 
 `drill promises` was written from the brief and the design by someone who had not read the keeper, and
-[docs/promises.md](../docs/promises.md) was written before the first full run had ended. This page has what it cost, whether it can fail,
+[the statement of the judge's rules](../internal/drill/verdict/doc.go) was written before the first full run had ended. This page has what it cost, whether it can fail,
 what it found, and where it was wrong itself. Names such as `placed` and `repaired` are its checks, which that page defines. An honest host
 is *robbed* if it loses a seat for no fault of its own. A *sweep* is one pass of the drill's ledger over the hosts' disks.
 
@@ -258,7 +258,7 @@ brief's five promises and all that a client can see of the rest. Most of the thr
   client's side was tried, against a fake keeper.
 - `status` says when placement is looser than it should be.
 
-These still had no check then. [docs/promises.md](../docs/promises.md#what-else-is-promised) has the present list.
+These still had no check then. [Testing](../docs/testing.md#what-no-test-checks) has the present list.
 
 | promise | what there is |
 |---|---|

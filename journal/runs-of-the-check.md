@@ -201,7 +201,7 @@ The two failed tries show a cost: a try that nobody was told of can be rebuilt i
 One of the 48 holds for too weak a reason. 4 KiB of damage was found in time in the slots of a file of 8 MiB, we infer by routine read probes. With 96 MiB it was not, and `stat` said `whole`: B18.
 
 ### Each promise
-Numbers are the cases judged in the runs of this section: `check` by the black-box check, and a name by that rule of the drill. *tests* are the ones that [the list](../docs/promise-list.md) cites,
+Numbers are the cases judged in the runs of this section: `check` by the black-box check, and a name by that rule of the drill. *tests* are the ones that [the list](../docs/guarantees.md#the-promises) cites,
 which passed in `make test` at 3778bfe, and were not audited. *sim* is seeds 1 to 499 at 5e9cbf0, where two failed by faults of the judge, and a stricter judge then found B116, since fixed.
 *Held* means only that these checks found nothing. A promise with an open bug beside it is broken, as that bug's test shows.
 
@@ -424,7 +424,7 @@ slowest repair at 12.7 s. So did 63002 and 63003 with 32 hosts and 4 of 12. That
 
 ### Each promise, in the last series
 Numbers are the cases that the black-box check judged, without the sabotaged run. *Held* means only that it found nothing. *Nothing* means that no run of this series checked the promise:
-[the list](../docs/promise-list.md) names the tests that bear on it. The [known issues](../docs/known-issues.md) break some promises in ways that these scenarios cannot bring about.
+[the list](../docs/guarantees.md#the-promises) names the tests that bear on it. The [known issues](../docs/known-issues.md) break some promises in ways that these scenarios cannot bring about.
 
 | | checked by | found |
 |---|---|---|

@@ -13,7 +13,7 @@ A helper reads eight bytes from its disk for each byte that it sends. On one mac
 
 ## The runs
 100 one-core virtual machines with a host each, three keepers, and the product at `c46512b`, driven by
-[the drill's commands for many machines](../docs/drill.md#the-storm-on-many-machines). Links were capped from outside at 2 Mbit/s each way,
+[the drill's commands for many machines](../cmd/drill/doc.go). Links were capped from outside at 2 Mbit/s each way,
 with packets of 1,500 bytes. Hosts and restores were 80 ms from each other, and 40 ms from keepers and the other operators. With a deadline
 of 3 minutes, a host held 306 MB: 6.8 deadlines of its link. The traffic was that of `drill storm`, and one host lied to rebuilders. Five
 machines were cut off, one after another. A slot's clock starts when its cut was ordered, which took 3 to 21 s to reach everyone.
@@ -75,6 +75,6 @@ Turning it off for all (`7fe390a`) made many reads of what had been one, for sma
 
 ## Filling
 Both swarms were filled before the caps went on: 10 GB in 12 s, from nine machines. Small files are another matter; see
-[scale.md](../docs/scale.md#on-real-machines). There I first blamed the tunnels, then the keepers' lock on opening groups, and raised
+[the record of scale](scale-of-the-first-release.md#on-real-machines). There I first blamed the tunnels, then the keepers' lock on opening groups, and raised
 the stores in flight from 640 to 1,600 for nothing. A dump of the client's goroutines showed most stores waiting for two or three
 of its 24 hosts. Placement is even, so the slowest machine sets the pace, and a host says that it is crowded only when its *link* is.

@@ -105,7 +105,7 @@ and a seed gave both the same files and victims. All six runs passed, with no fa
 A phase has 48 to 84 fetches, so each p99 is about the slowest one. The last run after had to wait for its virtual cores: 22 s in all, against 4 s or less.
 
 **`drill scale keepers`,** against a252f95, with the same seeds. **All six runs failed,** so there is no figure for eight keepers against one. This machine checks half as
-many proofs in a CPU-second as the one for which the share of 7% of a core was chosen, and there the drill [fails at 3%](../docs/scale.md#the-counts-measured).
+many proofs in a CPU-second as the one for which the share of 7% of a core was chosen, and there the drill [fails at 3%](scale-of-the-first-release.md#the-counts-measured).
 
 | | before | after |
 |---|---|---|

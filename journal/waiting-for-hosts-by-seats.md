@@ -60,7 +60,7 @@ Such a generation now continues the last one's recovery scan.
 ## What it costs
 If all keepers restart while k or more hosts with over a tenth of the seats are gone for good, misses stay `unavailable` until the admin
 says so. `status` gives the figures and the command. A file whose hosts are all among the last tenth is still reported as `not_found`. The
-tally is a little old, and a sample: the [threat model](../docs/threat-model.md) has the limits.
+tally is a little old, and a sample: the [threat model](attacks-and-defences.md) has the limits.
 
 ## A wrong guess
 We first let a keeper that starts later take the recorded end of the wait as its own. It would then have answered `stat` before it had heard

@@ -7,7 +7,7 @@
 - **Figure.** Of the first 69 causes, 42 were in the product, 24 in the checker, 2 in the drill and 1 in the simulator.
 
 A seed replays only on the commit where it was drawn, since a new kind of fault changes every draw. The name in brackets is
-[the check](../docs/promises.md) that failed. To *retire* a copy is to write it off because its file has been stored again.
+[the check](../internal/drill/verdict/doc.go) that failed. To *retire* a copy is to write it off because its file has been stored again.
 
 | what happened | the cause | the fix | what was wrong |
 |---|---|---|---|

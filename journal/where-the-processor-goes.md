@@ -8,7 +8,7 @@
 
 ## The problem
 A large store cost twice its bar of 12 CPU-seconds a GB, and a large fetch twice its 3.5
-([the figures now](../docs/results.md#stores-and-fetches)). Shares of all the product's samples, on a busy machine, at 4aba5fd (the large
+([the figures now](results-of-the-first-release.md#stores-and-fetches)). Shares of all the product's samples, on a busy machine, at 4aba5fd (the large
 fetch at 58e7ebb):
 
 | | large store | large fetch | small fetch |

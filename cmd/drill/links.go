@@ -19,7 +19,7 @@ func newLinks(c *common) *cobra.Command {
 		Use:   "links",
 		Short: "Time stores and fetches over capped links with a real round trip",
 		Long: `Links times bulk stores and restores, single fetches, slow and dying hosts, a
-popular file and a duplicate, in a network of its own. docs/drill.md has the cases.`,
+popular file and a duplicate, in a network of its own. cmd/drill/doc.go has the cases.`,
 		Example: `  drill links
   drill links --cases popular --link 10mbit`,
 		Args: cobra.NoArgs,

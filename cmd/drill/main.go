@@ -1,5 +1,3 @@
-// Drill loads a holdfast swarm, breaks it, and checks and times what happens.
-// It sees the product only from outside.
 package main
 
 import (

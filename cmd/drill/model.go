@@ -43,7 +43,7 @@ If interrupted, it prints the figures so far.`,
 	f.SortFlags = false
 	// This and the next let the model be compared with real storms, which took 1.2 to 1.45 times as long, and once 1.8. They
 	// are off because the model is meant for the target's size. Turn one on after a change to the model. The figures are in
-	// docs/scale.md. See journal/healing-a-region.md.
+	// journal/scale-of-the-first-release.md. See journal/healing-a-region.md.
 	f.BoolVar(&likeStorm, "like-storm", false, "start from the case that \"drill storm\" runs for real")
 	f.BoolVar(&likeTrueWeight, "like-true-weight", false, "start from that of \"drill storm --true-weight\"")
 	f.Float64Var(&p.Days, "days", p.Days, "of faults; a day is 48 deadlines")

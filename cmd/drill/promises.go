@@ -136,7 +136,7 @@ func recording(path string, write func(*record.Writer) error) error {
 
 func listPromises(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "Promises (docs/promises.md says when each applies):")
+	fmt.Fprintln(table, "Promises (internal/drill/verdict/doc.go says when each applies):")
 	for _, p := range verdict.Promises {
 		fmt.Fprintf(table, "  %s\t%s\n", p.Name, p.Text)
 	}

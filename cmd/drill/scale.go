@@ -16,7 +16,7 @@ func newScale(c *common) *cobra.Command {
 		Use:   "scale",
 		Short: "Time the target's counts: proofs, files, moves and slots",
 		Long: `Each of these makes a folder under --dir, and removes it. They need Linux, and a
-holdfast of the drill's own version. docs/scale.md says what the figures mean.`,
+holdfast of the drill's own version. docs/performance.md has the results.`,
 	}
 	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
 	return cmd

@@ -13,7 +13,7 @@ The host believed any place that held a whole slot, and never asked whether that
 A slot's header has a tag that only its host can make, so a forged slot is no slot. Before a host writes or frees anything it checks its
 log against the tagged headers (`shelf/scan.go`). [docs/format.md](../../docs/format.md) has the format.
 
-Two narrower cases remain in [the threat model](../../docs/threat-model.md): a slot that has lost both its header and its place in the log, and a forger who has the host's own key.
+Two narrower cases remain in [the threat model](../attacks-and-defences.md): a slot that has lost both its header and its place in the log, and a forger who has the host's own key.
 
 ## Cost
 The header's format changed. Under another key a folder has no slots that could be proved, so its host does not start.

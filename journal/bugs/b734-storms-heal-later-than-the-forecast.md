@@ -5,7 +5,7 @@ Status: open. Effect: repair.
 ## How it showed
 A developer ran the storm that [B35](b35-admission-too-generous.md) still lacked: 60 hosts that hold about as much as admission allows, of which 5% leave at once.
 At aa941aa the last slot was back after 1.02, 0.99 and 1.01 of the deadline, so two runs of three broke P4. At f0f747d the same storm took 0.82, 0.84 and 0.85.
-No fetch failed, and no honest host lost a slot. [The figures](../../docs/results.md#at-the-limit-of-admission).
+No fetch failed, and no honest host lost a slot. [The figures](../results-of-the-first-release.md#at-the-limit-of-admission).
 
 ## Cause
 Repair has become slower since f0f747d, and the forecast's allowance (`inefficiency` in `keeper/forecast/forecast.go`) was measured before that.

@@ -78,7 +78,7 @@ type Config struct {
 }
 
 // Memory returns the bytes, besides a cache's, that the transfers need, with some room for garbage. With the
-// default cache and the program itself that stays under the 512 MiB that docs/promises.md allows.
+// default cache and the program itself that stays under the 512 MiB that docs/guarantees.md allows.
 func (c Config) Memory() int64 {
 	more := max(c.MaxDownloads-DefaultMaxDownloads, 0) + max(c.MaxUploads-DefaultMaxUploads, 0)
 	return 352<<20 + int64(more)*(2<<20)

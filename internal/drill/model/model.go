@@ -4,8 +4,10 @@
 // Packages placement, judge and repair make every decision, on real group
 // records. What is modelled is all that lies around them: the hosts and their
 // faults (faults.go), the links (links.go), and the keeper's other tasks between
-// one policy and the next (watch.go, keeper.go). docs/scale.md lists what that
-// leaves out.
+// one policy and the next (watch.go, keeper.go). It leaves out disks, round trips,
+// readers and stores, keepers that fail, holes, complaints and lying helpers. Real storms
+// have taken longer, so read its heal times as lower bounds:
+// journal/scale-of-the-first-release.md compares them.
 package model
 
 import (

@@ -27,7 +27,7 @@ var outsideFaults = map[string][]Effect{
 // AddTimeline adds faults that were injected from outside the drill. Each line is
 // "keepers MACHINE...", "FROM calm", or "FROM TO KIND TARGET...". Times are in Unix
 // seconds, and TO is "-", or left out, for never. A target is a node's name or address,
-// or a machine or a region with all its nodes. docs/promises.md has an example.
+// or a machine or a region with all its nodes. cmd/drill/doc.go has an example.
 func (r *Record) AddTimeline(timeline io.Reader) error {
 	lines := bufio.NewScanner(timeline)
 	for number := 1; lines.Scan(); number++ {

@@ -1,8 +1,3 @@
-// Package verdict judges the record of a drill against each promise, and works out
-// the figures of a storm. It is pure: no disk, socket or clock, and none of the
-// product's logic.
-//
-// docs/promises.md says when each promise applies. Change the two together.
 package verdict
 
 import (

@@ -12,7 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
-// Storm is the figures of one storm. docs/drill.md says what each means.
+// Storm is the figures of one storm. cmd/drill/doc.go says what each means.
 type Storm struct {
 	record.Storm
 	Hosts   int

@@ -72,7 +72,7 @@ func TestTheForecastIsForALossThatComesAllAtOnce(t *testing.T) {
 	}
 }
 
-// The storms are those of docs/results.md, "At the limit of admission". The fastest of three is taken.
+// The storms are those of journal/results-of-the-first-release.md, "At the limit of admission". The fastest of three is taken.
 func TestTheForecastCoversTheStormsAtTheLimitOfAdmission(t *testing.T) {
 	const weight, measured, links, usable = 5, 0.99, 1e9, 0.9
 	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)

@@ -1,6 +1,3 @@
-// Package seats holds the rules for a group's record: the states that each of its n
-// seats can be in, every change between them, and what repair each state needs.
-// It does no I/O. docs/architecture.md has the states as a table.
 package seats
 
 import (

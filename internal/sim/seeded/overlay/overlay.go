@@ -22,7 +22,8 @@ import (
 // Env is what a patched program needs in its environment.
 var Env = []string{"GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1,adaptivestackstart=0,gcshrinkstackoff=1"}
 
-// release is the Go that the patches were written for.
+// release is the Go that the patches were written for. To move to a new one, check each edit in
+// edits.go, change this, and run drill sim with --replays on some hundreds of seeds.
 const release = "go1.26"
 
 // added holds whole files for Go's packages, each with ".txt" after its name.

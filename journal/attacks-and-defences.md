@@ -1,4 +1,7 @@
-# Threat model
+# Attacks and defences
+
+This is the threat model of release 0f04413, attack by attack. [Invitations](invited-seats.md) and [the rule on `not_found`](not-found-only-if-never-lost.md) have since replaced some of
+its defences, and ended several of its bugs. [Guarantees](../docs/guarantees.md) has the present threat model and limits.
 
 ## Who is trusted, and for what
 | who | holds | trusted for | never trusted for |
@@ -45,7 +48,7 @@ order has a date on it, so no clock need be right. (A label does note when its h
 | an operator offers a file until its own hosts are drawn, for others to share that copy | a large file's hosts follow from its entry and a secret of the keepers'. Shared groups get new hosts only as files are committed. A host is swapped if it fails the keeper's own test; if the operator insists otherwise, no other operator's store counts on that copy |
 | k hosts add a file to their group's list, for others to share that copy or to take honest hosts' seats | a file that is listed without every seat's proof is *partial*. No store counts on it, and no host loses a seat for lacking it |
 | an operator offers a file and never sends it | others with the same entry wait once for each operator, for as long as sending would take at 100 Mbit/s and 5 s more |
-| an operator holds tickets for all that the swarm could still heal | they keep from the others no more than is left of its quota. Without a quota, they keep five eighths of it, or nearly all if a few files are that large ([B651](../journal/bugs/b651-unused-tickets-keep-other-operators-out.md)) |
+| an operator holds tickets for all that the swarm could still heal | they keep from the others no more than is left of its quota. Without a quota, they keep five eighths of it, or nearly all if a few files are that large ([B651](bugs/b651-unused-tickets-keep-other-operators-out.md)) |
 | an operator takes places and gives them back, or stalls its uploads | gaps count for nothing. It may waste 256 groups a day at each keeper, and hold a quarter of its tickets and two thirds of a host's uploads |
 | an operator stores empty files, or has slots proved and never commits | a quota counts padding, and whatever two or more hosts prove that they keep when the group is sealed |
 | an operator stores a false file under another's ID | entries are told apart by root. It blocks no store, readers pass over it, and `verify` never passes it. `stat` reads the copies if there are several roots, or the catalog may lack one, or with `--read` |
@@ -86,14 +89,14 @@ order has a date on it, so no clock need be right. (A label does note when its h
 | a keeper skips proofs, says "already stored" falsely, or names one host twice | the client challenges n different hosts itself, against its own roots, and a host proves only what it has synced. If they fail, it tries other hosts and another keeper |
 | a host proves to keepers and not to a storing client | the store is not acknowledged on that host. After a second failure the client gets a copy of its own elsewhere, and is charged for both |
 | an old copy of the network's folder signs a set | the commands refuse if a keeper knows of a set that the folder did not sign, or if none answers. Of two sets with one number, all nodes choose the one with fewer keepers |
-| a stolen key | `holdfast operator revoke`; a keeper's is [removed first](runbook.md#a-key-is-stolen). Keepers and hosts refuse it from their next request, and hosts remember the lists for the keepers. A node keeps every list that adds a key, up to 1 MiB in all, so a host that replays old ones takes nothing back |
+| a stolen key | `holdfast operator revoke`; a keeper's is [removed first](../docs/runbook.md#a-key-is-stolen). Keepers and hosts refuse it from their next request, and hosts remember the lists for the keepers. A node keeps every list that adds a key, up to 1 MiB in all, so a host that replays old ones takes nothing back |
 | malformed or huge input | every message has a size limit, indexes are checked as they are decoded, decoders and running nodes are fuzzed, and connections, uploads and tickets are bounded. A panic fails only its own piece of work, and is logged |
 
 ## What is not
-What breaks one of [the promises](promise-list.md) is a bug, though it is admitted here. Only the rest is a limit.
+What breaks one of [the promises](../docs/guarantees.md#the-promises) is a bug, though it is admitted here. Only the rest is a limit.
 
 ### Bugs
-Each is open, and has a file under its number in [journal/bugs](../journal/bugs/README.md).
+Each is open, and has a file under its number in [journal/bugs](bugs/README.md).
 - B52: **A host that fetches cells on demand.** It can delete its slot and rebuild each challenged cell from k others inside the
   grace. Proofs show that a cell can be had, not where it is kept.
 - B44, B54: **One owner behind many addresses.** Volunteering is free. Placement limits a group to one slot a subnet
@@ -108,7 +111,7 @@ Each is open, and has a file under its number in [journal/bugs](../journal/bugs/
   in that time, the rest look like a failed store, and `status` counts them only as unlisted.
 - B48, B54: **A stolen keeper's key can send files to the trash, with no hosts of its own.** It names itself as the successor, and passes with cells that it copies or
   works out from other shelves. The files are still read from the trash, and rebuilt from it with no admin, and hosts keep it until that is done. But the key can go on
-  doing so, and if it also seats its own hosts, then the trash goes after a day or a week. So [remove the key](runbook.md#a-key-is-stolen). An attack on a few groups raises no
+  doing so, and if it also seats its own hosts, then the trash goes after a day or a week. So [remove the key](../docs/runbook.md#a-key-is-stolen). An attack on a few groups raises no
   surge of drops, only their losses. The key can also keep any shelf `busy` for 7.5% of the time, and name slots for a purge.
 - B48: **Seats that a stolen key gave to its own hosts** stay theirs if no old shelf is left when the admin runs `untrash`. Other nonsense that it wrote to the catalog
   stays until the admin erases the catalog, as the runbook says. Until its removal it can also use up the set's generations, so that hosts refuse the labels of later ones.
@@ -179,7 +182,7 @@ Each is open, and has a file under its number in [journal/bugs](../journal/bugs/
 - **A volunteer's own network.** UPnP has no authentication, so a device in the house can pose as the router, and keep a
   host from being reached. It cannot choose the IP that the host advertises.
 - **A keeper as a dialler.** It opens a TLS connection to any public address that a joining host names, and to private ones if the
-  join comes from one, as all do behind a proxy. A host that gave a name can later point it anywhere, and learns nothing by that ([B763](../journal/bugs/b763-a-name-can-lead-a-keeper-to-a-private-address.md)).
+  join comes from one, as all do behind a proxy. A host that gave a name can later point it anywhere, and learns nothing by that ([B763](bugs/b763-a-name-can-lead-a-keeper-to-a-private-address.md)).
 - **Quotas through a loss.** Usage, bans and offences are lost if every keeper's disk is, and what was never committed
   in a dead keeper's group is charged to nobody. Such slots are charged only at sealing, so an operator can overrun its quota until then.
   A host that refuses an upload and keeps it has the operator charged for that slot, an nth of the file's cost.

@@ -1,7 +1,9 @@
-# Scale
+# Scale up to the first release
+
+This is the record of the runs at scale before release 0f04413. [Performance](../docs/performance.md) has the figures that stand now.
 
 The target is 40,000 hosts on 100 Mbit/s, holding 2 PB in 60 million files: a million groups, and 24 million shelves.
-All that was measured for this page is from before f0f747d, and has not been measured since. [results.md](results.md) names the builds.
+All that was measured for this page is from before f0f747d, and has not been measured since. [The record of results](results-of-the-first-release.md) names the builds.
 
 ## Sizing a network
 `holdfast plan` needs no network. With no flags it works out the target:
@@ -27,12 +29,12 @@ GONE AT ONCE  ANY FILE IS LOST  A GIVEN FILE IS LOST
 ```
 
 **So 2 PB needs links of 135 Mbit/s, or 53,000 hosts.** Stores are admitted while a sudden loss would heal in 0.85 of the deadline.
-That is the forecast. Storms at that limit have since taken about a fifth longer ([B734](../journal/bugs/b734-storms-heal-later-than-the-forecast.md)).
+That is the forecast. Storms at that limit have since taken about a fifth longer ([B734](bugs/b734-storms-heal-later-than-the-forecast.md)).
 
 The heal time and the room come from the very function by which keepers admit stores. They are for a swarm that has aged:
 newcomers hold little, so their links help little. A young swarm admits up to a quarter more, and should not be given it. `--churn` sets only how
 soon a swarm is old. From 4,000 hosts up, `plan` is within 5% of the keepers' forecast in the simulator. Smaller swarms age worse, and there it has been
-[from a tenth too hopeful to a quarter too gloomy](../journal/admitting-stores.md#planning-for-an-aged-swarm). `--link` is the mean: with the simulator's slow hosts that is 96mbit, and the room 1.4 PB.
+[from a tenth too hopeful to a quarter too gloomy](admitting-stores.md#planning-for-an-aged-swarm). `--link` is the mean: with the simulator's slow hosts that is 96mbit, and the room 1.4 PB.
 
 A keeper is allowed 27,000 proofs a second, and one is spare. The odds
 take hosts to fail independently, and every lost slot to stay lost for a whole deadline. Hosts that fail together, through
@@ -63,18 +65,18 @@ range, it is of three runs.
 **Proofs.** 48 host processes hold shelves of 60 files of 1 MiB, and a keeper checks 18,000 proofs a second, about half its share at the
 target. Hashing is a third of the cost. The target's files of 33 MB have a second cell and longer paths, which add about 2 µs to the 9,
 so **expect 90,000 there**. A host makes 20,000 proofs per CPU-second, and needs 30 a second. These figures are from before
-every proof had [two cells of the body](../journal/bugs/b18-small-damage-goes-unseen.md), which made one about half as dear again.
+every proof had [two cells of the body](bugs/b18-small-damage-goes-unseen.md), which made one about half as dear again.
 
 **Keepers.** One keeper with 72 hosts, then eight with 576, all asked for more than they can check. Eight whole cores would need
 fifty of hosts, so each keeper is held to 7% of one, and a run fails unless all of them used that up. The deadline is a minute, so a session
 is 3 s, and a run also fails if the load costs a keeper its session, or if they do not settle after all have been paused until they lapsed. None of
 the last six runs did, with etcd in one of the overloaded keepers (the default), in three (`--members 3`), or in the drill at a share of 4%. It does fail at 3%, and at 5% with three members.
 **The bar is met in only two runs of four,** and those are helped by the lone keeper's carrying etcd. One of eight checks 97,000 to 109,000 proofs in a CPU-second, and a lone one 109,000 to
-144,000. The difference is the work that grows with the swarm, and the drill's own signals ([the journal](../journal/what-a-proof-costs-a-keeper.md#what-a-keeper-cannot-shed)).
+144,000. The difference is the work that grows with the swarm, and the drill's own signals ([the journal](what-a-proof-costs-a-keeper.md#what-a-keeper-cannot-shed)).
 
 **The catalog.** A real keeper is given 40,000 hosts and 60 million files in a million groups. Its index takes 7.1 GiB of disk, and
 it rests at 9 to 17% of a core. Look-ups are of files drawn evenly from all, and each answer's place and hosts are checked
-([more](../journal/finding-a-file.md)). If all 3,000 operators restored at 100 Mbit/s they would make 1,100 a second.
+([more](finding-a-file.md)). If all 3,000 operators restored at 100 Mbit/s they would make 1,100 a second.
 
 The drill is a second keeper, which owns the hosts and supplies the packing lists. So the memory leaves out a keeper's own 1,250 hosts and the 28,000
 records of a week's leavers. In the storm, the keeper queues the needs of half the groups, where one of 32 would have a sixteenth as many. It
@@ -93,7 +95,7 @@ just over the bar. We did not find out why they differ.
 It keeps 128 to 2,048 challenges in hand, after a start at 16, and fewer while its cores are short. The rest wait in line, and that time counts against
 no host. `status` gives the slowest keeper's `proof_lag_seconds`. Past a twentieth of the deadline it warns, and every keeper
 answers stores with `busy`. Silence is still judged, since a lost region cannot wait for more keepers, and an overloaded keeper may show
-good hosts as slow or silent for a moment ([the experiment](../journal/a-keeper-that-falls-behind.md)).
+good hosts as slow or silent for a moment ([the experiment](a-keeper-that-falls-behind.md)).
 
 A keeper whose own load makes its renewals late sheds work to keep its session. Until one comes it starts only 8 challenges in a beat. It starts fewer greetings,
 inventories and routine probes, and lets in 50 new callers a second, until calm has earned its room back. For a grace its news of other keepers' hosts is some beats older. It never sheds pings, so it must have the processor for those.
@@ -106,13 +108,13 @@ inventories and routine probes, and lets in 50 new callers a second, until calm 
 | the view of hosts | It is renewed at every tick up to 5,000 hosts, and every 2 s at 40,000. Keepers tell each other of a good host once a beat |
 | host records | A host that is a week gone, and that no group names, gives up its number to a newcomer, or after a grace once there are 100,000. Bans are kept for ever |
 | an answer to a challenge | It may be only as long as the proofs that were asked for |
-| etcd | It keeps a grace's worth of old revisions. Should it meet its quota all the same, [a restart](runbook.md#repair-has-stalled) packs it |
+| etcd | It keeps a grace's worth of old revisions. Should it meet its quota all the same, [a restart](../docs/runbook.md#repair-has-stalled) packs it |
 
 ## On real machines
-Four storms, one run each, played with [the storm's pieces](drill.md#the-storm-on-many-machines). The machines were virtual,
+Four storms, one run each, played with [the storm's pieces](../cmd/drill/doc.go). The machines were virtual,
 with one core and 4 GiB for every 40 hosts, and 4 or 8 cores for a keeper. They were joined by tunnels that use those same
 cores, and some were several times slower than others. Links were not capped, and files were of 4 to 14 KiB: these runs show
-the counts, and [another](../journal/storm-on-real-machines.md) the bytes.
+the counts, and [another](storm-on-real-machines.md) the bytes.
 
 **The deadline was 6 minutes**, so the grace was 60 s, and every slot was due a proof every 240 s. One host in 240 began to lie
 as the storm began, in up to five ways. One in 48 answered everything 2 s late. One of etcd's three keepers was killed after 65 or 90 s.
@@ -154,7 +156,7 @@ What the last run does and does not show:
 - All 41 liars had lost every slot 275 s after they began, the tricklers last. The 24 that sent wrong bytes were banned.
 - Afterwards `holdfast inspect` read the disks, and found no bad slot. Of 10,074 groups, 10,060 had 24 shelves of equal length on
   hosts that had not been lost. The other 14 were open, and grew while they were read.
-- The full check of [promises.md](promises.md) was not run at this size. Every fetch was compared byte for byte.
+- The full check of [the statement of the judge's rules](../internal/drill/verdict/doc.go) was not run at this size. Every fetch was compared byte for byte.
 - Only here was the storm's p99 within twice the calm. The builds differ, and so did the way in which hosts were lost.
 - Hosts that stalled their proofs lost their shelves, yet stayed in good standing. They were given moves, which cost those a grace,
   and seats in new groups, where no store could then pass its first proof. Such a host is now the last choice for an hour.
@@ -208,7 +210,7 @@ on 8 cores. It had 15 helpers and the planner of 3147f91, and so not the later c
 
 **The target has little slack.** All the links together would heal these storms in 20 minutes, and with even links and one keeper the simulator
 nearly agrees: 18m40s, at 2,000 hosts. The rest goes to uneven links, and to age: a newcomer has little to send, so its link is of
-little use. Each of the four storms took longer than the last. The number of keepers [no longer matters much](../journal/a-month-in-the-simulator.md): an
+little use. Each of the four storms took longer than the last. The number of keepers [no longer matters much](a-month-in-the-simulator.md): an
 earlier month, with only four, had storms of 28 to 31 minutes. `holdfast plan` allows for both.
 
 ## Against real storms
@@ -219,7 +221,7 @@ earlier month, with only four, had storms of 28 to 31 minutes. `holdfast plan` a
 | `drill storm`: median heal | 8.0 s each | 9.7, 9.5 and 9.9 s |
 | `drill storm`: heal time | 9.3, 8.8 and 8.5 s | 12.3, 12.7 and 12.2 s |
 | true weight on 60 hosts, none slow, 5% at once, a deadline of 90 s | 0.87 of the deadline each | 1.12, in one run of a development build |
-| `drill storm --true-weight` | 0.66, 0.74 and 0.67 of the deadline | 0.81, 0.87 and 0.83, at 1200kbit with a liar ([the journal](../journal/healing-a-region.md)) |
+| `drill storm --true-weight` | 0.66, 0.74 and 0.67 of the deadline | 0.81, 0.87 and 0.83, at 1200kbit with a liar ([the journal](healing-a-region.md)) |
 
 So real storms have taken 1.2 to 1.45 times as long, and once 1.8. They moved 2.2 to 2.6 bytes on the wire for each lost one, where the
 model moves 1.875, and they have round trips, syncs and shelves of uneven size. Some of that shrinks with the target's larger

@@ -1,9 +1,11 @@
-# Results
+# Results up to the first release
+
+This is the record of what was measured before release 0f04413. [Performance](../docs/performance.md) has the figures that stand now.
 
 Every bar that was set, the figure reached, and the command that repeats it. Misses are in bold or marked "no". All but one table here is from f0f747d or earlier, and so from before
-over 200 fixes; [journal/runs-of-the-check.md](../journal/runs-of-the-check.md) has the later runs of the promises. In short: in each of the last
+over 200 fixes; [journal/runs-of-the-check.md](runs-of-the-check.md) has the later runs of the promises. In short: in each of the last
 two rounds of mixed faults here, 2 runs of 20 broke a promise. At the target's weight, with small files, a region heals in three quarters of the deadline, some nine
-times sooner than at the [baseline](../journal/README.md#the-baseline). But a sudden loss takes a little more than the deadline, repair moves a little more than its bars allow, and most of the bars for processor time are missed.
+times sooner than at the [baseline](README.md#the-baseline). But a sudden loss takes a little more than the deadline, repair moves a little more than its bars allow, and most of the bars for processor time are missed.
 
 ## The promises
 `bin/drill promises --seeds 1900-1949 --parallel 7`, on one 32-core machine: 48 hosts, all 49 kinds of fault, and five deadlines a seed.
@@ -19,7 +21,7 @@ times sooner than at the [baseline](../journal/README.md#the-baseline). But a su
 | 145e9b2 | 1700 to 1749 | **50 of 50** | |
 | abe6951 | 1800 to 1849 | **50 of 50** | |
 | 4c086a0 | 1900 to 1949 | **50 of 50** | |
-| 190201c, a tidying | 1950 to 1984 | **34 of 35** | `kept`, where [the check seems wrong](../journal/promise-check.md#two-whole-copies), and has since been fixed |
+| 190201c, a tidying | 1950 to 1984 | **34 of 35** | `kept`, where [the check seems wrong](promise-check.md#two-whole-copies), and has since been fixed |
 | 0fcace6, on an overloaded machine | 9001 to 9010 | **3 of 10** | `progress`, `repaired`, `readable`, `not-robbed` and others |
 | 01d1a37 | 9101 to 9110 | 10 of 10 | |
 | 63a4844 | 9001 to 9010 again, on a quiet machine, which clears nothing | 10 of 10 | |
@@ -28,7 +30,7 @@ times sooner than at the [baseline](../journal/README.md#the-baseline). But a su
 
 **The bar, 50 fresh seeds with no promise broken, was last met** at 4c086a0, and has been missed since. Each round follows fixes, and only the one that says so was run twice. The robbery at 71151d5 was never diagnosed, though a bug that fits it was fixed.
 The round at 4c086a0 had 72,757 stores and 523,225 fetches, no seed fewer than 1,359 and 9,498, and its slowest repair took 23.3 s of 30.
-Fifty passes show only that a seed fails less than about 6% of the time. Readers found [bugs](../journal/what-a-lost-catalog-forgets.md#a-seal-is-not-a-shelf) in c7d1f14 that its fifty had not.
+Fifty passes show only that a seed fails less than about 6% of the time. Readers found [bugs](what-a-lost-catalog-forgets.md#a-seal-is-not-a-shelf) in c7d1f14 that its fifty had not.
 On machines that were short of processor, a fifth of the seeds and more have failed, mostly by timing out.
 
 On real machines, with power cuts, partitions both ways and one way, 50 ms round trips, wrong clocks and empty disks, but no liars:
@@ -42,11 +44,11 @@ On real machines, with power cuts, partitions both ways and one way, 50 ms round
 Those runs have no floods, liars or rogue clients, so `overload`, `liars-caught`, `one-copy`, `not-blocked`, `space-back`, `bounded` and `denied` never applied, and `no-quorum` hardly.
 **None of these runs on real machines is later than cc05976.** The fixes since then changed, among much else, how a lost catalog seats old shelves, how an overloaded keeper sheds work, how a link's limit is found, and the number of helpers.
 The figures below are from 6ad18af or earlier, and so with 15 helpers, unless they say otherwise.
-[The journal](../journal/promise-check.md) has every round, and what is known of each failure.
+[The journal](promise-check.md) has every round, and what is known of each failure.
 
 ## Healing a region
 `bin/drill storm --true-weight --link 1200kbit --liar`, and with `--random 0.05 --over 0`: 100 hosts, a deadline of 3 minutes, and the default of
-[16 helpers](../journal/one-more-helper.md). Seeds 1 to 3, on five cores each, beside other storms. The regions are at 30455c5, and the rest at 4c086a0.
+[16 helpers](one-more-helper.md). Seeds 1 to 3, on five cores each, beside other storms. The regions are at 30455c5, and the rest at 4c086a0.
 
 | | bar | a region | a random 5% at once | met |
 |---|---|---|---|---|
@@ -62,7 +64,7 @@ The figures below are from 6ad18af or earlier, and so with 15 helpers, unless th
 These files are small. With files of tens of MB the last slots took **1.15 to 1.35** of the deadline, at 9f3c643, mostly on hosts that were slower than they had been told.
 
 The margins are thin. A fourth region, seed 7, took 0.79, and 0.84 with `--helpers 15`. On the builds just before, with 16 helpers, four regions took 0.75 to 0.78, and four losses at once 1.12 to 1.14. One of those eight had a p99 of **2.10**, and in
-one **a fetch failed**, for [a cause that was then fixed](../journal/fetches-that-timed-out.md#a-look-up-behind-our-own-reads), if we inferred it rightly. Two runs of 64 KiB files on three cores gave 2.66 and 2.61.
+one **a fetch failed**, for [a cause that was then fixed](fetches-that-timed-out.md#a-look-up-behind-our-own-reads), if we inferred it rightly. Two runs of 64 KiB files on three cores gave 2.66 and 2.61.
 
 The helpers' uploads are nearly full. At this scale proofs take a twelfth of each link, and under a hundredth at the target. The code alone moves 1.78 bytes a byte. Headers and
 acknowledgements add a tenth, and requests and packets resent in vain the rest. For 64 KiB files there are also padding, heads and new connections.
@@ -80,7 +82,7 @@ The two commits took turns on 32 idle cores, each run with a seed of its own. Th
 
 | | f0f747d | aa941aa |
 |---|---|---|
-| heal time, of the deadline | 0.82, 0.84, 0.85 | **1.02**, 0.99, **1.01** ([B734](../journal/bugs/b734-storms-heal-later-than-the-forecast.md)) |
+| heal time, of the deadline | 0.82, 0.84, 0.85 | **1.02**, 0.99, **1.01** ([B734](bugs/b734-storms-heal-later-than-the-forecast.md)) |
 | wire bytes a lost byte | 2.16, 2.14, 2.16 | 2.36, 2.36, 2.38 |
 | share of the hosts' uploads that repair used | 0.64, 0.63, 0.63 | 0.58, 0.59, 0.58 |
 | failed fetches; honest hosts banned or robbed | 0 | 0 |
@@ -104,7 +106,7 @@ Other storms ran beside these, and the baseline of seed 4 was slow even in the c
 The code accounts for a factor of about four. The rest is waste in the baseline, whose storm feeds itself.
 
 With `--unconfigured`, a region healed in 0.78, and 5% at once in 1.12 and 1.13, with 0.97 of stores or more acknowledged. The fetch p99 was 1.90, **2.10** and **2.02** times calm.
-Before [limits were measured](../journal/sharing-a-link.md#measuring-it-instead), at once took 1.3 to 1.5, and as few as 0.14 of stores were acknowledged.
+Before [limits were measured](sharing-a-link.md#measuring-it-instead), at once took 1.3 to 1.5, and as few as 0.14 of stores were acknowledged.
 
 `--random 0.2 --over 0`, with a liar, healed all 14,110 slots in 6.24 deadlines (one run). Nobody was robbed, no fetch failed, and 97% of stores were refused. The worst hit went first:
 files that lacked 11 slots healed in a median of 84 s, those that lacked 8 in 131, and those that lacked one in 1,047. But 48 rebuilds were abandoned for their time, and a host's memory reached **78 MiB**.
@@ -112,13 +114,13 @@ With `--helpers 15` the same run took 5.85, abandoned none and reached **68 MiB*
 
 ## The target's counts
 On builds from before 817f569, on a busy Xeon, and on a quiet machine that is about half as fast. One run each unless more are shown, and the worst of three for `proofs`.
-[scale.md](scale.md#the-counts-measured) says what each leaves out.
+[The record of scale](scale-of-the-first-release.md#the-counts-measured) says what each leaves out.
 
 | `bin/drill scale` | | bar | Xeon | slower machine | met |
 |---|---|---|---|---|---|
 | `proofs` | a keeper's CPU-second, with files of 1 MiB | 100,000 | 107,500 | **66,500** | on the Xeon alone, and likely not with the target's files |
 | `keepers` | 8 saturated keepers against one, each on 7% of a core | 7 | 7.1, **5.5**, **6.7**, 7.4 | | no: in two runs of four, and the lone keeper carries etcd |
-| | sessions lost to that load; and again, after all had lapsed | 0 | 0; 0, in those four | | yes, but [not at 3% of a core](../journal/what-a-proof-costs-a-keeper.md#what-a-keeper-cannot-shed) |
+| | sessions lost to that load; and again, after all had lapsed | 0 | 0; 0, in those four | | yes, but [not at 3% of a core](what-a-proof-costs-a-keeper.md#what-a-keeper-cannot-shed) |
 | `catalog` | memory for 60 million files | 3 GiB | 2.4 GiB | 1.9 GiB | yes |
 | | the same in a storm of 2,000 hosts, whose moves the drill makes | 3 GiB | 2.2 GiB | | yes |
 | | look-ups a CPU-second, in batches | 30,000 | 32,700; **28,800** beside other work | **15,500** | on a quiet Xeon alone; the target needs about 1,100 a second |
@@ -126,7 +128,7 @@ On builds from before 817f569, on a busy Xeon, and on a quiet machine that is ab
 | `storm` | moves committed a second | 2,000 | 8,500 | 12,300 | yes |
 | `host` | idle memory; CPU; start | 20 MiB; 1%; 1 s | 14.8 and **20.5** MiB; 0.22%; 0.02 s | | memory in one run of two |
 
-In a [simulated month](scale.md#a-month-at-the-target) at the target with 32 keepers, four storms healed in 22m55s to 26m40s.
+In a [simulated month](scale-of-the-first-release.md#a-month-at-the-target) at the target with 32 keepers, four storms healed in 22m55s to 26m40s.
 Real storms have taken 1.2 to 1.8 times as long as simulated ones, so expect the target itself to come near its 30 minutes, or miss them.
 
 ## Stores and fetches
@@ -147,7 +149,7 @@ Fetches come from the hosts' page cache, over connections that are open already.
 
 Such VMs differ by a tenth or more. On another, 6368587 made 784 small stores a second for 22.9 CPU-s, and on a third, five pairs of it and 6ad18af were alike, at about 710 for 28.
 Neither disk nor loopback is the limit. The cost is copies, system calls and waking 40 processes, with no one large part
-([the profile](../journal/where-the-processor-goes.md)). The gain on small stores [shrinks with more keepers](../journal/small-files-share-a-ticket.md).
+([the profile](where-the-processor-goes.md)). The gain on small stores [shrinks with more keepers](small-files-share-a-ticket.md).
 
 The later fixes for correctness have cost some of this. `bin/drill files --keepers 3` on all cores of a quiet 32-core AMD EPYC VM, the two commits in turn, the median of three runs.
 With three keepers and other cores, these cannot be compared with the table above. No run says which fix cost what.
@@ -178,16 +180,16 @@ and the two commits in turn. Three runs, with fresh files in each. The popular f
 
 A restore overflows its own link's queue, so hosts send 1.3 bytes for each, and its time includes the start and the last file alone.
 32 KiB from one host is more than TCP's first window. The slow hosts are an easy case: these files are at most 1 MiB, a slot of which takes
-a tenth of a second at 10 Mbit/s, and the calm p99 includes dialling. [The journal](../journal/far-links.md) has what was tried.
+a tenth of a second at 10 Mbit/s, and the calm p99 includes dialling. [The journal](far-links.md) has what was tried.
 
 ## On real machines
 One run each, on one-core virtual machines. All three are from before e926831, and so before the later work on storms, proofs and the index, and have not been repeated.
 
 | | result | bar | met |
 |---|---|---|---|
-| [10,000 hosts on 250 machines](scale.md#on-real-machines), 1.25 million small files, a deadline of 6 minutes; 5.2% drop, a keeper dies, 41 lie | 1,592,404 slots healed in 0.45 of the deadline | 1 | yes |
+| [10,000 hosts on 250 machines](scale-of-the-first-release.md#on-real-machines), 1.25 million small files, a deadline of 6 minutes; 5.2% drop, a keeper dies, 41 lie | 1,592,404 slots healed in 0.45 of the deadline | 1 | yes |
 | seconds between a slot's proofs there: median, longest | 240, 271 | 240 | yes, but for up to 31 s |
-| [100 machines at true weight](../journal/storm-on-real-machines.md), 2 Mbit/s and 80 ms; a region leaves | 1.02 of the deadline; fetch p99 3.3 times calm | 0.8; 2 | no |
+| [100 machines at true weight](storm-on-real-machines.md), 2 Mbit/s and 80 ms; a region leaves | 1.02 of the deadline; fetch p99 3.3 times calm | 0.8; 2 | no |
 | the same with a cold cache and slow disks | 1.10; fetch p99 8.3 s, where the calm's was 5.6 | 0.8 | no |
 
 In none was an honest host banned or robbed, nor did a fetch fail. In the last two the slow hosts were not capped as low as they paced themselves, and the cold

@@ -1,0 +1,222 @@
+// Package verdict judges the record of a drill against each promise, and works out the figures of a storm. It
+// is pure: no disk, socket or clock, and none of the product's logic.
+//
+// This comment says when each of the [Promises] applies. Change it together with the checks.
+//
+// # What the judge believes
+//
+//   - The disks. The drill's ledger sweeps each one five times a second. A slot is there if it lies in a
+//     shelf's file, and matches the root that the drill worked out from the file. The trash is swept too, but
+//     a slot in it does not count as held.
+//   - The drill's own actions: when each fault began and ended, and each lie that its lying hosts really
+//     told.
+//   - Never the product's reports of health. The answers of stat and status are used only against it: to show
+//     a ban, a seat that moved, a lost host that is still named, or a count that is too low.
+//
+// # When a slot is lost
+//
+//   - When its host is killed, frozen or cut off, or starts to forge or stall its proofs.
+//   - When its bytes are deleted, or so much of its shelf is spoiled that a round of challenges would miss it
+//     only once in a million times.
+//   - If only a few of its cells have rotted, when stat first doubts it, or a whole scrub has passed.
+//   - When readers or rebuilders have three times been given wrong bytes from its shelf, or been served too
+//     slowly to finish. They may hang up on one or two such replies without reading them.
+//
+// # The repair clock
+//
+// Promises of time are measured on a clock that stops only while nobody could have repaired anything, and for
+// one grace afterwards. That is while:
+//
+//   - no majority of etcd's members is running and in touch, or all keepers that are are cut off from most
+//     hosts;
+//   - the catalog refuses writes;
+//   - for one slot, fewer than n hosts are running, honest, able to write and not leaving, and each of those
+//     has another slot of its file;
+//   - for one file, fewer than k of its slots can be read.
+//
+// A keeper that lost its disk counts as absent for a grace after it starts. The clock does not stop when one
+// keeper of three fails, or when keepers keep restarting within seconds. No loss is excused for its size. But
+// the drill holds too little to fill the links, so it never meets a loss that they cannot carry in time
+// (B53).
+//
+// The report counts the cases to which each rule applied, so a rule that never applied can be seen.
+//
+// # Rule: placed
+//
+//   - At every acknowledgement, a duplicate's too, the client is told a group, an offset and n distinct
+//     hosts.
+//   - Each of those hosts has its slot there, and could have proved its slot during the store or a fifth of a
+//     grace before.
+//   - Hosts that swallow slots, and clients that withhold one, make sure that only a first proof can tell.
+//
+// # Rule: true-bytes
+//
+//   - Always: whatever a fetch hands over, even before an error, is the file's bytes at that range, and
+//     without an error it is all of them.
+//
+// # Rule: readable
+//
+//   - A fetch that begins after the acknowledgement succeeds within half a deadline, if the keepers had a
+//     quorum and k slots were sound throughout.
+//   - A slot is sound if some host that has it, seated or not, runs, tells no lies, and has had it since the
+//     store or for a grace.
+//
+// # Rule: repaired
+//
+//   - No slot of an acknowledged file is lost for longer than the deadline.
+//   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host.
+//   - If a lost catalog seats that host again, since it has rebuilt the slot, or has been back while its
+//     successor is unfit, the time runs from the last stat that named a sound one.
+//   - At the end no host has to keep two slots of a file (but for a stray whose slot has had no host to go to
+//     for a deadline, in a swarm that is short of hosts), and no file is below k for want of slots that had
+//     been lost for over two graces, and could have been noticed.
+//
+// # Rule: overload
+//
+//   - In a flood, with a full disk, or with fewer than n hosts awake, a store is acknowledged as "placed"
+//     demands and in the network's code, or ends in busy, or is still waiting after half a deadline.
+//   - unavailable will do only if a keeper is at fault.
+//
+// # Rule: remembered
+//
+//   - No fetch that begins after an acknowledgement ends in not_found, unless only a lying keeper had taken
+//     the file and every slot had been erased by then, within a period of the store.
+//   - A lost catalog is an excuse only if every host went back with it, and no slot is left.
+//
+// # Rule: no-quorum
+//
+//   - As "readable", with no quorum, if some keeper has run for a grace, spent a grace in a quorum after the
+//     store, and has kept its disk since.
+//
+// # Rule: kept
+//
+//   - A slot leaves a shelf that the drill has not touched only if another host has it, and the file is then
+//     on as many distinct hosts as before.
+//   - That successor was running within the move before the drop, and only the drill can have taken its slot
+//     since.
+//   - A slot rebuilt within the grace may be lost to a crash or a failing disk.
+//   - No slot is dropped while the holder of another has been silent for half a grace, if the keepers are
+//     calm, some host is free and nothing delayed the order.
+//   - A slot whose repair was cut short is whole once the drill has undone its own damage.
+//
+// # Rule: trash
+//
+//   - Such a slot goes to its host's trash, and stays there for a week, or for a day if the disk is full,
+//     unless it goes back on its shelf, or was rebuilt on a failing disk and is lost in a crash.
+//   - It stays longer while no other host has the slot, once there has been time to notice that.
+//   - It is gone after eight days of the host's running time; the eighth counts only while its group lacks no
+//     slot and some keeper can say so.
+//
+// # Rule: not-banned
+//
+//   - status never shows a host as banned, or its ban as waiting, before it has lied.
+//   - An old, empty or full disk, one erased slot and a speck of rot are not lies.
+//   - Once status says that hosts with a twentieth of the bytes are banned, no more are, unless the catalog
+//     is lost.
+//
+// # Rule: not-robbed
+//
+//   - A seat changes hands only if its host has lied, was silent for a grace within the last deadline, could
+//     not write, is leaving, or within the deadline lacked a slot of that shelf which the swarm has not
+//     freed; or if the catalog was lost while two hosts had the shelf; or if its host took a stolen keeper's
+//     order about that shelf before it had heard of the key's removal; or if the old shelf went, or the new
+//     one came, while a second copy of the keepers ran, or within a grace of that, or within a grace of a
+//     lost catalog having k slots of the file in reach again; or if its host has another seat of the group
+//     instead, and both it and the new holder have gone back to shelves that they had kept beside later ones,
+//     as when a ring is undone.
+//   - One file of each group is followed.
+//   - A run is too short for the one other lawful cause, a group being spread more widely.
+//
+// # Rule: liars-caught
+//
+//   - "repaired", for the slots that liars lost.
+//   - A host that has forged proofs for ten shelves is banned within the deadline, unless the catalog was
+//     lost.
+//   - Once hosts that may have held a twentieth of the bytes are banned, it will do if status counts its ban
+//     as waiting for the admin.
+//
+// # Rule: one-copy
+//
+//   - A file that a crowd stored at once lies in one place two deadlines later, if no keeper and none of its
+//     hosts was at fault during those stores.
+//   - A later store makes no second copy either, if that held until then.
+//   - A slow host is at fault here, for a store that begins before it has been prompt for a grace.
+//   - A try that one of its own hosts spoiled does not count, since the others keep what they have proved.
+//   - While the catalog refuses writes, no file is sent in full more than once for each keeper.
+//
+// # Rule: not-blocked
+//
+//   - A file that was lost, or whose content ID a forgery took first, is stored in three tries if any new
+//     file is.
+//
+// # Rule: space-back
+//
+//   - Two deadlines after a client vanished with slots unsent, none of those that it did send is on an honest
+//     host, unless the catalog was lost.
+//   - One that was killed counts too, unless the ledger had all n of its slots at once within half a grace.
+//   - A slot may stay if its host had to keep it: the host was restarted while it had the slot, or put it in
+//     its trash before it was overdue and brought it back, or copied it from one that kept it, or the killed
+//     client had sent every index, to a disk or to a host that swallows slots, and so may have had it proved.
+//   - The last status must then count at least as many in slots_unlisted, unless k indexes were kept and the
+//     file has been made whole.
+//   - It must also count what is left of a hostile operator's store that never reached k indexes.
+//
+// # Rule: bounded
+//
+//   - No host has over 256 MiB resident, no gateway 512 MiB and no keeper 1 GiB.
+//   - Proofs are checked in every grace of a flood, if no keeper is at fault and the repair clock runs.
+//
+// # Rule: denied
+//
+//   - A store with no key, over quota, or a grace after its key was revoked ends in denied, and gets no
+//     ticket, unless some host runs, and every node in reach has lost its disk since the revocation and has
+//     not heard of it again.
+//   - A keeper and a host that are in touch for a grace tell each other.
+//   - Hosts refuse orders and tickets from a stranger, an operator and another network's keeper, and etcd
+//     refuses them all.
+//   - A ticket works only for its operator, at its hosts.
+//   - No keeper can sign a purge or a set.
+//   - Six offers of one large file do not get six sets of hosts.
+//   - No host proves a slot that was forged inside an upload.
+//   - While the keepers are calm, uncommitted slots fill a quota, and no operator counts on a large file's
+//     copy whose hosts another chose.
+//
+// # Rule: counted
+//
+//   - Every status counts at least the lost slots that there has been time to notice, or warns that it is
+//     behind.
+//   - A warning of overdue complaints covers only the slots of hosts that fail their readers, here and in
+//     "warned".
+//   - That time is two graces for a silent host, and otherwise a period and a grace and a half.
+//   - It does not run without a quorum or with every keeper blind, and starts again when the catalog is lost.
+//   - Here and in "warned", a slot that a mostly down host rebuilt in its first return is lost anew from
+//     then.
+//   - A file that has gone from the catalog and from every disk in reach is left out, and so is a dead copy
+//     that the catalog has lost, of a file that has another.
+//
+// # Rule: warned
+//
+//   - If a loss outlasts the deadline by that time, every status warns from 19/20 of the deadline on, even
+//     while nobody could repair it.
+//   - A copy with fewer than k slots, of a file that has another, need only be counted, and not even that if
+//     the catalog has been lost since.
+//   - None warns of overdue proofs, verdicts or repairs after a deadline with no fault and nothing lost.
+//
+// # Rule: settled
+//
+//   - 1.3 deadlines after the last fault, or at most four, status says that the catalog is complete, and
+//     shows no move.
+//   - It counts no lost slot that the disks do not explain, and every shelf that has been left over for a
+//     deadline.
+//   - Then every file with k slots on honest hosts is fetched, even if some are on stray shelves.
+//   - If status still awaits hosts or the admin, the drill runs end-wait first, as an admin would.
+//   - To await hosts then is a violation unless hosts that may have held a tenth of the seats have left, lied
+//     or lost data.
+//
+// # Rule: progress
+//
+//   - A run lasts five deadlines, with 1,000 ordinary stores acknowledged and 5,000 fetches answered.
+//   - If so many stores fall wholly within stops of the repair clock, for which a slow host here counts as
+//     absent, that the others are too few, nine in ten of those others are acknowledged.
+//   - So are nine in ten of the last deadline's stores.
+package verdict
