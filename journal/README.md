@@ -78,6 +78,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [One table of offences and one probe, but not one limiter](one-table-and-one-probe.md) | What was merged, and what had to stay apart. |
 | [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
 | [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |
+| [Fingerprints: the keeper checks a file's encoding at the store](fingerprints.md) | A short sum from each host shows whether the slots belong together. |
 | [An operator cannot choose a file's hosts by trying again](no-second-draw.md) | Hosts follow from a secret of the keepers. |
 | [A region's limit on seats follows its share of the machines](a-label-earns-its-share.md) | Inventing regions wins no more seats. |
 | [`stat` and `verify` must tell a true copy from a false one](health-belongs-to-a-root.md) | Anyone can store other bytes under a content ID. |
@@ -112,6 +113,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Admitting stores only while the swarm could still heal in time](admitting-stores.md) | The forecast of heal time, and what a swarm's age does to it. |
 | [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |
 | [Rebuilding from 16 helpers instead of 15](one-more-helper.md) | What brought a region inside its bar, and what that costs. |
+| [The lane code: one byte on the wire for each byte lost](the-lane-code.md) | A rebuild copies symbols, at the price of more disk. |
 | [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |
 | [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline. |
 
