@@ -71,7 +71,8 @@ func (s *Service) startSpotChecks(v *view.View) {
 		hosts = append(hosts, v.SampleBySeats(node.Rand, min(drawn, spotCheckTask.Limit), eligible)...)
 	}
 	for _, h := range hosts {
-		s.Tasks.Start(spotCheckTask, h.Num, func(ctx context.Context) error { return s.spotCheck(ctx, h.Record) })
+		record := h.Record
+		s.Tasks.Start(spotCheckTask, h.Num, func(ctx context.Context) error { return s.spotCheck(ctx, record) })
 	}
 }
 

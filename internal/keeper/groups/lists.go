@@ -49,12 +49,11 @@ func (s *Service) fetchLists(ctx context.Context) error {
 // It need trust nobody, as the catalog has the list's hash. Hosts are asked
 // before keepers, since there are more of them to share the work.
 func (s *Service) FetchList(ctx context.Context, id group.ID) bool {
-	v := s.View()
 	rec, ok := s.Catalog.Group(id)
 	if !ok || !s.Catalog.Lacks(id) {
 		return true
 	}
-	for _, h := range listHolders(v, rec) {
+	for _, h := range listHolders(s.View(), rec) {
 		d, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), api.Describe, h.peer, group.ShelfID{Group: id, Index: h.index})
 		if err != nil {
 			continue
@@ -64,7 +63,7 @@ func (s *Service) FetchList(ctx context.Context, id group.ID) bool {
 			return err == nil
 		}
 	}
-	return slices.ContainsFunc(v.Others(), func(keeper rpc.Peer) bool {
+	return slices.ContainsFunc(s.View().Others(), func(keeper rpc.Peer) bool {
 		list, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), listCall, keeper, id)
 		return err == nil && s.Catalog.AddList(id, list) == nil
 	})

@@ -85,8 +85,9 @@ func (s *Service) sendLists(v *view.View, rec *group.Record, p *progress) {
 			waiting = true
 			// A few lanes to each host, so that one that stalls holds up only its own.
 			lane := [2]uint32{uint32(seat.Host), uint32(rec.ID[0] % 8)}
+			peer := host.Record.Peer
 			s.Tasks.Start(ListTask, lane, func(ctx context.Context) error {
-				return s.noteList(ctx, p, held, s.sendList(ctx, order, rec, held.Shelf.Index, host.Record.Peer), empty)
+				return s.noteList(ctx, p, held, s.sendList(ctx, order, rec, held.Shelf.Index, peer), empty)
 			})
 		}
 	}

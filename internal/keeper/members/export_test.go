@@ -8,5 +8,6 @@ import (
 // AskAbout asks probers about a host, whose silence is not a wide one by itself.
 func (s *Service) AskAbout(v *view.View, silent catalog.Host) {
 	now, _ := s.table.now()
-	s.startPingProbes(v, []catalog.Host{silent}, false, now)
+	s.SetView(v)
+	s.startPingProbes([]catalog.Host{silent}, false, now)
 }

@@ -169,20 +169,20 @@ func (s *Service) pingHosts(v *view.View) {
 		}
 	}
 	t.blind = reach.Blind() || v.Reach.Blind()
-	s.startPingProbes(v, silent, reach.Wide(), now)
+	s.startPingProbes(silent, reach.Wide(), now)
 	s.startGoneProbes(v, gone)
 }
 
 // startPing sends one ping, with news for the host if there is any, and takes in the reply.
 func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
-	w, record := h.monitor, h.record
+	w, record, generation := h.monitor, h.record, v.Generation.Number
 	var req api.PingRequest
 	if now.Real-w.paddedAt > s.Deadline.PaddedPingInterval() {
 		req = api.PaddedPing()
 	}
 	// Our news would overwrite the host's mark, so no news goes before the mark is checked. The
 	// check is repeated each period, in case the host has heard from another catalog.
-	req.AskMark = w.checked != v.Generation.Number || now.Real-w.checkedAt > s.Settings.ProofPeriod()
+	req.AskMark = w.checked != generation || now.Real-w.checkedAt > s.Settings.ProofPeriod()
 	standing, conduct := v.Host(record.Num).Standing(), s.ConductOf(record)
 	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
 	req.SetNumber = s.Self.Trust().Set().Number
@@ -190,7 +190,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	// A keeper that may deny files must hear at once of a copy of it that has been started elsewhere. Others
 	// can wait for the period, or two catalogs would each begin a generation at every beat.
 	if v.Generation.Word.State != catalog.Wanted {
-		req.Generation = v.Generation.Number
+		req.Generation = generation
 	}
 	tally := s.generation.TallyFor(v, record.Peer.ID, w.tally)
 	changed := tally != nil || standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked)
@@ -247,7 +247,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		}
 		if req.AskMark && s.generation.CheckMark(ctx, record, reply) == nil {
 			w.locked(func(*host, judge.Time) {
-				w.checked, w.checkedAt = v.Generation.Number, now.Real
+				w.checked, w.checkedAt = generation, now.Real
 				if w.tally, w.firstTally = nil, reply.Tally == nil; !w.firstTally {
 					w.tally = slices.Clone(reply.Tally.Sig[:min(len(reply.Tally.Sig), ed25519.SignatureSize)])
 				}

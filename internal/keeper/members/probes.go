@@ -29,14 +29,14 @@ const (
 )
 
 // startPingProbes asks others whether they can reach the hosts that this keeper cannot.
-func (s *Service) startPingProbes(v *view.View, silent []catalog.Host, wide bool, asked judge.Time) {
+func (s *Service) startPingProbes(silent []catalog.Host, wide bool, asked judge.Time) {
 	if len(silent) == 0 {
 		return
 	}
 	s.Tasks.Start(pingProbeTask, nil, func(ctx context.Context) error {
 		next := time.After(s.Deadline.Beat()) // Or a round of refusals would be repeated at once.
 		node.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
-		seatless := 0
+		v, seatless := s.View(), 0
 		silent = slices.DeleteFunc(silent, func(h catalog.Host) bool {
 			if v.Host(h.Num).Shelves > 0 {
 				return false
@@ -45,7 +45,7 @@ func (s *Service) startPingProbes(v *view.View, silent []catalog.Host, wide bool
 			return seatless > maxSeatlessAsked
 		})
 		batches, wide := slices.Collect(slices.Chunk(silent, api.MaxPingProbe)), wide || v.Reach.Wide()
-		task.Each(len(batches), func(i int) { s.probeSilent(ctx, v, batches[i], wide, asked) })
+		task.Each(len(batches), func(i int) { s.probeSilent(ctx, batches[i], wide, asked) })
 		select {
 		case <-next:
 		case <-ctx.Done():
@@ -65,7 +65,7 @@ func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Hos
 	s.Tasks.Start(patientProbeTask, silent.Num, func(ctx context.Context) error {
 		asking, cancel := context.WithCancel(ctx)
 		defer cancel()
-		began, probers := time.Now(), probe.Keepers(v, keeperProbers)
+		began, probers := time.Now(), probe.Keepers(s.View(), keeperProbers)
 		req := api.PingProbeRequest{Hosts: []rpc.Peer{silent.Peer}, Within: s.Deadline.Grace()}
 		task.Each(len(probers), func(i int) {
 			reached, err := node.Ask(asking, s.Node, s.Deadline.SlowCallTimeout(), api.PingProbe, probers[i], req)
@@ -99,7 +99,7 @@ func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 	s.Tasks.Start(goneProbeTask, nil, func(ctx context.Context) error {
 		began, batches := time.Now(), slices.Collect(slices.Chunk(gone, api.MaxPingProbe))
 		task.Each(len(batches), func(i int) {
-			_, reachedBy := s.askProbers(ctx, probe.Keepers(v, keeperProbers), batches[i])
+			_, reachedBy := s.askProbers(ctx, probe.Keepers(s.View(), keeperProbers), batches[i])
 			if !pause.For(ctx, s.Deadline.PassOnAfter()) {
 				return
 			}
@@ -136,8 +136,8 @@ func reachInSwarm(v *view.View) (reach judge.Reach) {
 // that has missed it. Keepers may all be cut off together, so only hosts can confirm a wide
 // silence. Hosts may lie, so they are drawn by seats and their majority decides. No report
 // counts against a host that answers this keeper.
-func (s *Service) probeSilent(ctx context.Context, v *view.View, silent []catalog.Host, wide bool, asked judge.Time) {
-	answered, byKeepers := s.askProbers(ctx, probe.Keepers(v, keeperProbers), silent)
+func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide bool, asked judge.Time) {
+	answered, byKeepers := s.askProbers(ctx, probe.Keepers(s.View(), keeperProbers), silent)
 	byHosts := make([][]identity.ID, len(silent))
 	if wide || answered == 0 {
 		answered, byHosts = s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), silent)

@@ -48,7 +48,7 @@ func (s *Service) startInventories(v *view.View) {
 			return
 		} else if h, ok := w.Snapshot(); ok {
 			s.inventories.With(w, func(schedule *inventorySchedule) {
-				if s.startInventory(v, h) {
+				if s.startInventory(v.Generation, h) {
 					schedule.last, schedule.next = h.Now.Real, h.Now.Real+s.Settings.ProofPeriod()
 				}
 			})
@@ -101,12 +101,12 @@ func (s *Service) BringInventoryForward(w *members.Monitor) {
 
 // runInventory takes one host's inventory, acts on what it shows, and records that
 // the host has been heard.
-func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnHost) error {
-	number := v.Generation.Number
+func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h members.OwnHost) error {
+	number := g.Number
 	findings, compared, err := s.takeInventory(ctx, h.Record)
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
 	// A wait that counted a host whose files found no room, or are in unread trash, could end, and those files would be denied.
-	heard := err == nil && compared.isWhole() && generation.KeptItsDisk(v.Generation.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
+	heard := err == nil && compared.isWhole() && generation.KeptItsDisk(g.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {
@@ -120,7 +120,7 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 	if err != nil {
 		return err
 	}
-	if h.Status.Scanned != number && v.Generation.WentBack {
+	if h.Status.Scanned != number && g.WentBack {
 		// The catalog may have forgotten that the host fails its readers, and may give it
 		// seats whose shelves it has since dropped.
 		s.audit.ProbeSoon(h.Monitor)

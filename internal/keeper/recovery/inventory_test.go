@@ -33,7 +33,7 @@ func TestTheSeatsThatAnOldCatalogBringsBackAreProvedAtOnce(t *testing.T) {
 		v.Generation.Number, v.Generation.WentBack = 7, true
 		dueOn(monitor) // it had moved out of them
 		own, _ := monitor.Snapshot()
-		check(t, k.runInventory(t.Context(), &v, own))
+		check(t, k.runInventory(t.Context(), v.Generation, own))
 		if due := dueOn(monitor, k.Rec.ID); len(due) != 1 {
 			t.Errorf("due: %v", due)
 		}
@@ -116,7 +116,7 @@ func TestAHostIsHeardOnlyAfterTheLastPageOfItsInventory(t *testing.T) {
 				return []api.Holding{{Shelf: last, Assigned: true}}, nil
 			})
 			own, _ := monitor.Snapshot()
-			err := k.runInventory(t.Context(), &v, own)
+			err := k.runInventory(t.Context(), v.Generation, own)
 			own, _ = monitor.Snapshot()
 			_, found := k.Catalog.Group(last.Group)
 			if heard := own.Status.Heard == v.Generation.Number; heard != answers || found != answers {

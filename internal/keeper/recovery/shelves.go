@@ -78,6 +78,7 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 	}
 	s.learnList(ctx, *e.Shelf)
 
+	v = s.View() // The first is not kept through calls that may take a grace.
 	holder := seatOf(rec, index).Host
 	e.Generation, e.HolderGone = s.Catalog.Generation(), v.Holder(holder).Presence == seats.Gone
 	if e.isForgotten() && v.Host(holder).Reachable() {

@@ -273,6 +273,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		return nil // To list a file seals its group, which would break the stores under way. The owner seals it instead.
 	}
 	v, shelves := s.View(), []extras{first}
+	needed := shelvesNeeded(rec.Code, s.RepairsWait(v))
 	var mu sync.Mutex
 	others := slices.DeleteFunc(s.shelvesOf(rec, first.Recovered), func(other hostShelf) bool {
 		return other.host == first.Host || !s.mayAnswer(v.Host(other.host))
@@ -297,7 +298,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 
 	candidates, rescuing := map[group.Place]bool{}, s.dueForRescue(rec, shelves)
 	maps.Copy(candidates, rescuing)
-	for _, p := range candidatesFor(rec, list, belonging(), shelvesNeeded(rec.Code, s.RepairsWait(v)), s.farthestEnd()) {
+	for _, p := range candidatesFor(rec, list, belonging(), needed, s.farthestEnd()) {
 		candidates[p] = true
 	}
 	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())

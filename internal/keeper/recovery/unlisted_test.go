@@ -168,7 +168,7 @@ func TestAHostIsNotHeardUntilAllItsUnlistedFilesAreOnRecord(t *testing.T) {
 		v.Generation.Number = 7
 		for range 2 { // The second time there is room.
 			own, _ := monitor.Snapshot()
-			check(t, g.runInventory(t.Context(), &v, own))
+			check(t, g.runInventory(t.Context(), v.Generation, own))
 			g.Tasks.Wait()
 			own, _ = monitor.Snapshot()
 			_, cut := g.Catalog.UnlistedGroups()

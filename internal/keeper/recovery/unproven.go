@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
-	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // unprovenHosts are those whose inventories are under way, that have no seat, and that have yet to show a
@@ -40,10 +40,10 @@ func (u *unprovenHosts) remove(num group.HostNum) bool {
 
 // startInventory reports whether a host's inventory has begun. Unproven hosts have half of the places,
 // and only the time that the slowest host needs to list its shelves and to describe one.
-func (s *Service) startInventory(v *view.View, h members.OwnHost) bool {
+func (s *Service) startInventory(g catalog.Generation, h members.OwnHost) bool {
 	num := h.Record.Num
 	if s.Catalog.ShelfCount(num) > 0 {
-		return s.Tasks.Start(inventoryTask, num, func(ctx context.Context) error { return s.runInventory(ctx, v, h) })
+		return s.Tasks.Start(inventoryTask, num, func(ctx context.Context) error { return s.runInventory(ctx, g, h) })
 	} else if !s.unproven.add(num, max(1, min(inventoryTask.Limit, s.load.Room()/2)/2)) {
 		return false
 	}
@@ -57,7 +57,7 @@ func (s *Service) startInventory(v *view.View, h members.OwnHost) bool {
 			}
 		})
 		defer limit.Stop()
-		return s.runInventory(ctx, v, h)
+		return s.runInventory(ctx, g, h)
 	})
 	if !started {
 		s.unproven.remove(num)

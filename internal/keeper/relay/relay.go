@@ -66,8 +66,9 @@ func (s *Service) Tick(v *view.View) {
 	slices.SortFunc(due, func(a, b rpc.Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	for _, to := range due {
 		if relays := s.relaysFor(v, to); len(relays) > 0 {
+			isKeeper := slices.Contains(v.Others(), to)
 			s.Tasks.Start(pathTask, to, func(ctx context.Context) error {
-				s.choosePath(ctx, to, relays[node.Rand.IntN(len(relays))], slices.Contains(v.Others(), to))
+				s.choosePath(ctx, to, relays[node.Rand.IntN(len(relays))], isKeeper)
 				s.tested.Set(to)
 				pause.For(ctx, s.Deadline.Prompt())
 				return nil

@@ -51,6 +51,7 @@ func (s *Service) findMisplaced(v *view.View) {
 		return
 	}
 	s.Tasks.Start(spreadTask, nil, func(context.Context) error {
+		v := s.View()
 		var withStandIns, withSurplusGuests, crowded []group.ID
 		for rec := range s.Catalog.Groups() {
 			switch {

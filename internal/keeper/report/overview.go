@@ -77,7 +77,7 @@ func (s *Service) lastOverview(context.Context, rpc.Caller, rpc.None) (api.Swarm
 	if v.Counted == 0 {
 		return api.SwarmOverview{}, node.ErrNoQuorum
 	}
-	if made := s.renewOverview(v); made != nil {
+	if made := s.renewOverview(); made != nil {
 		select {
 		case <-made:
 		case <-time.After(overviewWait):
@@ -94,7 +94,7 @@ func (s *Service) lastOverview(context.Context, rpc.Caller, rpc.None) (api.Swarm
 }
 
 // renewOverview has a new one made, and returns nil if the last will do.
-func (s *Service) renewOverview(v *view.View) (made <-chan struct{}) {
+func (s *Service) renewOverview() (made <-chan struct{}) {
 	c := &s.overviews
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,7 +103,7 @@ func (s *Service) renewOverview(v *view.View) (made <-chan struct{}) {
 		s.Tasks.Go(func(context.Context) {
 			began := time.Now()
 			var o api.SwarmOverview
-			made := guard.Run(func() { o = s.makeOverview(v, began) })
+			made := guard.Run(func() { o = s.makeOverview(s.View(), began) })
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if close(c.making); made {

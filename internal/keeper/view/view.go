@@ -26,6 +26,9 @@ import (
 // View is the swarm as it looked at the last tick. It never changes, so anyone
 // may read it without a lock. It guides choices; what must be true is checked
 // again in the write to the catalog.
+//
+// A view takes 65 MB at the target, and a pointer to one of its hosts keeps most of that alive.
+// So work that may wait long for a host must copy what it needs, and take a new view afterwards.
 type View struct {
 	Self       identity.ID
 	Session    uint64 // zero while this keeper may not write

@@ -20,6 +20,7 @@ var generationTask = &task.Kind{Name: "record a generation", Limit: 1}
 // that starts later need not wait for the same hosts, and carries the admin's word over a restart.
 func (s *Service) beginOrEnd(v *view.View) {
 	_, alive := s.Catalog.Session()
+	number := v.Generation.Number
 	switch {
 	case alive && s.restored.Load():
 		s.Tasks.Start(generationTask, nil, s.declareRestore)
@@ -31,12 +32,13 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case alive && v.Generation.NeedsHistory():
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error {
-			return s.Catalog.RecordHistory(ctx, v.Generation.Number, s.Self.Trust().Set().LeastK())
+			return s.Catalog.RecordHistory(ctx, number, s.Self.Trust().Set().LeastK())
 		})
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
-		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number, v.Unheard()...) })
+		unheard := v.Unheard()
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, number, unheard...) })
 	case v.WordResumes(s.Self.Trust().Set(), s.Deadline):
-		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.GiveWord(ctx, v.Generation.Number) })
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.GiveWord(ctx, number) })
 	}
 }
 
@@ -66,8 +68,8 @@ func (s *Service) noteShown(v *view.View) {
 	s.shownNoted = s.SteadyTime()
 	missing := v.Forgotten(s.Self.Trust())
 	shown := slices.DeleteFunc(slices.Clone(v.Generation.Forgotten), func(id identity.ID) bool { return slices.Contains(missing, id) })
-	if len(shown) > 0 {
-		s.Tasks.Start(shownTask, nil, func(ctx context.Context) error { return s.Catalog.NoteShown(ctx, v.Generation.Number, shown) })
+	if number := v.Generation.Number; len(shown) > 0 {
+		s.Tasks.Start(shownTask, nil, func(ctx context.Context) error { return s.Catalog.NoteShown(ctx, number, shown) })
 	}
 }
 

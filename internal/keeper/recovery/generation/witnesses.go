@@ -27,6 +27,7 @@ func (s *Service) renewWitnesses(v *view.View) {
 		return
 	}
 	if next := v.Witnesses(s.Catalog.SeatsByHost(), since); next.Moved(old) >= smallChange && v.WitnessedSince(next).After(lately) {
-		s.Tasks.Start(witnessTask, nil, func(ctx context.Context) error { return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, next) })
+		number := v.Generation.Number
+		s.Tasks.Start(witnessTask, nil, func(ctx context.Context) error { return s.Catalog.SetWitnesses(ctx, number, old, next) })
 	}
 }
