@@ -49,7 +49,9 @@ func (h *Host) Status() Status {
 	s.Up.Total, s.Down.Total = h.totals()
 	s.Stuck = len(slices.DeleteFunc(h.handovers.stuck(), func(id group.ShelfID) bool { return !h.store.Has(id) }))
 	s.NoHoles, s.Estimated = h.store.NoHoles(), !traffic.Counted
-	s.Overstayed = h.store.Overstayed()
+	if h.store.TrashMayGo() { // or the keepers have not been asked
+		s.Overstayed = h.store.Overstayed()
+	}
 
 	c := &h.contact
 	c.mu.Lock()

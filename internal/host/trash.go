@@ -33,6 +33,12 @@ func (n *trashNeeds) set(asked time.Time, byShelf map[group.ShelfID]api.Need) {
 	}
 }
 
+func (n *trashNeeds) forget() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.asked, n.byShelf = time.Time{}, nil
+}
+
 func (n *trashNeeds) age() time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -64,8 +70,14 @@ func (h *Host) tendTrash(ctx context.Context) {
 	}
 }
 
+// emptyTrash asks the keepers only if a shelf may soon have to go, since each question costs every keeper a handshake.
+// Otherwise it forgets their last answers, so that no shelf is ever removed by an old one.
 func (h *Host) emptyTrash(ctx context.Context) {
-	h.askAboutTrash(ctx, h.deadline().Grace()/2)
+	if h.store.TrashMayGo() {
+		h.askAboutTrash(ctx, h.deadline().Grace()/2)
+	} else {
+		h.trashNeeds.forget()
+	}
 	if err := h.store.EmptyTrash(); err != nil {
 		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
 	}
@@ -123,6 +135,7 @@ func (h *Host) askNeeds(ctx context.Context, shelves []group.ShelfID, patience t
 
 // askKeeper returns one keeper's need of each shelf, or nil. A shelf is not needed for slots of which it has nothing.
 func (h *Host) askKeeper(ctx context.Context, keeper rpc.Peer, shelves []group.ShelfID) []api.Need {
+	defer h.client.HangUp(keeper)
 	needs, err := api.AskNeeded.Do(ctx, h.client, keeper, shelves)
 	if err != nil || len(needs) != len(shelves) {
 		return nil

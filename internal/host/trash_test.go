@@ -1,7 +1,6 @@
 package host
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -104,13 +103,7 @@ func TestTheKeepersAreAskedAgainBeforeTheTrashGivesUpRoom(t *testing.T) {
 		r.restartOn(fsys)
 		old, next := r.stock(1200_000), r.open(1200_000)
 		r.wantDropped(old, r.successorOf(old, 0).peer)
-		r.stop()
-		for name := range must(fsys.List()) {
-			if stem, ok := strings.CutSuffix(name, ".0.trash"); ok {
-				r.want("", fsys.Rename(name, stem+".100000.trash")) // over a day old
-			}
-		}
-		r.start(fsys)
+		r.ageTrash(fsys, 100_000*time.Second) // over a day
 
 		for _, c := range []struct {
 			need api.Need

@@ -85,6 +85,10 @@ func (c *Client) Close() { c.idle.close() }
 // CloseIdle gives back the descriptors of the idle connections. Calls can go on.
 func (c *Client) CloseIdle() { c.idle.empty() }
 
+// HangUp closes the idle connections to a peer. It is for callers that call seldom and are many,
+// whose idle connections would together fill the peer's server.
+func (c *Client) HangUp(to Peer) { c.idle.closeUnused(to, 0) }
+
 // call returns once the peer has begun a reply that is not a refusal.
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
 	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}

@@ -18,9 +18,8 @@ import (
 )
 
 // connLimiter is a listener with room for so many connections. When full it still accepts
-// a new one, which may be a keeper's, and closes the connection that is least missed (see [connState]) of the
-// address that has the most. So a flood evicts only itself. A connection that has shown a
-// keeper's key is neither counted nor evicted.
+// a new one, which may be a keeper's, and closes another: see [connLimiter.toEvict]. A connection
+// that has shown a keeper's key is neither counted nor evicted.
 type connLimiter struct {
 	net.Listener
 	room int
@@ -106,8 +105,31 @@ func (g *connLimiter) Close() error {
 	return g.Listener.Close()
 }
 
-func (g *connLimiter) toEvict() (worst *inbound) {
-	size := 0
+// floodShare is the inverse of the share of all connections above which an address counts as a flood.
+const floodShare = 16
+
+// toEvict returns the connection to close. A flood from one address evicts only itself. Otherwise an idle
+// connection goes first, or thousands of callers with one each would cut off the few who have several in use.
+func (g *connLimiter) toEvict() *inbound {
+	worst, size := g.leastMissedOfBusiest()
+	if size > g.room/floodShare {
+		return worst
+	}
+	return cmp.Or(g.longestIdle(), worst)
+}
+
+// longestIdle returns nil if every connection that counts is in use.
+func (g *connLimiter) longestIdle() (found *inbound) {
+	for c := range g.conns {
+		if c.place != nil && connState(c.state.Load()) == idle && (found == nil || c.seen < found.seen) {
+			found = c
+		}
+	}
+	return found
+}
+
+// leastMissedOfBusiest returns the first by [connState] of the connections of the address that has most, and their number.
+func (g *connLimiter) leastMissedOfBusiest() (worst *inbound, size int) {
 	for _, fromOrigin := range g.byOrigin {
 		stalest := fromOrigin.Front().Value.(*inbound)
 		if fromOrigin.Len() > size || fromOrigin.Len() == size && stalest.seen < worst.seen {
@@ -119,7 +141,7 @@ func (g *connLimiter) toEvict() (worst *inbound) {
 			worst = c
 		}
 	}
-	return worst
+	return worst, size
 }
 
 func (g *connLimiter) count(accepted *inbound) {

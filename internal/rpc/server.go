@@ -38,7 +38,7 @@ type ServerOptions struct {
 	Pacer Pacer
 	Log   *slog.Logger
 	// MaxConns bounds the connections from all but keepers, apart from those of downloads
-	// that have a turn. One more closes a connection of the address that has the most.
+	// that have a turn. One more closes an idle connection, or one of the address that has the most.
 	MaxConns int
 	// Turns bounds the downloads that are served at once, for each queue that it names. More wait.
 	Turns map[Queue]int

@@ -35,6 +35,23 @@ func (s *Store) EmptyTrash() error {
 	return t.saveAges()
 }
 
+// ampleRoom is how many times as much room as the trash could give up a host must have, to do without it.
+// Such a host understates its free space by a ninth at most.
+const ampleRoom = 8
+
+// TrashMayGo reports whether it matters which shelves in the trash are needed: because one has had its week,
+// a lowered limit wants room, or some are past their first day and room is short.
+func (s *Store) TrashMayGo() bool { return s.space.wantsTrash() }
+
+func (s *space) wantsTrash() bool {
+	onDisk := s.diskFree()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	trash := s.trash.totals()
+	short := s.room(onDisk, trash, forUploads)-s.kept < ampleRoom*trash.dayOld
+	return trash.expired || s.loweredBy > 0 || trash.dayOld > 0 && short
+}
+
 // Trashed returns how many shelves have gone to the trash within the last day. Those that have been given a label
 // since, and so come back, still count until [Store.Untrash]. Otherwise repair would end the alarm for a stolen key.
 func (s *Store) Trashed() int { return s.space.trash.totals().recent + s.space.trash.takenOutLately() }
@@ -389,6 +406,8 @@ func (t *trash) day() time.Duration { return t.deadline().Day() }
 type trashTotals struct {
 	bytes       int64
 	reclaimable int64 // those of the bytes that are past their first day, and neither needed nor moving
+	dayOld      int64 // those that are past their first day, needed or not
+	expired     bool  // some file has had its week
 	recent      int   // the shelves that are in their first day
 	overstayed  int   // the files that are past it, and needed
 }
@@ -399,6 +418,9 @@ func (t *trash) totals() (sum trashTotals) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.files {
+		if !f.since.After(dayAgo) {
+			sum.dayOld, sum.expired = sum.dayOld+f.size, sum.expired || time.Since(f.since) >= trashDays*day
+		}
 		if sum.bytes += f.size; f.since.After(dayAgo) {
 			if !f.purged {
 				sum.recent++
