@@ -24,13 +24,19 @@ const (
 // the next when one cannot be reached, is slow, or says [rpc.Unavailable]. If none
 // answers, or ctx ends, the error's code is Unavailable.
 func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
-	return ask(ctx, k, k.Ranked(k.rankKey), call, req, 1)
+	return ask(ctx, k, k.Ranked(k.rankKey), call, req, 1, hedgeAfter)
+}
+
+// AskPatiently is [Ask] for a call that all hosts may make at once. It gives each keeper some time before it asks the next
+// as well, since keepers that are slow because of such calls would only be made slower. The order goes by rankKey.
+func AskPatiently[Req, Reply any](ctx context.Context, k *Keepers, rankKey []byte, each time.Duration, call rpc.Call[Req, Reply], req Req) (Reply, error) {
+	return ask(ctx, k, k.Ranked(rankKey), call, req, 1, max(each, hedgeAfter))
 }
 
 // AskOfFile is [Ask] for a question about a file, to which [rpc.NotFound] or [ErrCatalogLost] is the
 // answer only once [Keepers.DenialsNeeded] have given one of them. If they differ, it is the latter.
 func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
-	return ask(ctx, k, k.Ranked(k.rankKey), call, req, k.DenialsNeeded())
+	return ask(ctx, k, k.Ranked(k.rankKey), call, req, k.DenialsNeeded(), hedgeAfter)
 }
 
 // DenialsNeeded returns how many keepers must say that a file was never stored, or that trash may go: two where
@@ -56,14 +62,14 @@ func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) err
 		return nil
 	}
 	peers := slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) })
-	_, err := ask(ctx, k, peers, Witness, c, 1)
+	_, err := ask(ctx, k, peers, Witness, c, 1, hedgeAfter)
 	return err
 }
 
 // ErrNoSuchCopy is a witness's refusal.
 var ErrNoSuchCopy = rpc.Errorf(rpc.Unavailable, "this keeper's catalog does not have the file on those hosts")
 
-func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, call rpc.Call[Req, Reply], req Req, denials int) (Reply, error) {
+func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, call rpc.Call[Req, Reply], req Req, denials int, each time.Duration) (Reply, error) {
 	type answer struct {
 		from  int
 		reply Reply
@@ -85,7 +91,7 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 				answers <- answer{i, reply, err}
 			}(asked)
 			asked++
-			hedge = time.After(hedgeAfter)
+			hedge = time.After(each)
 		}
 		select {
 		case <-hedge:

@@ -12,21 +12,21 @@ import (
 )
 
 // helloIPv4Timeout is what a dead IPv4 link adds to the join of a host that has IPv6.
-const helloIPv4Timeout = joinTimeout / 2
+const helloIPv4Timeout = minJoinTimeout / 2
 
 // locate returns the host's addresses, and the version of IP to join over. That is IPv4 if it leads to a keeper:
 // only a keeper that is called over IPv4 sees the outside of the host's router, and is sure to be able to call that back.
-func (h *Host) locate(ctx context.Context) (nat.Address, rpc.Family, error) {
+func (h *Host) locate(ctx context.Context, rankKey []byte) (nat.Address, rpc.Family, error) {
 	if h.cfg.Locate == nil {
 		return nat.Address{Addr: h.cfg.Addr, Advice: "open that port"}, rpc.AnyFamily, nil
 	}
-	seen, err := h.seenAs(ctx, joinTimeout)
+	seen, err := h.seenAs(ctx, rankKey, h.joinTimeout())
 	if err != nil && rpc.CodeOf(err) != rpc.Denied { // A revoked host is still read from, so it goes on to say where it is.
 		return nat.Address{}, rpc.AnyFamily, err
 	}
 	family := rpc.AnyFamily
 	if rpc.FamilyOf(seen) == rpc.IPv6 {
-		if seen4, err := h.seenAs(rpc.WithFamily(ctx, rpc.IPv4), helloIPv4Timeout); err == nil {
+		if seen4, err := h.seenAs(rpc.WithFamily(ctx, rpc.IPv4), rankKey, helloIPv4Timeout); err == nil {
 			seen, family = seen4, rpc.IPv4
 		}
 	}
@@ -35,10 +35,10 @@ func (h *Host) locate(ctx context.Context) (nat.Address, rpc.Family, error) {
 }
 
 // seenAs returns the address that a keeper sees the host call from. It is zero if the keeper does not say.
-func (h *Host) seenAs(ctx context.Context, timeout time.Duration) (netip.Addr, error) {
+func (h *Host) seenAs(ctx context.Context, rankKey []byte, timeout time.Duration) (netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	welcome, err := api.Ask(ctx, h.keepers, api.Hello, rpc.None{})
+	welcome, err := api.AskPatiently(ctx, h.keepers, rankKey, min(h.deadline().Beat(), timeout/4), api.Hello, rpc.None{})
 	seen, _ := netip.ParseAddr(welcome.Seen)
 	return seen, err
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -22,9 +23,12 @@ const (
 	// firstRetry to two beats, or to lastRetry until a keeper has first answered.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 2 * time.Second
-	// joinTimeout allows for a few silent keepers, and for the ping back.
-	joinTimeout = 10 * time.Second
+	// minJoinTimeout is [Host.joinTimeout] where the deadline is short.
+	minJoinTimeout = 10 * time.Second
 )
+
+// joinTimeout allows for a few silent keepers, which have a beat each, and for the ping back.
+func (h *Host) joinTimeout() time.Duration { return max(minJoinTimeout, 4*h.deadline().Beat()) }
 
 // contact is the state of the host's connection with the keepers.
 type contact struct {
@@ -46,15 +50,24 @@ type problem struct {
 // stayJoined joins at the start, and again whenever the pings stop: the keepers
 // may have forgotten the host, or its address may have changed. It also joins when they lack its voucher.
 func (h *Host) stayJoined(ctx context.Context) {
-	for h.join(ctx) {
-		joined := time.Now()
+	for unpinged := 0; h.join(ctx); {
+		// A keeper with many new hosts is late with their first pings, and more joins would make it later.
+		joined, silence := time.Now(), h.backOff(rejoinAfter*h.deadline().Beat(), unpinged)
 		// A keeper does not call back an address that it already has.
-		if silent := h.awaitSilence(ctx); ctx.Err() != nil {
+		if silent := h.awaitSilence(ctx, silence); ctx.Err() != nil {
 			return
 		} else if silent && !h.pingedSince(joined) {
 			h.reportProblem(api.ErrNoCallBack)
+			unpinged++
+		} else {
+			unpinged = 0
 		}
 	}
+}
+
+// backOff doubles a wait for each failure, up to a quarter of the grace that keepers with a lost catalog give hosts to join.
+func (h *Host) backOff(wait time.Duration, failures int) time.Duration {
+	return min(wait<<min(failures, 8), h.deadline().Grace()/4)
 }
 
 // askForSet asks a keeper for the network's signed set, about once in a deadline. Pings usually bring it
@@ -91,15 +104,20 @@ func (h *Host) keeperToAsk() (rpc.Peer, bool) {
 	return keepers[rand.N(len(keepers))], true
 }
 
-// join tries until it succeeds. It returns false if ctx ends first.
+// join tries until it succeeds. It returns false if ctx ends first. It waits longer after a try
+// that was slow or was refused as busy, since the keepers may be overloaded by other hosts' joins.
 func (h *Host) join(ctx context.Context) bool {
-	for wait := firstRetry; ; {
+	for wait, overloads := firstRetry, 0; ; {
+		began := time.Now()
 		address, err := h.joinOnce(ctx)
 		if err == nil {
 			h.log.Info("joined the swarm", "addr", address.Addr)
 			return true
 		} else if ctx.Err() == nil {
 			h.reportProblem(err)
+		}
+		if time.Since(began) > h.deadline().Beat() || rpc.CodeOf(err) == rpc.Busy {
+			wait, overloads = max(wait, h.backOff(h.deadline().Prompt(), overloads)), overloads+1
 		}
 		if !pause.For(ctx, wait/2+rand.N(wait)) {
 			return false
@@ -113,7 +131,9 @@ func (h *Host) join(ctx context.Context) bool {
 }
 
 func (h *Host) joinOnce(ctx context.Context) (nat.Address, error) {
-	address, family, err := h.locate(ctx)
+	// One order of keepers for the whole try lets its calls share a connection. A new one for each gets past silent keepers.
+	rankKey := binary.BigEndian.AppendUint64(nil, rand.Uint64())
+	address, family, err := h.locate(ctx, rankKey)
 	if err != nil {
 		return address, err
 	}
@@ -122,9 +142,10 @@ func (h *Host) joinOnce(ctx context.Context) (nat.Address, error) {
 	h.contact.mu.Unlock()
 
 	asked := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(ctx, h.joinTimeout())
 	defer cancel()
-	welcome, err := api.Ask(rpc.WithFamily(ctx, family), h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Alt: address.Alt, Region: h.cfg.Region, Voucher: h.voucher()})
+	req := api.JoinRequest{Addr: address.Addr, Alt: address.Alt, Region: h.cfg.Region, Voucher: h.voucher()}
+	welcome, err := api.AskPatiently(rpc.WithFamily(ctx, family), h.keepers, rankKey, h.deadline().Beat(), api.Join, req)
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
 		return address, api.NoCallBack(address.Addr)
@@ -150,12 +171,10 @@ func (h *Host) pingedSince(t time.Time) bool {
 	return h.contact.pingedAt.After(t)
 }
 
-// awaitSilence returns true once the pings have stopped, and false if ctx ends or the host must show its voucher.
+// awaitSilence returns true once no ping has come for some time, and false if ctx ends or the host must show its voucher.
 // Meanwhile it keeps the host's addresses up to date.
-func (h *Host) awaitSilence(ctx context.Context) bool {
+func (h *Host) awaitSilence(ctx context.Context, silence time.Duration) bool {
 	for check := h.nextAddressCheck(); ; {
-		// With jitter, or all the hosts of a dead keeper would call at once.
-		beat := h.deadline().Beat()
 		select {
 		case <-ctx.Done():
 			return false
@@ -167,7 +186,7 @@ func (h *Host) awaitSilence(ctx context.Context) bool {
 				h.log.Debug("cannot confirm this host's addresses", "error", err)
 			}
 			check = h.nextAddressCheck()
-		case <-time.After(rejoinAfter*beat + rand.N(beat/2+1)):
+		case <-time.After(silence + rand.N(silence/8+1)): // Without jitter, all the hosts of a dead keeper would call at once.
 			return true
 		}
 	}

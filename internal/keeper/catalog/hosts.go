@@ -184,8 +184,8 @@ func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 
 // forgettable returns up to most hosts that were gone by some time, and that no record names.
 func (s *state) forgettable(by time.Time, most int) (nums []group.HostNum) {
-	for num, h := range s.hosts {
-		if h.Standing == api.Gone && h.SinceMS < by.UnixMilli() && len(s.shelves[num])+s.extraSources[num] == 0 {
+	for num, sinceMS := range s.goneMS {
+		if sinceMS < by.UnixMilli() && len(s.shelves[num])+s.extraSources[num] == 0 {
 			if nums = append(nums, num); len(nums) == most {
 				break
 			}

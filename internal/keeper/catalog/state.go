@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -36,6 +37,7 @@ type state struct {
 	hosts    map[group.HostNum]Host
 	hostNums map[identity.ID]group.HostNum
 	judged   map[group.HostNum]int64 // the revisions of their standing keys
+	goneMS   map[group.HostNum]int64 // since when those that are gone have been
 	lastHost group.HostNum
 	roll     versioned[int64]
 	banCount versioned[int64]
@@ -68,6 +70,7 @@ func newState() *state {
 		spares:       newSpares(),
 		hosts:        make(map[group.HostNum]Host),
 		judged:       make(map[group.HostNum]int64),
+		goneMS:       make(map[group.HostNum]int64),
 		hostNums:     make(map[identity.ID]group.HostNum),
 		keepers:      make(map[identity.ID]Keeper),
 		posts:        make(map[identity.ID]mirroredPost),
@@ -204,6 +207,9 @@ func (s *state) setHost(v versioned[Host]) Host {
 		delete(s.hostNums, old.Peer.ID)
 	}
 	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
+	if delete(s.goneMS, h.Num); h.Standing == api.Gone {
+		s.goneMS[h.Num] = h.SinceMS
+	}
 	s.lastHost = max(s.lastHost, h.Num)
 	return h
 }
