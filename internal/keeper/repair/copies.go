@@ -21,32 +21,35 @@ import (
 // millions of files, and a false list can name one file thousands of times.
 const maxRowsRead = 4 * group.MaxFiles
 
-// Replaced returns the offsets of the lost files, in the groups of some needs, that have a whole copy in another
+// A CopySearch looks for other copies of lost files, within one allowance of index rows.
+type CopySearch struct {
+	*Service
+	whole map[slot.Entry]bool
+	rows  int
+}
+
+// NewCopySearch returns a search for one report.
+func (s *Service) NewCopySearch() *CopySearch {
+	return &CopySearch{Service: s, whole: map[slot.Entry]bool{}}
+}
+
+// Replaced returns the offsets of a group's lost files that have a whole copy in another
 // group now. It is only for reports, and may miss some. No copy is ever given up for another: this one is
 // repaired as soon as it can be, and counts as lost again as soon as the other is not whole.
-func (s *Service) Replaced(v *view.View, needs []seats.Need) map[group.ID]map[int64]bool {
-	replaced, rows := map[group.ID]map[int64]bool{}, 0
-	whole := map[slot.Entry]bool{}
-	for _, need := range needs {
-		id := need.Shelf.Group
-		if replaced[id] != nil || rows >= maxRowsRead || !s.mayBeForLostFiles(need) {
-			continue
+func (s *CopySearch) Replaced(rec *group.Record, needs []seats.Need) map[int64]bool {
+	if s.rows >= maxRowsRead || !slices.ContainsFunc(needs, s.mayBeForLostFiles) {
+		return nil
+	}
+	list, _ := s.Catalog.Places(rec.ID)
+	replaced := map[int64]bool{}
+	for _, p := range seats.LostFiles(rec, list, needs) {
+		if _, seen := s.whole[p.Entry]; !seen && s.rows < maxRowsRead {
+			// They have the same root, since anyone can store a false file under a content ID.
+			copies := s.intake.CopiesOf(p.Entry, identity.ID{})
+			s.whole[p.Entry], s.rows = slices.ContainsFunc(copies, s.intake.SeemsWhole), s.rows+1+len(copies)
 		}
-		replaced[id] = map[int64]bool{}
-		rec, known := s.Catalog.Group(id)
-		list, listed := s.Catalog.Places(id)
-		if !known || !listed {
-			continue
-		}
-		for _, p := range seats.LostFiles(rec, list, seats.Needs(rec, v.Holder)) {
-			if _, seen := whole[p.Entry]; !seen && rows < maxRowsRead {
-				// They have the same root, since anyone can store a false file under a content ID.
-				copies := s.intake.CopiesOf(p.Entry, identity.ID{})
-				whole[p.Entry], rows = slices.ContainsFunc(copies, s.intake.SeemsWhole), rows+1+len(copies)
-			}
-			if whole[p.Entry] {
-				replaced[id][p.Offset] = true
-			}
+		if s.whole[p.Entry] {
+			replaced[p.Offset] = true
 		}
 	}
 	return replaced

@@ -247,7 +247,8 @@ func TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan(t *testing.T) {
 					h.Spare, h.Free, h.AsOf, h.Weight = 1, 1<<30, now, 1
 				}
 			}
-			moves, _ := k.scheduler.planner.Dispatch(now, swarm, k.Needs(v))
+			needs, _ := k.ownNeeds(v)
+			moves, _ := k.scheduler.planner.Dispatch(now, swarm, needs)
 			return moves
 		}
 		dispatch(time.Now().Add(-k.Deadline.InPlaceLimit()-k.Deadline.Grace()), false)

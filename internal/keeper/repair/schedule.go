@@ -55,49 +55,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// Needs returns the needs of all the swarm's groups, whichever keeper they belong to.
-func (s *Service) Needs(v *view.View) []seats.Need {
-	needs, _ := s.needsAmong(v, func(group.ID) bool { return true })
-	return needs
-}
-
-// needsAmong returns the needs of the wanted groups. The backlog is the bytes of every shelf in the swarm
-// that has a need, which is much quicker to sum than to list.
-func (s *Service) needsAmong(v *view.View, wanted func(group.ID) bool) (needs []seats.Need, backlog int64) {
-	faulty := s.groups.Faulty()
-	for id := range faulty {
-		if rec, ok := s.Catalog.Group(id); ok {
-			all := seats.Needs(rec, v.Holder)
-			if backlog += int64(len(all)) * rec.Contents.Span; wanted(id) {
-				needs = append(needs, all...)
-			}
-		}
-	}
-	for i := range v.Hosts {
-		num := group.HostNum(i)
-		holder := v.Holder(num)
-		if num == group.Vacant || holder.Presence == seats.Here && holder.Shed == 0 {
-			continue
-		}
-		for _, rec := range s.Catalog.RecordsOf(num) {
-			if faulty[rec.ID] || holder.Keeps(rec.ID) {
-				continue
-			}
-			if backlog += rec.Contents.Span; !wanted(rec.ID) {
-				continue
-			}
-			// This loop reaches a group once for each absent holder. List its needs only at the first.
-			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !v.Holder(s.Host).Keeps(rec.ID) }); rec.Seats[first].Host == num {
-				needs = append(needs, seats.Needs(rec, v.Holder)...)
-			}
-		}
-	}
-	return needs, backlog
-}
-
 // plan returns the needs of this keeper's groups, the most urgent first.
 func (s *Service) plan(v *view.View) []seats.Need {
-	needs, backlog := s.needsAmong(v, v.Ours)
+	needs, backlog := s.ownNeeds(v)
 	early := planner.Early(s.Deadline, planner.Floor(s.Settings.Code, backlog, v.Capacity.Links))
 	if early {
 		s.load.NoteStorm()

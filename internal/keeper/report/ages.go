@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -64,10 +63,10 @@ func addrOfKeeper(v *view.View, h *view.Host) string {
 // isUndated reports whether a loss may be older than its date. A catalog that has gone back finds
 // old losses anew: at once if a seat has no holder, and else by the first round of challenges.
 // And a date that is yet to come says nothing of a loss's age.
-func (s *Service) isUndated(v *view.View, need seats.Need) bool {
+func (s *Service) isUndated(v *view.View, sinceMS int64) bool {
 	behind := v.Generation.BehindMS
-	future := time.Until(time.UnixMilli(need.SinceMS)) > s.Deadline.Move()
-	return need.SinceMS == 0 || future || behind != 0 && need.SinceMS < behind+time.Duration(s.Deadline).Milliseconds()
+	future := time.Until(time.UnixMilli(sinceMS)) > s.Deadline.Move()
+	return sinceMS == 0 || future || behind != 0 && sinceMS < behind+time.Duration(s.Deadline).Milliseconds()
 }
 
 // warnOfLosses warns of the losses that cannot wait to grow old.

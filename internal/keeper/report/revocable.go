@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -27,7 +26,7 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has yet to take in the removal: see `holdfast keeper announce`")
 	case !complete || v.WantsWord(s.Self.Trust().Set()):
 		return refuse("the keepers are waiting for hosts")
-	case slices.ContainsFunc(s.repair.Needs(v), func(need seats.Need) bool { return need.Endangered }):
+	case s.repair.AnyEndangered(v):
 		return refuse("a group is short of slots, and may need its old shelves")
 	}
 	if away := v.Forgotten(trust); len(away) > 0 {

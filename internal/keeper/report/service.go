@@ -29,6 +29,7 @@ type Service struct {
 
 	overviews overviewCache
 	report    cachedReport
+	misplaced misplacedGroups
 }
 
 // Deps are the services that this one calls.

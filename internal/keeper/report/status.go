@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/guard"
@@ -121,66 +119,6 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if len(r.Warnings) > aboutKeepers { // A guess at the cause is no warning by itself.
 		r.Warnings = slices.Insert(r.Warnings, aboutKeepers, suspectLinks(v)...)
 	}
-	s.reportStandIns(v, &r)
 	s.reportPlacement(v, &r)
 	return r
-}
-
-func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
-	needs := s.repair.Needs(v)
-	replaced := s.repair.Replaced(v, needs)
-	for _, offsets := range replaced {
-		r.CopiesRetired += int64(len(offsets))
-	}
-	unreadable, undated := map[group.ID]bool{}, 0
-	for _, need := range needs {
-		rec, ok := s.Catalog.Group(need.Shelf.Group)
-		if !ok {
-			continue
-		}
-		files, holes, allReplaced := s.slotsAtStake(rec, need, replaced[rec.ID])
-		if r.Holes += holes; need.Reason == seats.Lost {
-			r.SlotsLost += files
-		} else if !v.Host(need.Holder).Status.Unrecorded.Gone { // else all its slots are counted later
-			r.SlotsLost += holes
-		}
-		if need.Reason != seats.Departing && files > 0 && !allReplaced {
-			if need.Margin < 0 {
-				unreadable[rec.ID] = true
-			}
-			if s.isUndated(v, need) {
-				undated++
-			}
-			s.noteLoss(r, need.SinceMS)
-			if need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
-				s.noteLoss(r, rec.RecoveredMS)
-			}
-		}
-	}
-	if !s.RepairsWait(v) { // Until then most seats only seem lost, and there is a warning of the wait.
-		warnOfLosses(r, len(unreadable), undated)
-	}
-	for h := range v.All() {
-		s.countUnwritten(h, r)
-	}
-	r.Moving = s.members.MovesUnderWay(v)
-}
-
-// slotsAtStake returns how many slots a need's seat owes, and how many of them are holes. Both leave
-// out the files that are whole elsewhere. allReplaced means that the need is for holes of such files alone.
-func (s *Service) slotsAtStake(rec *group.Record, need seats.Need, replaced map[int64]bool) (files, holes int64, allReplaced bool) {
-	index := need.Shelf.Index
-	files = int64(s.ContentsOf(rec).Files - rec.WriteOffs.OnShelf(index))
-	for offset := range replaced {
-		if !seats.WrittenOff(rec, index, offset) {
-			files--
-		}
-	}
-	known := seats.FaultOf(rec, index).Holes
-	for _, offset := range known {
-		if !replaced[offset] {
-			holes++
-		}
-	}
-	return files, holes, need.Reason == seats.Holed && len(known) > 0 && holes == 0
 }

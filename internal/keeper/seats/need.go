@@ -69,8 +69,13 @@ type Need struct {
 // Needs returns the work that a group needs.
 func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	var needs []Need
+	sound := len(rec.Faults) == 0 && rec.Redraw.Due.Count() == 0
 	for i, seat := range rec.Seats {
-		h, fault := holder(seat.Host), FaultOf(rec, i)
+		h := holder(seat.Host)
+		if sound && h == (Holder{}) { // A storm has this run for millions of seats.
+			continue
+		}
+		fault := FaultOf(rec, i)
 		reason, since := reasonFor(rec, fault, h)
 		if reason == 0 && rec.Redraw.Due.Has(i) {
 			reason, since = Departing, h.SinceMS

@@ -1,0 +1,64 @@
+package repair
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// troubled yields each group that has a fault, or a seat whose host is away or is shedding shelves. No other has a need.
+func (s *Service) troubled(v *view.View) iter.Seq[*group.Record] {
+	return func(yield func(*group.Record) bool) {
+		faulty := s.groups.Faulty()
+		for id := range faulty {
+			if rec, ok := s.Catalog.Group(id); ok && !yield(rec) {
+				return
+			}
+		}
+		var hosts []group.HostNum
+		for h := range v.All() {
+			if holder := v.Holder(h.Num); holder.Presence != seats.Here || holder.Shed != 0 {
+				hosts = append(hosts, h.Num)
+			}
+		}
+		for _, rec := range s.Catalog.GroupsWith(hosts) {
+			if !faulty[rec.ID] && !yield(rec) {
+				return
+			}
+		}
+	}
+}
+
+// Needs yields each of the swarm's groups that has needs, whichever keeper it belongs to.
+func (s *Service) Needs(v *view.View) iter.Seq2[*group.Record, []seats.Need] {
+	return func(yield func(*group.Record, []seats.Need) bool) {
+		for rec := range s.troubled(v) {
+			if needs := seats.Needs(rec, v.Holder); len(needs) > 0 && !yield(rec, needs) {
+				return
+			}
+		}
+	}
+}
+
+// ownNeeds returns the needs of this keeper's groups. The backlog is the bytes of every shelf in the swarm that has a need.
+func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog int64) {
+	for rec, needs := range s.Needs(v) {
+		if backlog += int64(len(needs)) * rec.Contents.Span; v.Ours(rec.ID) {
+			own = append(own, needs...)
+		}
+	}
+	return own, backlog
+}
+
+// AnyEndangered reports whether some group of the swarm is short of slots; see [seats.Need.Endangered].
+func (s *Service) AnyEndangered(v *view.View) bool {
+	for _, needs := range s.Needs(v) {
+		if slices.ContainsFunc(needs, func(need seats.Need) bool { return need.Endangered }) {
+			return true
+		}
+	}
+	return false
+}

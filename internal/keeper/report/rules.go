@@ -1,0 +1,137 @@
+package report
+
+import (
+	"maps"
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// placementRules is all that decides whether a group is misplaced, apart from its record.
+type placementRules struct {
+	limits placement.Limits
+	closed bool
+	hosts  []hostPlace // by number
+
+	// The same, in tables that fit the processor's cache. Machines, regions and invitations are
+	// all domains here. They are numbered from one, and zero is no domain.
+	domains []hostDomains // by host
+	allowed []int16       // seats of one group, by domain
+	seats   []int16       // by domain; all zero between checks
+}
+
+// hostPlace is what placement's rules know of a host.
+type hostPlace struct {
+	machine, region string
+	invitation      identity.InvitationID
+	guest           bool
+	present         bool // Like placement, the counts leave out hosts that are neither members nor reachable.
+	member, retired bool
+}
+
+type hostDomains struct {
+	machine, region, invitation int32
+	guest                       bool
+}
+
+func newPlacementRules(v *view.View, code erasure.Code) placementRules {
+	r := placementRules{
+		limits: v.Limits, closed: v.Closed,
+		hosts: make([]hostPlace, len(v.Hosts)), domains: make([]hostDomains, len(v.Hosts)), allowed: []int16{math.MaxInt16},
+	}
+	machines, regions, invitations := map[string]int32{}, map[string]int32{}, map[identity.InvitationID]int32{}
+	for h := range v.All() {
+		member := h.Record.Standing == api.Good
+		present := member || h.Reachable()
+		r.hosts[h.Num] = hostPlace{h.Machine, h.Region, h.Invitation, h.Guest, present, member, h.Retired()}
+		d := &r.domains[h.Num]
+		if d.guest = h.Guest; !present {
+			continue
+		}
+		d.machine = domainOf(&r, machines, h.Machine, v.Limits.PerMachine)
+		// Nothing says that hosts with no label fail together. A repair that is late may exceed a region's
+		// share, and nothing undoes that. So only a region that could take a file with it counts.
+		if h.Region != "" {
+			d.region = domainOf(&r, regions, h.Region, max(code.N-code.K, v.Limits.PerRegion+v.Limits.Extra[h.Region]))
+		}
+		if h.Invitation != 0 && v.Limits.PerInvitation > 0 {
+			d.invitation = domainOf(&r, invitations, h.Invitation, 0) // Its limit goes by each group's own code.
+		}
+	}
+	r.seats = make([]int16, len(r.allowed))
+	return r
+}
+
+// domainOf returns a domain's number, and gives it one if it is new.
+func domainOf[Name comparable](r *placementRules, numbers map[Name]int32, name Name, allowed int) int32 {
+	if numbers[name] == 0 {
+		numbers[name], r.allowed = int32(len(r.allowed)), append(r.allowed, int16(allowed))
+	}
+	return numbers[name]
+}
+
+func (r *placementRules) sameLimits(old placementRules) bool {
+	is, was := r.limits, old.limits
+	return r.closed == old.closed && is.PerMachine == was.PerMachine && is.PerRegion == was.PerRegion &&
+		is.PerInvitation == was.PerInvitation && maps.Equal(is.Extra, was.Extra)
+}
+
+// hostsChangedSince returns the hosts that have changed in a way that could make a group misplaced.
+// someLeft means that others have only gone out of reach, or lost their standing.
+func (r *placementRules) hostsChangedSince(old placementRules) (changed []group.HostNum, someLeft bool) {
+	for num := range group.HostNum(max(len(r.hosts), len(old.hosts))) {
+		is, was := rowOf(r.hosts, num), rowOf(old.hosts, num)
+		if is == was {
+			continue
+		}
+		was.present, was.member, was.retired = was.present && is.present, was.member && is.member, was.retired || is.retired
+		if is == was {
+			someLeft = true
+		} else {
+			changed = append(changed, num)
+		}
+	}
+	return changed, someLeft
+}
+
+// rowOf returns the zero row for a host that joined after a table was made.
+func rowOf[Row any](table []Row, num group.HostNum) (row Row) {
+	if int(num) < len(table) {
+		return table[num]
+	}
+	return row
+}
+
+// check finds what is wrong with one group. The rules must have been made from v.
+func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
+	wrong, mayHaveStandIn := misplacement{rec: rec}, false
+	for i, seat := range rec.Seats {
+		d := rowOf(r.domains, seat.Host)
+		r.count(d.machine, seat.Host, &wrong.machine)
+		r.count(d.region, seat.Host, &wrong.region)
+		r.seats[d.invitation]++
+		if d.guest && i < placement.InvitedSeats(rec.Code) || d.invitation != 0 && int(r.seats[d.invitation]) > rec.Code.N-rec.Code.K {
+			mayHaveStandIn = true
+		}
+	}
+	for _, seat := range rec.Seats {
+		d := rowOf(r.domains, seat.Host)
+		r.seats[d.machine], r.seats[d.region], r.seats[d.invitation] = 0, 0, 0
+	}
+	if mayHaveStandIn {
+		wrong.findStandIns(v)
+	}
+	return wrong
+}
+
+// count adds a host's seat to a domain's, and notes them in worst if they are too many.
+func (r *placementRules) count(domain int32, host group.HostNum, worst *crowd) {
+	if r.seats[domain]++; r.seats[domain] > r.allowed[domain] {
+		*worst = worst.worse(crowd{int(r.seats[domain]), host})
+	}
+}
