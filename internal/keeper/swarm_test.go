@@ -65,15 +65,16 @@ type node struct {
 	etcd      *simetcd.Member // of a simulated keeper that is a member
 	source    netip.Addr      // of its connections, which tells its machine
 	region    string
-	vouchers  identity.Vouchers // a host's; change or read them only while it is stopped
-	disk      int64             // the speed that it gives
-	link      int64             // its limit each way, in bytes a second
-	space     int64             // its limit, if it has one
-	dial      rpc.Dial          // of a keeper, if not the usual
-	index     disk.FS           // likewise
-	restored  bool              // what the admin says of a keeper's disk
-	leaving   bool              // what a host's owner wants when it starts
-	openFiles int               // its limit on descriptors, if it has one
+	vouchers  identity.Vouchers    // a host's; change or read them only while it is stopped
+	disk      int64                // the speed that it gives
+	link      int64                // its limit each way, in bytes a second
+	space     int64                // its limit, if it has one
+	dial      rpc.Dial             // of a keeper, if not the usual
+	index     disk.FS              // likewise
+	restored  bool                 // what the admin says of a keeper's disk
+	leaving   bool                 // what a host's owner wants when it starts
+	openFiles int                  // its limit on descriptors, if it has one
+	configure func(*keeper.Config) // has the last word on a keeper's settings, if it is set
 	run       func(context.Context, net.Listener) error
 	stop      func()
 }
@@ -212,6 +213,9 @@ func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener
 		if k.etcd != nil {
 			k.etcd.SetRunning(true)
 			defer k.etcd.Leave()
+		}
+		if k.configure != nil {
+			k.configure(&cfg)
 		}
 		node, err := keeper.New(cfg)
 		if err != nil {

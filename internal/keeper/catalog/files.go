@@ -128,6 +128,8 @@ type Totals struct {
 	Stored forecast.Stored // its bytes include those of slots that were never committed, and are only kept
 
 	MiscodedSlots int64 // that have been written off
+	// RecoveredSeats counts those of the first k seats that have holders, in the groups that were found on the shelves.
+	RecoveredSeats int64
 }
 
 // Totals returns the sums over all groups, open or not.
@@ -155,9 +157,11 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 	for _, w := range rec.WriteOffs {
 		t.MiscodedSlots += sign * int64(w.Slots.Count())
 	}
-	for _, seat := range rec.Seats {
+	for i, seat := range rec.Seats {
 		if seat.Host != group.Vacant && rec.Contents.Files > 0 {
-			t.Seats += sign
+			if t.Seats += sign; rec.RecoveredMS != 0 && i < rec.Code.K {
+				t.RecoveredSeats += sign
+			}
 		}
 	}
 	t.Files += sign * int64(rec.Contents.Files)

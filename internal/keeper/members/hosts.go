@@ -184,6 +184,7 @@ func (s *Service) Count(v *view.View) {
 	v.Capacity = v.Measure(s.Settings.Code)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
+	v.Refilling = v.Session != 0 && s.refill.Update(s.Catalog.Totals(), now.Real, s.Settings)
 }
 
 // shareOut assigns each host to a keeper, and adds it to v. It reports whether any host's record

@@ -35,6 +35,7 @@ type Service struct {
 
 	table    hostTable
 	scan     view.Scan
+	refill   view.Refill
 	silences silences
 	joins    *joinMeter
 	gossiped sync.Map // by keeper; see [Service.LastGossip]

@@ -38,6 +38,7 @@ type inventorySchedule struct {
 	// No inventory is taken in generation heldIn before heldUntil, whatever reason the host gives.
 	heldIn    uint64
 	heldUntil time.Duration
+	claims    claimWait
 }
 
 // startInventories compares each host's shelves with the catalog: once a period, in
@@ -70,10 +71,11 @@ func (s *Service) dueInventories(generation uint64) (due []*members.Monitor) {
 				h.Monitor.AcceptInventoryRequest()
 				schedule.next = 0
 			}
-			held := schedule.heldIn == generation && h.Now.Real < schedule.heldUntil
+			seats := s.Catalog.ShelfCount(h.Record.Num)
+			held := schedule.heldIn == generation && h.Now.Real < schedule.heldUntil || schedule.claims.holds(seats, h.Now.Real, s.Deadline.CallOverdue())
 			if !held && (h.Now.Real >= schedule.next || h.Status.Scanned != generation) {
 				due, last[h.Monitor] = append(due, h.Monitor), schedule.last
-				if s.Catalog.ShelfCount(h.Record.Num) == 0 {
+				if seats == 0 {
 					seatlessOn[h.Monitor] = h.Record.Machine
 				}
 			}
@@ -103,7 +105,10 @@ func (s *Service) BringInventoryForward(w *members.Monitor) {
 // the host has been heard.
 func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h members.OwnHost) error {
 	number := g.Number
-	findings, compared, err := s.takeInventory(ctx, h.Record)
+	findings, compared, err := s.takePages(ctx, h.Record, s.claimingSeats(ctx, g, h, s.pagesOf(ctx, h.Record)))
+	if errors.Is(err, errSeatsClaimed) {
+		return nil
+	}
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
 	// A wait that counted a host whose files found no room, or are in unread trash, could end, and those files would be denied.
 	heard := err == nil && compared.isWhole() && generation.KeptItsDisk(g.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
@@ -154,10 +159,14 @@ func (s *Service) StartClearing(h catalog.Host) {
 // the catalog lacks. It returns the shelves that need some action, and how all of
 // them compare with the lists, if it got that far. It holds one page at a time, and
 // a bounded amount from the pages before.
-func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings []finding, compared *comparison, err error) {
+func (s *Service) takeInventory(ctx context.Context, h catalog.Host) ([]finding, *comparison, error) {
+	return s.takePages(ctx, h, s.pagesOf(ctx, h))
+}
+
+func (s *Service) takePages(ctx context.Context, h catalog.Host, pages iter.Seq2[[]api.Holding, error]) (findings []finding, compared *comparison, err error) {
 	compared, strays := newComparison(), handover.StrayNotes{}
 	var spares []group.ShelfID
-	for page, pageErr := range s.pagesOf(ctx, h) {
+	for page, pageErr := range pages {
 		if pageErr != nil {
 			return findings, nil, pageErr
 		}

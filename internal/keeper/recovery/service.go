@@ -6,14 +6,16 @@
 //  1. Hosts keep the last mark that a keeper signed. A mark that the catalog does not know
 //     shows that it has gone back in time, and begins a new generation (package generation).
 //  2. The recovery scan begins: every host in reach is asked for its inventory at once
-//     (inventory.go). Repairs wait for their answers, for a grace at most. Nothing is dropped meanwhile.
+//     (inventory.go). Repairs wait for their answers for a grace, and longer only while
+//     seats are coming back fast. Nothing is dropped meanwhile.
 //  3. A shelf's signed label names its group, so a group that the catalog lacks gets a
 //     record with vacant seats (shelves.go).
 //  4. [Reconcile] decides who has each seat (reconcile.go). A keeper signs an assignment for
 //     each shelf that it seats, and during the scan the highest by a current keeper has the seat.
 //     Afterwards only a seat that is vacant or lost changes hands. Every other shelf is a stray:
 //     a source for its seat while that needs one, and then handed over. A shelf takes a seat
-//     from another only after a proof (actions.go), and a vacant one after a sample.
+//     from another only after a proof (actions.go), and a vacant one after a sample. Many
+//     vacant seats of a group are written together (claims.go).
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
 //     those files (unlisted.go). A file that k shelves prove joins the list (grow.go),
 //     or gets a group of its own if that one cannot repair it in full (rescue.go).
@@ -53,6 +55,7 @@ type Service struct {
 	gatherer *gather.Gatherer
 
 	inventories members.PerHost[inventorySchedule]
+	claims      claimQueue
 	unproven    unprovenHosts
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
 	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
@@ -79,12 +82,14 @@ func New(n *node.Node, deps Deps) *Service {
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
 	api.EndWait.Handle(server, s.endWait)
+	claimCall.Handle(server, s.acceptClaims)
 }
 
 // Tick starts the inventories that are due.
 func (s *Service) Tick(v *view.View) {
 	if v.Session != 0 {
 		s.startInventories(v)
+		s.startWritingClaims()
 		s.startRevoked(v)
 		s.keepExpiring()
 	}

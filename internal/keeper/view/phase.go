@@ -18,7 +18,7 @@ type Phase uint8
 
 const (
 	// Scanning is the recovery scan: the hosts in reach are showing their shelves. Nothing is
-	// dropped. Repairs wait for a grace at most: see [View.RepairsWait].
+	// dropped. Repairs wait through its first part: see [View.RepairsWait].
 	Scanning Phase = iota
 	// Waiting means that the scan is over or has timed out. But some hosts
 	// that the wait's [group.Tally] names have not been heard, and may hold anything. This
@@ -159,9 +159,10 @@ func (v *View) heardOf(holders group.Holders) Progress {
 func (v *View) CatchingUp() bool { return v.Generation.WentBack && v.Phase == Scanning }
 
 // RepairsWait reports whether a seat that seems lost may only have been forgotten, since its holder has
-// not had a grace to show its shelf. Neither new hosts nor restarts of the keepers make that longer.
+// not had a grace to show its shelf, or the keepers are still working through the shelves.
+// Neither new hosts nor restarts of the keepers make that longer.
 func (v *View) RepairsWait(now time.Time, d settings.Deadline) bool {
 	g := v.Generation
 	overdue := g.Number != 0 && !g.Wait.Over && now.Sub(time.UnixMilli(g.FirstLossMS)) > d.Grace()
-	return v.Phase == Scanning && v.ScanAge <= d.Grace() && !overdue
+	return v.Phase == Scanning && (v.ScanAge <= d.Grace() && !overdue || v.Refilling)
 }

@@ -35,6 +35,7 @@ type View struct {
 	Generation catalog.Generation
 	Phase      Phase
 	ScanAge    time.Duration // since this keeper began the generation's recovery scan
+	Refilling  bool          // see [Refill]
 	Keepers    []catalog.Keeper
 	Working    []identity.ID
 	ProofLag   time.Duration // of the slowest keeper
@@ -267,7 +268,10 @@ func (v *View) Source(num group.HostNum) (api.Source, bool) {
 }
 
 // Ours reports whether this keeper looks after a sealed or orphaned group.
-func (v *View) Ours(id group.ID) bool { return identity.First(id[:], v.Working) == v.Self }
+func (v *View) Ours(id group.ID) bool { return v.KeeperOfGroup(id) == v.Self }
+
+// KeeperOfGroup returns the keeper that looks after a sealed or orphaned group.
+func (v *View) KeeperOfGroup(id group.ID) identity.ID { return identity.First(id[:], v.Working) }
 
 // KeeperOfFile returns the keeper to which a file should be offered.
 func (v *View) KeeperOfFile(cid slot.ContentID) identity.ID { return identity.First(cid[:], v.Working) }

@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
+)
+
+var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 64}
+
+// maxQueuedClaims take about 200 MB. One of the target's 32 keepers gets 750,000 in all.
+const maxQueuedClaims = 1 << 20
+
+// claimQueue holds the groups that have claims to be written, first come first served. A claim joins those that its
+// group has waiting. So a write is never delayed, and the further etcd falls behind, the more seats each one carries.
+// After the last claim, each group needs at most one more write.
+type claimQueue struct {
+	mu      sync.Mutex
+	order   []group.ID
+	byGroup map[group.ID][]queuedClaim
+	claims  int
+}
+
+type queuedClaim struct {
+	seatClaim
+	generation uint64
+	host       identity.ID
+}
+
+// add reports false if there is no room.
+func (q *claimQueue) add(claims hostClaims) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.claims+len(claims.Seats) > maxQueuedClaims {
+		return false
+	} else if q.byGroup == nil {
+		q.byGroup = map[group.ID][]queuedClaim{}
+	}
+	for _, c := range claims.Seats {
+		id := c.Shelf.Group
+		if _, queued := q.byGroup[id]; !queued {
+			q.order = append(q.order, id)
+		}
+		q.byGroup[id] = append(q.byGroup[id], queuedClaim{c, claims.Generation, claims.Host})
+	}
+	q.claims += len(claims.Seats)
+	return true
+}
+
+// next takes all the claims of the first group, or returns nil. The group has no further turn until [claimQueue.done].
+func (q *claimQueue) next() []queuedClaim {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.order) == 0 {
+		return nil
+	}
+	claims := q.byGroup[q.order[0]]
+	q.byGroup[q.order[0]] = nil
+	q.order, q.claims = q.order[1:], q.claims-len(claims)
+	return claims
+}
+
+func (q *claimQueue) done(id group.ID) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.byGroup[id]) > 0 {
+		q.order = append(q.order, id)
+	} else if delete(q.byGroup, id); len(q.byGroup) == 0 {
+		q.order, q.byGroup = nil, nil // A map never shrinks.
+	}
+}
+
+func (q *claimQueue) groups() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.order)
+}
+
+func (s *Service) acceptClaims(_ context.Context, _ rpc.Caller, claims hostClaims) (rpc.None, error) {
+	if !s.claims.add(claims) {
+		return rpc.None{}, rpc.Errorf(rpc.Busy, "too many seats are waiting to be written")
+	}
+	s.startWritingClaims()
+	return rpc.None{}, nil
+}
+
+// startWritingClaims keeps enough writers running for the groups in the queue.
+func (s *Service) startWritingClaims() {
+	for writer := range min(s.claims.groups()+s.Tasks.Count(writeClaimsTask), writeClaimsTask.Limit) {
+		s.Tasks.Start(writeClaimsTask, writer, func(ctx context.Context) error {
+			for claims := s.claims.next(); claims != nil; claims = s.claims.next() {
+				err := guard.Do(func() error { return s.writeClaims(ctx, claims) })
+				if s.claims.done(claims[0].Shelf.Group); err != nil && !errors.Is(err, catalog.ErrConflict) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// writeClaims gives one group's seats to those claims that still hold. It is a [catalog.ErrConflict] if none does.
+func (s *Service) writeClaims(ctx context.Context, claims []queuedClaim) error {
+	_, err := s.Catalog.UpdateGroup(ctx, claims[0].Shelf.Group, func(rec *group.Record) error {
+		next := rec
+		for _, c := range claims {
+			next = s.withClaim(next, c)
+		}
+		if next == rec {
+			return catalog.ErrConflict
+		}
+		*rec = *next
+		return nil
+	})
+	return err
+}
+
+// withClaim returns rec itself if the seat, the packing list or the catalog has changed since the claim was checked.
+func (s *Service) withClaim(rec *group.Record, c queuedClaim) *group.Record {
+	host, known := s.Catalog.HostByID(c.host)
+	if !known || c.generation != s.Catalog.Generation().Number || c.List != rec.Contents.List || seatOf(rec, c.Shelf.Index).Host != group.Vacant {
+		return rec
+	}
+	next, _ := Reconcile(rec, Evidence{
+		Host: host, Held: api.Holding{Shelf: c.Shelf, Assigned: true},
+		Shelf: &seats.Shown{Label: group.Label{Shelf: c.Shelf, Order: c.Order, Assigned: true}},
+	})
+	return next
+}

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestAClaimTakesOnlyASeatThatIsStillAsItWasChecked(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		first, _ := k.AddHost()
+		second, _ := k.AddHost()
+		k.Edit(func(rec *group.Record) { seats.Fence(rec, 3, 9) })
+		claim := func(h catalog.Host, index int) queuedClaim {
+			return queuedClaim{seatClaim{group.ShelfID{Group: k.Rec.ID, Index: index}, 1, k.Rec.Contents.List}, k.Catalog.Generation().Number, h.Peer.ID}
+		}
+		otherList, otherGeneration := claim(second, 2), claim(second, 2)
+		otherList.List[0]++
+		otherGeneration.generation++
+		check(t, k.writeClaims(t.Context(), []queuedClaim{
+			claim(second, 0), claim(second, 3), claim(second, 4), claim(catalog.Host{}, 2), otherList, otherGeneration,
+			claim(first, 1), claim(second, 1), claim(first, 2),
+		}))
+		rec, _ := k.Catalog.Group(k.Rec.ID)
+		want := []group.HostNum{k.Host.Num, first.Num, group.Vacant, group.Vacant}
+		if !slices.EqualFunc(rec.Seats, want, func(s group.Seat, num group.HostNum) bool { return s.Host == num }) {
+			t.Errorf("the seats are %v, want those of %v", rec.Seats, want)
+		}
+	})
+}
+
+func TestAnInventoryWaitsForClaimsOnlyWhileTheyAreBeingWritten(t *testing.T) {
+	const timeout = 20
+	w := claimWait{wanted: 600, until: timeout}
+	if !w.holds(1, 15, timeout) || !w.holds(1, 30, timeout) {
+		t.Error("it did not wait for claims that were being written")
+	}
+	if done := w; done.holds(600, 31, timeout) {
+		t.Error("it waits though all have been written")
+	}
+	if w.holds(1, 36, timeout) || w.holds(2, 37, timeout) {
+		t.Error("it waits for claims that were lost")
+	}
+}
