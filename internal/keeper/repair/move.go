@@ -22,6 +22,7 @@ import (
 
 // move is a planned move, with what the keeper has done about it so far.
 type move struct {
+	pace rebuildPace
 	*planner.Move
 	to         catalog.Host
 	labelOrder uint32        // the version of the group's record that the new label names
@@ -215,7 +216,7 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 	began := time.Now()
 	for {
 		pause := time.After(wait.Wait / 2) // in case the host answers at once, instead of waiting
-		p, err := node.Ask(ctx, s.Node, wait.Wait+answerTime, api.AwaitRebuild, mv.to.Peer, wait)
+		p, err := s.pollRebuild(ctx, mv, wait, answerTime)
 		_, refused := errors.AsType[*rpc.Error](err)
 		switch {
 		case err == nil && p.Done:

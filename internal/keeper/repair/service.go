@@ -29,6 +29,7 @@ type Service struct {
 	handover *handover.Service
 
 	scheduler   scheduler
+	polls       longPolls
 	checked     checkedFiles
 	spreader    spreader
 	unmet       unmetNeeds
@@ -55,6 +56,7 @@ func New(n *node.Node, deps Deps) *Service {
 		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, handover: deps.Handover,
 	}
 	s.scheduler.init(n.Deadline)
+	s.polls.limit = int64(n.MaxLongPolls())
 	s.checked.gatherer = gather.New(n.Client, gather.Options{})
 	return s
 }

@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+)
+
+// longPolls bounds the calls that wait at a host for a rebuild to end. A storm has two moves on every host, and
+// their polls would fill the budget of calls, which then ends the pings of hosts that are slow but honest.
+// A move that gets no place asks once a beat instead, and so may learn of its end a beat late.
+type longPolls struct {
+	limit int64
+	open  atomic.Int64
+}
+
+// begin reports whether there is a place, and then end must be called. A third
+// of the places are kept for rebuilds that are about to end, since only those gain by one.
+func (p *longPolls) begin(endsSoon bool) bool {
+	if open := p.open.Add(1); open <= p.limit*2/3 || endsSoon && open <= p.limit {
+		return true
+	}
+	p.end()
+	return false
+}
+
+func (p *longPolls) end() { p.open.Add(-1) }
+
+// rebuildPace is what a host has claimed to have made since its move's first poll.
+type rebuildPace struct {
+	began time.Time
+	made  int64
+}
+
+// endsWithin reports whether a rebuild that keeps its pace will have made all its bytes within some time.
+func (p rebuildPace) endsWithin(wait time.Duration, all int64) bool {
+	return float64(all-p.made)*time.Since(p.began).Seconds() < float64(p.made)*wait.Seconds()
+}
+
+// pollRebuild asks a move's host for its progress. The host answers at once if there is no place for a long poll.
+func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWait, answerTime time.Duration) (api.Progress, error) {
+	timeout := wait.Wait + answerTime
+	if s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
+		defer s.polls.end()
+	} else {
+		wait.Wait = 0
+	}
+	mv.pace.began = cmp.Or(mv.pace.began, time.Now())
+	p, err := node.Ask(ctx, s.Node, timeout, api.AwaitRebuild, mv.to.Peer, wait)
+	mv.pace.made = p.Bytes
+	return p, err
+}

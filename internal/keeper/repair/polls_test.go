@@ -1,0 +1,59 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// One of 16 keepers follows 4,750 moves in the target's storm, with a budget of 3,072 calls. This is a fiftieth of that.
+func TestMovesLeaveRoomForThePingsOfASlowHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const hosts, rebuildTime = 48, 62 * time.Second
+		swarm := keepertest.OneGroup(t)
+		swarm.Base.OpenFiles = 560
+		k := serviceOn(swarm)
+		budget := rpc.NewBudget(2*k.MaxLongPolls(), 1<<20, k.Deadline.BudgetWait())
+		k.Client = rpc.NewClient(k.Self, rpc.ClientOptions{Dial: k.Dial, Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Budget: budget, Name: to.Addr} }})
+		defer k.Client.Close()
+		api.Ping.Handle(swarm.Server, func(ctx context.Context, _ rpc.Caller, _ api.PingRequest) (api.PingReply, error) {
+			pause.For(ctx, 7*time.Second)
+			return api.PingReply{}, ctx.Err()
+		})
+
+		var moves sync.WaitGroup
+		defer moves.Wait()
+		for range hosts {
+			to, server := swarm.AddHost()
+			began := time.Now()
+			api.AwaitRebuild.Handle(server, func(ctx context.Context, _ rpc.Caller, req api.RebuildWait) (api.Progress, error) {
+				pause.For(ctx, min(req.Wait, rebuildTime-time.Since(began)))
+				return api.Progress{Bytes: time.Since(began).Milliseconds(), Done: time.Since(began) >= rebuildTime}, ctx.Err()
+			})
+			need := seats.Need{Shelf: group.ShelfID{Group: swarm.Rec.ID, Index: 1}, Reason: seats.AtRisk, Bytes: rebuildTime.Milliseconds()}
+			for range 2 {
+				moves.Go(func() {
+					_, err := k.awaitRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: to.Num, Limit: time.Hour}, to: to})
+					if late := time.Since(began) - rebuildTime; err != nil || late > k.Deadline.Beat() {
+						t.Errorf("a move ended %v late: %v", late, err)
+					}
+				})
+			}
+		}
+		for range 6 {
+			if _, err := api.Ping.Do(t.Context(), k.Client, swarm.Host.Peer, api.PingRequest{}); err != nil {
+				t.Errorf("a slow host's ping: %v", err)
+			}
+		}
+	})
+}
