@@ -42,7 +42,7 @@ type batch struct {
 func (s *store) storeInBatch(ctx context.Context) error {
 	file := s.files[0]
 	keepers := s.client.keepers.Ranked(file.entry.CID[:])
-	if file.bodies == nil || len(keepers) == 0 {
+	if file.bodies == nil || s.options.version != nil || len(keepers) == 0 {
 		return s.offerUntilStored(ctx)
 	}
 	b, first := s.client.batcher.join(keepers[0].ID, file)

@@ -83,6 +83,7 @@ type Client struct {
 	byKeepers  *keeperLocator
 	locators   []locator // in the order in which they are asked
 	batcher    batcher
+	names      nameCaches
 	limiter    *ticketLimiter
 	uplink     *uplink
 	replies    replies

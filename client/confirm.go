@@ -211,7 +211,8 @@ func (s *store) doubt(keeper rpc.Peer, reason error) error {
 // keepersInOrder returns the keepers in the order that all clients agree on for
 // this file, but with those in doubt last.
 func (s *store) keepersInOrder() []rpc.Peer {
-	keepers := s.client.keepers.Ranked(s.files[0].entry.CID[:])
+	routing := s.files[0].entry.RoutingID()
+	keepers := s.client.keepers.Ranked(routing[:])
 	slices.SortStableFunc(keepers, func(a, b rpc.Peer) int { return slices.Index(s.doubted, a.ID) - slices.Index(s.doubted, b.ID) })
 	return keepers
 }

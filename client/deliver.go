@@ -144,6 +144,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err != nil {
 		return nil, err
 	} else if reply.Stored {
+		d.noteCommit(reply)
 		if err = d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed); err == nil {
 			err = d.accept(ctx, d.keeper, sent, true)
 		}

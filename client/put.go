@@ -19,9 +19,10 @@ type PutOption func(*putOptions)
 type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
-	as        slot.Entry   // gives the kind and the parameter
-	following int64        // see [api.OfferRequest]
-	onlyAs    []slot.Entry // if there are any, a file that encodes as none of them is not offered
+	as        slot.Entry    // gives the kind and the parameter
+	following int64         // see [api.OfferRequest]
+	onlyAs    []slot.Entry  // if there are any, a file that encodes as none of them is not offered
+	version   *versionStore // nil unless it is a version of a name
 	root      *Root
 	acked     *Copy
 	readBack  bool

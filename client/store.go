@@ -68,7 +68,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	}
 	defer s.client.memory.Release(memory)
 
-	file, err := encodeFile(ctx, entry, r)
+	file, err := s.encode(ctx, entry, r)
 	if err == nil {
 		defer file.release()
 		s.files = []*encodedFile{file}
@@ -217,7 +217,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 		return keeper, reply, err
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
-	req.Following = s.options.following
+	req.Following, req.Advance = s.options.following, s.advance()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
 	}

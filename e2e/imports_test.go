@@ -10,7 +10,7 @@ import (
 // order lists the product's packages from the bottom up, as docs/design.md
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
-	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/unit
+	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
 	system/pause system/guard system/cpu system/disk
 	rpc api config gather
 
@@ -22,7 +22,7 @@ var order = strings.Fields(`
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
 	keeper/recent keeper/task keeper/audit/challenge keeper/node keeper/probe
 	keeper/load keeper/trust keeper/recovery/generation keeper/groups keeper/members keeper/fitness keeper/relay
-	keeper/audit keeper/intake keeper/handover keeper/repair keeper/recovery keeper/trash keeper/lookup
+	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/recovery keeper/trash keeper/lookup
 	keeper/report/overview keeper/report keeper
 
 	app/plan app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli

@@ -110,6 +110,8 @@ type OfferRequest struct {
 	Refer bool `cbor:"5,keyasint,omitempty"`
 	// Alone asks for a group of its own for one small file, whose stores hosts keep spoiling. A keeper need not grant it.
 	Alone bool `cbor:"6,keyasint,omitempty"`
+	// Advance comes with a new version of a name. Without it a version is taken only as a further copy.
+	Advance *Advance `cbor:"60,keyasint,omitempty"`
 }
 
 // MaxBatch is the most files in an offer, and so on a ticket.
@@ -175,6 +177,8 @@ type CommitReply struct {
 	Stored   bool      `cbor:"1,keyasint"`
 	Failed   []int     `cbor:"2,keyasint,omitempty"` // indexes
 	Mismatch *Mismatch `cbor:"3,keyasint,omitempty"`
+	// Contended tells the writer of a version that it has overtaken another. It should pause before its next, or the other may never catch up.
+	Contended bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Mismatch has fingerprints of a ticket's slots that are no codeword. Either a file was wrongly
@@ -421,6 +425,8 @@ type SwarmReport struct {
 	AwaitingHandover int64 `json:"shelves_awaiting_handover" cbor:"29,keyasint"` // lost ones, for which no host is free until it has handed another over
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // that is more than churn explains
+
+	NamesSkipping int `json:"names_with_skipped_versions" cbor:"160,keyasint,omitempty"` // see [NameState.Skipped]
 
 	KeeperVersions []KeeperVersion `json:"keeper_versions" cbor:"110,keyasint"` // of those that have a session
 

@@ -8,6 +8,7 @@
 //	members    who is in the swarm and answering; makes the view
 //	intake     a store: offer, ticket, commit
 //	lookup     where a file is, and how it is
+//	names      which version of a name is the latest, and which may follow it
 //	audit      challenges, complaints and bans
 //	repair     replaces lost shelves
 //	handover   gets rid of strays, which are shelves that have no seat

@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/lookup"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/names"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
@@ -67,6 +68,7 @@ type Keeper struct {
 	fitness    *fitness.Service
 	relay      *relay.Service
 	audit      *audit.Service
+	names      *names.Service
 	intake     *intake.Service
 	handover   *handover.Service
 	repair     *repair.Service
@@ -101,7 +103,8 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.fitness = fitness.New(n, k.load, k.members)
 	k.relay = relay.New(n, k.fitness)
 	k.audit = audit.New(n, k.load, k.groups, k.members)
-	k.intake = intake.New(n, intake.Deps{Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
+	k.names = names.New(n, k.groups)
+	k.intake = intake.New(n, intake.Deps{Names: k.names, Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
 	k.handover = handover.New(n, k.groups, k.audit, k.intake)
 	k.repair = repair.New(n, repair.Deps{
 		Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Handover: k.handover,
@@ -109,7 +112,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.recovery = recovery.New(n, recovery.Deps{Load: k.load, Groups: k.groups, Members: k.members, Audit: k.audit, Handover: k.handover})
 	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
-	k.report = report.New(n, report.Deps{Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
+	k.report = report.New(n, report.Deps{Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
 
 	k.handover.RecordShelves = k.recovery.RecordShelves
 	k.handover.SuccessorFailed = k.repair.CheckForRing
@@ -198,7 +201,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 func (k *Keeper) register(server *rpc.Server) {
 	api.Clock.Handle(server, func(context.Context, rpc.Caller, rpc.None) (int64, error) { return time.Now().UnixNano(), nil })
 	for _, service := range []interface{ Register(*rpc.Server) }{
-		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.intake, k.recovery, k.trash, k.lookup, k.report,
+		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.report,
 	} {
 		service.Register(server)
 	}
@@ -229,6 +232,7 @@ func (k *Keeper) tick() *view.View {
 	guard.Run(func() { k.intake.Tick(v) })
 	guard.Run(func() { k.groups.Tick(v, k.intake.IsOpen) })
 	guard.Run(func() { k.recovery.Tick(v) })
+	guard.Run(func() { k.names.Tick(v) })
 	guard.Run(func() { k.audit.Tick(v) })
 	guard.Run(func() { k.repair.Tick(v) })
 	return v

@@ -330,7 +330,7 @@ func TestAKeeperRefusesPartsOfAnotherSizeAndVersions(t *testing.T) {
 			"a part between two":     {Kind: slot.Part, Param: 1, Size: 1},
 			"a list of larger parts": {Kind: slot.PartList, Param: 4, Size: 64},
 			"a long list":            {Kind: slot.PartList, Param: 2, Size: (slot.MaxParts + 1) * merkle.HashSize},
-			"a version of a name":    {Kind: slot.Version, Param: 1, Size: 1},
+			"an unsigned version":    {Kind: slot.Version, Param: 1, Size: 1},
 		} {
 			entry.Code = s.code
 			_, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{entry}})

@@ -25,7 +25,7 @@ const (
 	signatureBlockSize = 512
 	statementAt        = ed25519.SignatureSize + 2
 
-	// MaxLabel is in bytes. It leaves 200 bytes of the block for the fields of later releases.
+	// MaxLabel is in bytes. It leaves 150 bytes of the block for the fields of later releases.
 	MaxLabel = 128
 )
 
@@ -42,6 +42,11 @@ type VersionStatement struct {
 	Root Hash `cbor:"4,keyasint"`
 	// Signer differs from Owner if the name has passed to another key.
 	Signer identity.ID `cbor:"5,keyasint"`
+	// Parent is the version that this one was made from, if any. Hosts keep a version that lost the race for its
+	// number too. But only a winner is built on, so any successor shows which that was, with no keeper.
+	Parent VersionRef `cbor:"6,keyasint,omitzero"`
+	// Nonce is random. Without it, two writers that made the same conditional change would have one root, and both win.
+	Nonce uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // NameID returns what [Entry.NameID] gives for every version of the statement's name.

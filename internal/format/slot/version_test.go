@@ -74,7 +74,7 @@ func TestAVersionWithTheFieldsOfALaterReleaseOpens(t *testing.T) {
 	signer := identity.NewNetwork()
 	h := must(encodeVersion(signer, "blocks", 7, []byte{1})).Head
 	want := must(h.OpenVersion(signer.Network()))
-	later := encodedStatement(codec.MustMarshal(map[int]any{1: want.Owner, 2: want.Label, 3: want.Number, 4: want.Root, 5: want.Signer, 6: "new"}))
+	later := encodedStatement(codec.MustMarshal(map[int]any{1: want.Owner, 2: want.Label, 3: want.Number, 4: want.Root, 5: want.Signer, 20: "new"}))
 	copy(h.Tree[32:], slices.Concat(identity.Signature(signer, later), []byte{byte(len(later)), 0}, later))
 	if got, err := h.OpenVersion(signer.Network()); err != nil || got != want {
 		t.Errorf("got %+v, %v", got, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -17,11 +18,15 @@ import (
 // writes and three conditions, and etcd allows 128 of either.
 const maxCommits = 40
 
+// maxWithSwaps takes its place if any of them swaps a name's head, which adds one more of each.
+const maxWithSwaps = 30
+
 // commit is a call of [Catalog.Commit] that waits its turn.
 type commit struct {
 	rec      *group.Record
 	place    group.Place
 	operator Operator
+	swap     *HeadSwap // nil but for a version that is to be its name's head
 	refusal  error
 	done     chan error
 }
@@ -40,22 +45,26 @@ var ErrOverQuota error = rpc.Errorf(rpc.Denied, "over quota; ask the network's a
 // rec's version. Committing the same place again changes nothing and succeeds,
 // whatever has become of the group since.
 func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Place, operator Operator) error {
-	if !belongs(place, rec) {
-		return fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)
-	}
-	request := &commit{rec: rec, place: place, operator: operator, done: make(chan error, 1)}
-	return submit(ctx, c.commits, request, request.done)
+	return c.CommitVersion(ctx, rec, place, operator, nil)
 }
 
 func (c *Catalog) serveCommits(ctx context.Context) {
 	for batch := range batches(ctx, c.commits, maxCommits) {
-		err := c.transact(ctx, func(t *txn, session uint64) error {
-			c.planCommits(t, session, batch)
-			return nil
-		})
-		for _, request := range batch {
-			request.done <- cmp.Or(err, request.refusal)
+		if len(batch) > maxWithSwaps && slices.ContainsFunc(batch, func(request *commit) bool { return request.swap != nil }) {
+			c.commitTogether(ctx, batch[:maxWithSwaps])
+			batch = batch[maxWithSwaps:]
 		}
+		c.commitTogether(ctx, batch)
+	}
+}
+
+func (c *Catalog) commitTogether(ctx context.Context, batch []*commit) {
+	err := c.transact(ctx, func(t *txn, session uint64) error {
+		c.planCommits(t, session, batch)
+		return nil
+	})
+	for _, request := range batch {
+		request.done <- cmp.Or(err, request.refusal)
 	}
 }
 
@@ -65,6 +74,7 @@ func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
 		state:   c.state,
 		session: session,
 		added:   make(map[group.ID]group.List),
+		heads:   make(map[slot.Name]slot.VersionRef),
 		charged: make(map[Operator]int64),
 	}
 	for _, request := range batch {
@@ -75,7 +85,9 @@ func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
 
 	// An earlier try may have got through, just before the group moved on.
 	for _, request := range batch {
-		if request.refusal != nil && slices.Contains(c.Find(request.place.Entry.CID), Found{request.rec.ID, request.place}) {
+		if request.swap != nil && c.NameHead(request.swap.Name).Version != request.place.Entry.Ref() {
+			continue // A version that hosts have kept is listed too, and that swaps no head.
+		} else if request.refusal != nil && slices.Contains(c.Find(request.place.Entry.CID), Found{request.rec.ID, request.place}) {
 			request.refusal = nil
 		}
 	}
@@ -87,6 +99,7 @@ type commitPlan struct {
 	session uint64
 	added   map[group.ID]group.List
 	charged map[Operator]int64
+	heads   map[slot.Name]slot.VersionRef
 }
 
 func (p *commitPlan) add(request *commit) error {
@@ -106,6 +119,8 @@ func (p *commitPlan) add(request *commit) error {
 	}
 	if op := request.operator; op.Quota > 0 && p.state.used(op.ID)+p.charged[op]+Cost(place.Entry) > op.Quota {
 		return ErrOverQuota
+	} else if err := p.addSwap(request); err != nil {
+		return err
 	}
 	p.added[id] = slices.Insert(p.added[id], i, place)
 	p.charged[request.operator] += Cost(place.Entry)
@@ -122,6 +137,7 @@ func (p *commitPlan) write(t *txn, self identity.ID) {
 			t.putEntries(id, group.List{place})
 		}
 	}
+	p.writeHeads(t)
 	for operator, bytes := range p.charged {
 		key, used := usageKey(operator.ID, self), p.state.usage[operator.ID][self]
 		if operator.Quota > 0 { // Other keepers may be charging it too.

@@ -29,6 +29,7 @@ const (
 	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
 	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
+	kindHead        = "v" // owner ID, label: a NameHead
 	kindSpares      = "w" // host's number: a sparesRecord
 	kindUntrash     = "x" // an Untrash
 )

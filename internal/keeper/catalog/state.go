@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // state is etcd's keys, decoded and cross-referenced. It does no I/O.
@@ -48,6 +49,7 @@ type state struct {
 	provedMS    int64
 	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
+	heads       map[identity.ID]map[string]versioned[NameHead]   // by owner, then label
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
 	secret      versioned[[32]byte]
@@ -75,6 +77,7 @@ func newState() *state {
 		keepers:      make(map[identity.ID]Keeper),
 		posts:        make(map[identity.ID]mirroredPost),
 		starts:       make(map[identity.ID][]int64),
+		heads:        make(map[identity.ID]map[string]versioned[NameHead]),
 		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
 	}
 }
@@ -157,6 +160,9 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindHead && len(name) > nodeID:
+		of := slot.Name{Owner: identity.ID([]byte(name)), Label: name[nodeID:]}
+		return decode(ch, func(v versioned[NameHead]) { s.setHead(of, v) })
 	case kind == kindStanding && len(name) == 4:
 		s.setJudged(group.HostNum(binary.BigEndian.Uint32([]byte(name))), ch.revision)
 		return nil

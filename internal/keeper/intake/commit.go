@@ -50,7 +50,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	defer cancel()
 	errs := make([]error, len(places))
 	task.Each(len(places), func(i int) {
-		if errs[i] = s.enter(ctx, from, proved, places[i]); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
+		if errs[i] = s.enter(ctx, from, proved, places[i], t.advance.swap); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
 			s.table.charged(t.group, places[i])
 		}
 		if errs[i] == nil {
@@ -60,11 +60,12 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	if err = cmp.Or(errs...); err == nil {
 		s.table.committed(t, proved.ChosenBy == nil)
 	}
-	return api.CommitReply{Stored: err == nil}, err
+	contended := err == nil && t.advance.swap != nil && s.names.Contended(t.advance.swap.Name, t.advance.writer)
+	return api.CommitReply{Stored: err == nil, Contended: contended}, err
 }
 
 // enter commits a place, if its group still has the hosts that proved it.
-func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Record, place group.Place) error {
+func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Record, place group.Place, swap *catalog.HeadSwap) error {
 	if s.CheckSet() != nil { // The keeper is about to leave etcd, and this catalog may be a second one.
 		return s.Unavailable()
 	}
@@ -72,7 +73,7 @@ func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Reco
 		return errGroupChanged
 	}
 	for rec := proved; ; {
-		err := s.Catalog.Commit(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
+		err := s.Catalog.CommitVersion(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota}, swap)
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
 			return err
 		} else if !errors.Is(err, catalog.ErrConflict) {

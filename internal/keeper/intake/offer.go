@@ -22,7 +22,7 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 	if err := s.checkOffer(v, req); err != nil {
 		return api.OfferReply{}, err
 	}
-	if taker := v.KeeperOfFile(req.Files[0].CID); req.Refer && taker != s.ID() {
+	if taker := v.KeeperOfFile(req.Files[0].RoutingID()); req.Refer && taker != s.ID() {
 		at := slices.IndexFunc(v.Keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
 		return api.OfferReply{Keeper: &v.Keepers[at].Peer}, nil
 	}
@@ -41,6 +41,9 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 
 	for giveUp := time.After(s.Deadline.Retry()); ; {
 		files := s.lookUpOffered(from.ID, req.Files)
+		if err := s.admitVersion(ctx, from.ID, req, files); err != nil {
+			return api.OfferReply{}, err
+		}
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
 		t, otherSender, err := s.claim(v, from, files, req.Following)
 		if t != nil {
@@ -95,6 +98,7 @@ type offeredFile struct {
 	entry   slot.Entry
 	copies  []catalog.Found // that its operator may count on, whole or not
 	outcome api.Outcome
+	advance advance
 }
 
 func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*offeredFile {
@@ -125,10 +129,11 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 			err = rpc.Errorf(rpc.Unavailable, "this keeper's disk is full or failing: %v", failing)
 		} else if other := d.senders.ahead(f.entry, from.ID, s.sendingTime(f.entry), s.Deadline.CallTimeout()); other != nil {
 			otherSender = other.done
-		} else if len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
+		} else if s.isOvertaken(f.advance) || f.advance.swap == nil && len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
 			otherSender = finished // A store is committed before it leaves d.senders, so one of the two shows it.
 		} else if err = s.checkLimits(v, from, t, f.entry, following); err == nil {
 			d.addFile(t, f.entry)
+			t.advance = f.advance
 			f.outcome, t.yields = api.Ticketed, len(t.places) == 1 && len(f.copies) == 0
 		}
 	}

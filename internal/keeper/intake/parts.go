@@ -16,8 +16,8 @@ import (
 
 // checkKind refuses an entry that no reader of this network would use.
 func (s *Service) checkKind(e slot.Entry) error {
-	if size := slot.PartSizeOf(s.Self.Trust().Set()); e.Kind != slot.File && !e.FitsPartSize(size) {
-		return rpc.Errorf(rpc.Usage, "this network stores only files, parts of %d bytes, and lists of up to %d such parts", size, slot.MaxParts)
+	if size := slot.PartSizeOf(s.Self.Trust().Set()); e.Kind != slot.File && e.Kind != slot.Version && !e.FitsPartSize(size) {
+		return rpc.Errorf(rpc.Usage, "this network stores only files, versions of names, parts of %d bytes, and lists of up to %d such parts", size, slot.MaxParts)
 	}
 	return nil
 }

@@ -24,9 +24,13 @@ type turn struct {
 	operator identity.ID
 }
 
-func (s *senders) add(entry slot.Entry, t *ticket) { s.tickets[entry] = append(s.tickets[entry], t) }
+func (s *senders) add(entry slot.Entry, t *ticket) {
+	entry = senderKey(entry)
+	s.tickets[entry] = append(s.tickets[entry], t)
+}
 
 func (s *senders) remove(entry slot.Entry, t *ticket) {
+	entry = senderKey(entry)
 	if s.tickets[entry] = slices.DeleteFunc(s.tickets[entry], func(other *ticket) bool { return other == t }); len(s.tickets[entry]) == 0 {
 		delete(s.tickets, entry)
 	}
@@ -39,7 +43,7 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 // A turn is longer by proofTime once its commit has begun. It is then a host that is
 // slow, and each sender that was let in would leave a copy that the others must keep.
 func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTime time.Duration) *ticket {
-	for _, t := range s.tickets[entry] {
+	for _, t := range s.tickets[senderKey(entry)] {
 		began := t.claimed
 		if key := (turn{entry, t.operator}); t.operator != operator {
 			if s.turns.Get(key).IsZero() {

@@ -23,6 +23,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/names"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
@@ -37,6 +38,7 @@ type Service struct {
 	groups  *groups.Service
 	audit   *audit.Service
 	fitness *fitness.Service
+	names   *names.Service
 
 	table       ticketTable
 	hostChecks  hostChecks
@@ -53,13 +55,14 @@ type Deps struct {
 	Groups  *groups.Service
 	Audit   *audit.Service
 	Fitness *fitness.Service
+	Names   *names.Service
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
 	s := &Service{
 		Node: n,
-		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit, fitness: deps.Fitness,
+		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit, fitness: deps.Fitness, names: deps.Names,
 	}
 	s.table.init(n.Deadline)
 	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}

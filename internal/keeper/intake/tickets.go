@@ -57,6 +57,7 @@ type ticket struct {
 	admitted int64 // the span of its files, once they count against what the swarm can take
 	yields   bool  // it has one file, of which the swarm had no copy, so it ends if another store makes one
 	proving  bool  // its commit has begun
+	advance  advance
 	done     chan struct{}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/names"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -26,6 +27,7 @@ type Service struct {
 	audit   *audit.Service
 	intake  *intake.Service
 	repair  *repair.Service
+	names   *names.Service
 
 	overviews overviewCache
 	report    cachedReport
@@ -41,6 +43,7 @@ type Deps struct {
 	Audit   *audit.Service
 	Intake  *intake.Service
 	Repair  *repair.Service
+	Names   *names.Service
 }
 
 // New returns the service. It starts nothing.
@@ -48,6 +51,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
 		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair,
+		names: deps.Names,
 	}
 }
 

@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+var (
+	// ErrKeyExists is the refusal of [IfAbsent].
+	ErrKeyExists = errors.New("the name has that key already")
+	// ErrNameExists is the refusal of [Name.Create].
+	ErrNameExists = errors.New("the name has a version already")
+)
+
+// Change writes or deletes one key.
+type Change struct {
+	Object
+	// Delete takes the key out of later versions, if it is there. It frees no space.
+	Delete bool
+	// If, unless it is nil, is given what the key has just before the change, or nil. Its error stops
+	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
+	If func(current *Object) error
+}
+
+// IfAbsent is the condition that the key does not exist.
+func IfAbsent(current *Object) error {
+	if current != nil {
+		return ErrKeyExists
+	}
+	return nil
+}
+
+// Apply makes all of some changes in one version, or none, and returns that version's number once it is acknowledged.
+// It begins the name if need be. Any number of writers may use a name at once, on any machines.
+//
+// After an error other than a condition's, the changes may yet take effect. Apply waits for a busy swarm as [Client.Put] does.
+func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ error) {
+	if err := n.mayWrite(); err != nil {
+		return 0, err
+	}
+	w := &write{ctx: ctx, changes: slices.Clone(changes), done: make(chan struct{})}
+	for i := range w.changes {
+		if err := n.prepare(ctx, w, &w.changes[i]); err != nil {
+			return 0, err
+		}
+	}
+	return n.submit(w)
+}
+
+// Create gives a new name an empty first version, or else returns [ErrNameExists].
+func (n *Name) Create(ctx context.Context) error {
+	err := n.mayWrite()
+	if err == nil {
+		_, err = n.submit(&write{ctx: ctx, creates: true, done: make(chan struct{})})
+	}
+	return err
+}
+
+func (n *Name) mayWrite() error {
+	if n.IsPinned() {
+		return rpc.Errorf(Usage, "a version never changes: leave out @%d to write to the name", n.pinned.number)
+	} else if n.client.operator && n.id.Owner != n.client.rpc.Self().ID() {
+		return rpc.Errorf(Denied, "%v is another operator's name", n)
+	}
+	return n.client.mayStore(0)
+}
+
+// write is one call of [Name.Apply].
+type write struct {
+	ctx      context.Context
+	changes  []Change // which share no memory that the caller may change
+	creates  bool
+	rowBytes int
+	unstored int // bytes
+
+	done    chan struct{} // closed once these are set:
+	version uint32
+	err     error
+}
+
+// prepare makes a change a write's own, fills in its defaults, and checks it.
+func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
+	if c.Delete {
+		c.Object = Object{Key: c.Key}
+	}
+	c.Meta, c.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
+	if c.Modified.IsZero() {
+		c.Modified = time.Now()
+	}
+	if c.MD5 == [16]byte{} {
+		c.MD5, c.Parts = c.Content.MD5(), c.Content.parts
+	}
+	for i, p := range c.Content.pieces {
+		if p.Version > 0 && *p.name != n.id { // A row can point only into the versions of its own name.
+			b, err := n.client.packedBytes(ctx, p)
+			if err != nil {
+				return err
+			}
+			c.Content.pieces[i] = unstoredPiece(b)
+		}
+		w.unstored += len(c.Content.pieces[i].unstored)
+	}
+	row := c.row()
+	if err := row.Validate(); err != nil {
+		return rpc.Errorf(Usage, "%v", err)
+	}
+	w.rowBytes += row.Weight()
+	return nil
+}
+
+// maxBatchBytes of rows and small files end a batch of writes, so that those at its start are not kept waiting long.
+const maxBatchBytes = 8 << 20
+
+// writeQueue holds the writes that wait for a version. It is as long as the callers are many.
+type writeQueue struct {
+	writer uint64 // see [api.Advance]
+
+	mu      sync.Mutex
+	waiting []*write
+	serving bool
+}
+
+func (n *Name) submit(w *write) (uint32, error) {
+	if n.writes.add(w) {
+		go n.serveWrites()
+	}
+	select {
+	case <-w.done:
+	case <-w.ctx.Done():
+		select { // A batch ends with its last caller, and knows better why it got no further.
+		case <-w.done:
+		case <-time.After(n.client.timing().pause):
+			return 0, interrupted(w.ctx, errVersionPending)
+		}
+	}
+	if w.ctx.Err() == context.DeadlineExceeded && errors.Is(w.err, context.Canceled) {
+		return 0, interrupted(w.ctx, errVersionPending)
+	}
+	return w.version, w.err
+}
+
+var errVersionPending = rpc.Errorf(Busy, "the version was still on its way")
+
+// add queues w, and reports whether the caller must start a server.
+func (q *writeQueue) add(w *write) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	idle := !q.serving
+	q.waiting, q.serving = append(q.waiting, w), true
+	return idle
+}
+
+// next takes a batch. If there is none, the server must end.
+func (q *writeQueue) next() (batch []*write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	taken := 0
+	for bytes := 0; taken < len(q.waiting) && bytes < maxBatchBytes; taken++ {
+		if w := q.waiting[taken]; w.ctx.Err() == nil {
+			batch, bytes = append(batch, w), bytes+w.rowBytes+w.unstored
+		}
+	}
+	q.waiting, q.serving = slices.Delete(q.waiting, 0, taken), len(batch) > 0
+	return batch
+}
+
+// serveWrites makes one version after another. It never waits to fill a batch: those who come during one version share the next.
+func (n *Name) serveWrites() {
+	for batch := n.writes.next(); len(batch) > 0; batch = n.writes.next() {
+		ctx, cancel := contextOfAll(n.client.life, batch)
+		b := &versionBatch{name: n, writes: batch}
+		err := guard.Do(func() error { return b.commit(ctx) })
+		cancel()
+		for _, w := range batch {
+			if err != nil {
+				w.err = err
+			} else if w.err == nil {
+				w.version = b.version
+			}
+			close(w.done)
+		}
+		pause.For(n.client.life, b.giveWay)
+	}
+}
+
+// contextOfAll returns a context that lasts for as long as that of any write does.
+func contextOfAll(parent context.Context, batch []*write) (context.Context, context.CancelFunc) {
+	var latest time.Time
+	bounded := true
+	for _, w := range batch {
+		deadline, ok := w.ctx.Deadline()
+		if bounded = bounded && ok; deadline.After(latest) {
+			latest = deadline
+		}
+	}
+	stopTimer := func() {}
+	if bounded {
+		parent, stopTimer = context.WithDeadline(parent, latest)
+	}
+	ctx, cancel := context.WithCancel(parent)
+	var ended atomic.Int64
+	for _, w := range batch {
+		stop := context.AfterFunc(w.ctx, func() {
+			if ended.Add(1) == int64(len(batch)) && (!bounded || time.Now().Before(latest)) {
+				cancel()
+			}
+		})
+		context.AfterFunc(ctx, func() { stop() })
+	}
+	return ctx, func() { cancel(); stopTimer() }
+}

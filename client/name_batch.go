@@ -1,0 +1,201 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+const (
+	// packBytes of small files are stored together. That is one stripe, the least that a fetch reads,
+	// and with its head it fills slots of 32 KiB under the default code.
+	packBytes = 247 << 10
+	// maxInlineRows is the bytes of rows that may have their files in the version itself. Those rows cannot enter the tree until the next one.
+	maxInlineRows = 64 << 10
+	// maxOvertaken is how often a batch with no deadline is made again for other writers' versions.
+	maxOvertaken = 64
+	// smallFilesAtOnce is how many packs or nodes a batch stores together.
+	smallFilesAtOnce = 16
+)
+
+// versionBatch makes one version out of some writes.
+type versionBatch struct {
+	name   *Name
+	writes []*write
+
+	version uint32
+	giveWay time.Duration // for which no further version should be begun, so that another writer gets one in
+}
+
+// commit returns nil once each write is either acknowledged or has its condition's error. It builds on the last
+// head that it knows, without asking: the commit is conditional on that, so a lone write costs one store.
+func (b *versionBatch) commit(ctx context.Context) (err error) {
+	n := b.name
+	_, bounded := ctx.Deadline()
+	base := n.known()
+	for tries := 0; bounded || tries < maxOvertaken; base, tries = nil, tries+1 {
+		fresh := base == nil
+		if fresh {
+			if base, err = n.readLatest(ctx, api.NameRequest{Name: n.id, ToWrite: true}); err != nil {
+				return err
+			}
+		}
+		if err := b.storePacks(ctx); err != nil {
+			return err
+		}
+		changes, accepted, err := b.decide(ctx, base)
+		switch {
+		case err != nil || !accepted && fresh:
+			return err
+		case accepted:
+			if err := b.store(ctx, base, changes); !errors.Is(err, api.ErrOvertaken) {
+				return err
+			}
+		}
+	}
+	return rpc.Errorf(Busy, "other writers kept changing %q; try again", n.id.Label)
+}
+
+// storePacks stores the batch's small files, unless they fit in the version itself.
+func (b *versionBatch) storePacks(ctx context.Context) error {
+	var pieces []*piece
+	rowBytes, size := 0, 0
+	for _, w := range b.writes {
+		rowBytes += w.rowBytes
+		for _, c := range w.changes {
+			for i, p := range c.Content.pieces {
+				if p.isUnstored() {
+					pieces, size = append(pieces, &c.Content.pieces[i]), size+len(p.unstored)
+				}
+			}
+		}
+	}
+	if size <= packBytes && rowBytes <= maxInlineRows {
+		return nil
+	}
+	var packs [][]byte
+	for len(pieces) > 0 {
+		var pack []byte
+		pack, pieces = nextPack(pieces)
+		packs = append(packs, pack)
+	}
+	return b.name.client.putSmallFiles(ctx, packs)
+}
+
+// nextPack packs the first of some pieces, points them at the pack, and returns the others.
+func nextPack(pieces []*piece) (pack []byte, rest []*piece) {
+	count := 0
+	for ; count < len(pieces) && (count == 0 || len(pack)+len(pieces[count].unstored) <= packBytes); count++ {
+		pieces[count].Offset, pack = int64(len(pack)), append(pack, pieces[count].unstored...)
+	}
+	cid := merkle.Sum(pack)
+	for _, p := range pieces[:count] {
+		p.File, p.unstored = cid, nil
+	}
+	return pack, pieces[count:]
+}
+
+// putSmallFiles stores packs or nodes. One that the swarm had already is read back, as the caller may delete what is in it.
+func (c *Client) putSmallFiles(ctx context.Context, files [][]byte) error {
+	storing, ctx := errgroup.WithContext(ctx)
+	storing.SetLimit(smallFilesAtOnce)
+	for _, file := range files {
+		storing.Go(func() error {
+			_, err := c.Put(ctx, bytes.NewReader(file), int64(len(file)), WithReadBack())
+			return err
+		})
+	}
+	return storing.Wait()
+}
+
+// decide runs the writes' conditions in order, as if each came right after the last. It returns the latest change to each key.
+func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string]*Change, accepted bool, _ error) {
+	changes := map[string]*Change{}
+	for _, w := range b.writes {
+		own := make(map[string]*Change, len(w.changes))
+		if w.err = nil; w.creates && (accepted || base.Version() > 0) {
+			w.err = ErrNameExists
+		}
+		for i := 0; i < len(w.changes) && w.err == nil; i++ {
+			c := &w.changes[i]
+			if c.If != nil {
+				current, err := objectAfter(ctx, base, c.Key, own, changes)
+				if err != nil {
+					return nil, false, err
+				}
+				w.err = c.If(current)
+			}
+			own[c.Key] = c
+		}
+		if w.err == nil {
+			maps.Copy(changes, own)
+			accepted = true
+		}
+	}
+	return changes, accepted, nil
+}
+
+// objectAfter returns what a key has once some sets of changes, the latest first, are made to base. It is nil if the key is absent.
+func objectAfter(ctx context.Context, base *Snapshot, key string, changes ...map[string]*Change) (*Object, error) {
+	for _, set := range changes {
+		if c := set[key]; c != nil && c.Delete {
+			return nil, nil
+		} else if c != nil {
+			return new(c.Object), nil
+		}
+	}
+	object, err := base.Stat(ctx, key)
+	if CodeOf(err) == NotFound {
+		return nil, nil
+	}
+	return &object, err
+}
+
+// store makes the version that follows base, and has it acknowledged.
+func (b *versionBatch) store(ctx context.Context, base *Snapshot, changes map[string]*Change) error {
+	next := draft{number: base.Version() + 1, base: base}
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		next.add(changes[key])
+	}
+	began := time.Now()
+	contended, err := b.name.publish(ctx, next)
+	if b.version = next.number; contended {
+		// The other writer must read the head and this version, and then offer its own. That takes no more round trips than two stores.
+		b.giveWay = min(2*time.Since(began), b.name.client.timing().brief)
+	}
+	return err
+}
+
+// draft is a version that has yet to be stored.
+type draft struct {
+	number uint32
+	base   *Snapshot
+	rows   []listing.Row // whose bytes are all stored
+	inline []listing.Row // that have some in packed
+	packed []byte
+}
+
+// add must be called in the order of the keys.
+func (d *draft) add(c *Change) {
+	row, before := c.row(), len(d.packed)
+	for i, p := range c.Content.pieces {
+		if p.isUnstored() {
+			row.Extents[i].Offset, d.packed = int64(len(d.packed)), append(d.packed, p.unstored...)
+		}
+	}
+	if len(d.packed) > before {
+		d.inline = append(d.inline, row)
+	} else {
+		d.rows = append(d.rows, row)
+	}
+}

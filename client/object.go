@@ -1,0 +1,66 @@
+package client
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// MaxKey is the most bytes in a key.
+const MaxKey = listing.MaxKey
+
+// Object is what a name has under one key.
+type Object struct {
+	// Key is any 1 to [MaxKey] bytes. It need not be a path: "a", "a/" and "a/b" are three keys.
+	Key      string
+	Content  Content
+	IsPrefix bool // see [ListOptions]
+	Attributes
+}
+
+// Attributes are kept with an object for its readers. Nothing checks them against its bytes.
+type Attributes struct {
+	Modified time.Time // [Name.Apply] sets it to the present if it is zero
+	// MD5 is that of the bytes, or for content joined from Parts, that of their MD5s. If it is zero, [Name.Apply] takes both from the content.
+	MD5   [16]byte
+	Parts int
+	// These three are UTF-8, and have at most 16 KiB together.
+	ContentType string
+	Meta        map[string]string
+	Checksum    string // an algorithm, a colon and a value
+}
+
+// ETag returns the object's entity tag as S3 has it, without quotes.
+func (a Attributes) ETag() string {
+	if a.Parts > 0 {
+		return fmt.Sprintf("%x-%d", a.MD5, a.Parts)
+	}
+	return fmt.Sprintf("%x", a.MD5)
+}
+
+func objectOf(name *slot.Name, r listing.Row) Object {
+	content := Content{pieces: make([]piece, len(r.Extents)), md5: r.MD5, parts: r.Parts}
+	for i, extent := range r.Extents {
+		content.pieces[i] = piece{Extent: extent, name: name}
+	}
+	return Object{Key: string(r.Key), Content: content, Attributes: Attributes{
+		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,
+	}}
+}
+
+// row returns the row of a change. Bytes that are not stored yet have extents that name no file, at offset zero.
+func (c Change) row() listing.Row {
+	if c.Delete {
+		return listing.Row{Key: listing.Key(c.Key), Deleted: true}
+	}
+	r := listing.Row{
+		Key: listing.Key(c.Key), ModifiedNS: c.Modified.UnixNano(), MD5: c.MD5, Parts: c.Parts, ContentType: c.ContentType, Meta: c.Meta, Checksum: c.Checksum,
+	}
+	for _, p := range c.Content.pieces {
+		r.Extents = append(r.Extents, p.Extent)
+	}
+	return r
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Snapshot is one version of a name. It never changes, and is safe for concurrent use.
+type Snapshot struct {
+	client *Client
+	name   slot.Name
+	ref    slot.VersionRef
+	record listing.Record
+}
+
+// Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.
+func (s *Snapshot) Version() uint32 { return s.ref.Number }
+
+// Stat returns the object under a key. The error is [NotFound] only if the version has no such key.
+func (s *Snapshot) Stat(ctx context.Context, key string) (Object, error) {
+	row, found, err := s.record.Find(s.client.nodes(ctx), listing.Key(key))
+	if err != nil {
+		return Object{}, s.failure(err)
+	} else if !found {
+		return Object{}, rpc.Errorf(NotFound, "version %d of %q has no %.200q", s.ref.Number, s.name.Label, key)
+	}
+	return objectOf(&s.name, row), nil
+}
+
+// ListOptions choose the keys that [Snapshot.List] yields.
+type ListOptions struct {
+	Prefix string // only those that begin with it
+	After  string // only those above it. Give the last Key of one page to get the next
+	// Delimiter, unless it is empty, gathers keys as in folders. Those that have it after the prefix are replaced by one
+	// object that IsPrefix, for each distinct start that ends with the delimiter.
+	Delimiter string
+}
+
+// List yields objects in the order of their keys' bytes. If it cannot yield them all, it ends with an error.
+func (s *Snapshot) List(ctx context.Context, o ListOptions) iter.Seq2[Object, error] {
+	return s.list(s.client.nodes(ctx), o)
+}
+
+func (s *Snapshot) list(nodes listing.Source, o ListOptions) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for first := max(o.Prefix, o.After+"\x00"); first != ""; {
+			first = s.listFrom(nodes, first, o, yield)
+		}
+	}
+}
+
+// listFrom yields objects up to the next common prefix, and returns the first key beyond that. At the end it returns none.
+func (s *Snapshot) listFrom(nodes listing.Source, first string, o ListOptions, yield func(Object, error) bool) (next string) {
+	for row, err := range s.record.Rows(nodes, listing.Key(first)) {
+		if err != nil {
+			yield(Object{}, s.failure(err))
+			break
+		}
+		rest, within := strings.CutPrefix(string(row.Key), o.Prefix)
+		if folder, _, gathered := strings.Cut(rest, o.Delimiter); within && gathered && o.Delimiter != "" {
+			if prefix := o.Prefix + folder + o.Delimiter; prefix <= o.After || yield(Object{Key: prefix, IsPrefix: true}, nil) {
+				return keyBeyond(prefix)
+			}
+			break
+		} else if !within || !yield(objectOf(&s.name, row), nil) {
+			break
+		}
+	}
+	return ""
+}
+
+// keyBeyond returns the lowest key above all that begin with a prefix, or none if there is no such key.
+func keyBeyond(prefix string) string {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] < 0xff {
+			return prefix[:i] + string([]byte{prefix[i] + 1})
+		}
+	}
+	return ""
+}
+
+func (s *Snapshot) failure(err error) error {
+	return fmt.Errorf("version %d of %q: %w", s.ref.Number, s.name.Label, err)
+}
+
+// Holding is a stored file that a version needs.
+type Holding struct {
+	Stored
+	Key string // the first that has bytes in it; empty for a part of the listing
+
+	inParts bool
+}
+
+// Holdings returns each stored file that the keys with a prefix need, for [Client.Verify] and
+// [Client.StatHolding]. It also counts those keys and their bytes.
+func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Holding, keys, bytes int64, _ error) {
+	seen, nodes := map[Stored]bool{}, s.client.nodes(ctx)
+	add := func(h Holding) {
+		if !seen[h.Stored] {
+			holdings, seen[h.Stored] = append(holdings, h), true
+		}
+	}
+	add(Holding{Stored: Stored{s.name.Version(s.ref.Number).ID(), s.ref.Root}})
+	noting := func(cid ContentID) (*listing.Node, error) {
+		add(Holding{Stored: Stored{CID: cid}})
+		return nodes(cid)
+	}
+	for object, err := range s.list(noting, ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return nil, 0, 0, err
+		}
+		keys, bytes = keys+1, bytes+object.Content.Size()
+		for _, p := range object.Content.pieces {
+			add(Holding{Stored: p.holder(), Key: object.Key, inParts: p.Length > s.client.partSize()})
+		}
+	}
+	return holdings, keys, bytes, nil
+}
+
+// StatHolding is [Client.Stat] for a file of a name. It need not read one whose root the name's owner has signed.
+func (c *Client) StatHolding(ctx context.Context, h Holding) (FileReport, error) {
+	report, err := c.statHolding(ctx, h)
+	return report, asDependency(err)
+}
+
+func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error) {
+	if h.inParts || h.Root == (Root{}) {
+		return c.Stat(ctx, h.CID)
+	}
+	return askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: h.CID, Root: h.Root})
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/format/listing"
+)
+
+// MaxPacked is the size of the largest file that a name packs with others. Alone, a small file would be mostly padding.
+const MaxPacked = 128 << 10
+
+// Upload reads all of r, and returns it as content for [Name.Apply]. Up to [MaxPacked] bytes stay in
+// memory until then. More are stored at once, as by [Client.PutStream], and stay stored even if no key is given them.
+func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Content, error) {
+	if err := c.mayStore(0); err != nil {
+		return Content{}, err
+	}
+	start, err := io.ReadAll(io.LimitReader(contextReader{ctx, r}, MaxPacked+1))
+	if err != nil {
+		return Content{}, interrupted(ctx, fmt.Errorf("read the file: %w", err))
+	} else if len(start) == 0 {
+		return Content{}, nil
+	} else if len(start) <= MaxPacked {
+		return Content{pieces: []piece{unstoredPiece(start)}, md5: md5.Sum(start)}, nil
+	}
+	sum := md5.New()
+	content, err := storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) {
+		return c.PutStream(ctx, io.TeeReader(io.MultiReader(bytes.NewReader(start), r), sum), opts...)
+	})
+	sum.Sum(content.md5[:0])
+	return content, err
+}
+
+// UploadOpened is [Client.Upload] for a file that the caller has just opened, and will close. It needs no temporary file.
+func (c *Client) UploadOpened(ctx context.Context, f *os.File, opts ...PutOption) (content Content, err error) {
+	before, err := f.Stat()
+	switch {
+	case err != nil:
+	case !before.Mode().IsRegular():
+		return c.Upload(ctx, f, opts...)
+	case before.Size() <= MaxPacked:
+		content, err = c.Upload(ctx, io.NewSectionReader(f, 0, before.Size()))
+	default:
+		content, err = c.uploadLarge(ctx, f, before.Size(), opts)
+	}
+	if err != nil {
+		return Content{}, err
+	} else if content.Size() != before.Size() {
+		return Content{}, ErrChanged
+	}
+	return content, unchanged(f, before)
+}
+
+// uploadLarge works out a file's MD5 while it is being stored.
+func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts []PutOption) (Content, error) {
+	hashing, stop := context.WithCancel(ctx)
+	defer stop()
+	var beside errgroup.Group
+	sum := md5.New()
+	beside.Go(func() error {
+		_, err := io.Copy(sum, contextReader{hashing, io.NewSectionReader(f, 0, size)})
+		return readFailure(err)
+	})
+	content, err := storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) { return c.PutOpened(ctx, f, opts...) })
+	if err != nil {
+		stop()
+	}
+	if unhashed := beside.Wait(); err == nil && unhashed != nil {
+		err = interrupted(ctx, unhashed)
+	}
+	sum.Sum(content.md5[:0])
+	return content, err
+}
+
+// storedContent returns the file that put stores, without its MD5.
+func storedContent(opts []PutOption, put func(...PutOption) (ContentID, int64, error)) (Content, error) {
+	root := putOptionsOf(opts).root
+	cid, size, err := put(append(slices.Clip(opts), WithRoot(root))...)
+	if err != nil {
+		return Content{}, err
+	}
+	return Content{pieces: []piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}}}}, nil
+}

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var (
+	// ReadName reads a name's head with a quorum. It is NotFound if the name surely has no version.
+	ReadName = rpc.Call[NameRequest, NameState]{Path: "/v1/name", Class: rpc.Control}
+	// ListNames returns the calling operator's names, in the order of their labels.
+	ListNames = rpc.Call[rpc.None, []NameState]{Path: "/v1/names", From: identity.Operator, Class: rpc.Control, Limit: 4 << 20, RequestLimit: rpc.SmallMessage}
+)
+
+// MaxNames is the most names that one operator may have. Each is a key in etcd.
+const MaxNames = 1000
+
+// NameRequest asks about one name.
+type NameRequest struct {
+	Name slot.Name `cbor:"1,keyasint"`
+	// ToWrite has a name with no version answered with a zero head. The commit is conditional, so that need not be sure.
+	ToWrite bool `cbor:"2,keyasint,omitempty"`
+	// Skipped asks for [NameState.Skipped], for which the keeper may have to read from hosts.
+	Skipped bool `cbor:"3,keyasint,omitempty"`
+}
+
+// NameState is what the keepers know of a name. It has either a head or a loss.
+type NameState struct {
+	Label string          `cbor:"1,keyasint"`
+	Head  slot.VersionRef `cbor:"2,keyasint,omitzero"` // the latest version
+	Loss  *NameLoss       `cbor:"3,keyasint,omitempty"`
+	// NeverLost means that no version above the head has ever been acknowledged.
+	NeverLost bool `cbor:"5,keyasint,omitempty"`
+	// Skipped has the versions that are stored, but that a resume did not go on from.
+	Skipped []VersionRange `cbor:"4,keyasint,omitempty"`
+}
+
+// NameLoss says that the catalog may have forgotten a name's latest version.
+type NameLoss struct {
+	// Found has the highest signed version in each [slot.ResumeStep] numbers that have any, highest first.
+	Found []uint32 `cbor:"1,keyasint,omitempty"`
+	// ResumeAt is the number that a version must have to resume the name. It is zero while the keepers wait for hosts.
+	ResumeAt uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+// Highest returns the highest version that was found, or zero.
+func (l NameLoss) Highest() uint32 {
+	if len(l.Found) == 0 {
+		return 0
+	}
+	return l.Found[0]
+}
+
+// VersionRange is the versions from First through Last.
+type VersionRange struct {
+	First uint32 `json:"first" cbor:"1,keyasint"`
+	Last  uint32 `json:"last" cbor:"2,keyasint"`
+}
+
+// String returns the range for people to read.
+func (r VersionRange) String() string {
+	if r.First == r.Last {
+		return fmt.Sprintf("version %d", r.First)
+	}
+	return fmt.Sprintf("versions %d to %d", r.First, r.Last)
+}
+
+// Advance asks that an offered version become its name's head when it is committed.
+type Advance struct {
+	Head   []byte `cbor:"1,keyasint"` // the version's [slot.Head], encoded, which has its signed statement
+	Writer uint64 `cbor:"2,keyasint"` // random, and the same for all of one writer's versions; see [CommitReply.Contended]
+}
+
+var (
+	// ErrOvertaken refuses a version that does not follow its name's head.
+	ErrOvertaken = &rpc.Error{Code: rpc.Failed, Cause: "overtaken", Message: "the name has changed since this version was made"}
+	// ErrNamesUnsure matches the refusal of a keeper that has a quorum, but cannot tell yet whether its catalog is old.
+	ErrNamesUnsure = &rpc.Error{Code: rpc.Unavailable, Cause: "names_unsure",
+		Message: "the keepers cannot be sure of any name's latest version yet; try again later, or see `holdfast status`. A new network needs `holdfast end-wait` once"}
+)

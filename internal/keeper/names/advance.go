@@ -1,0 +1,74 @@
+package names
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// CheckAdvance returns the swap that would make an offered version its name's head, or nil if it is the head already.
+// The caller has caught up with the catalog.
+func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry slot.Entry, req api.Advance) (*catalog.HeadSwap, error) {
+	head, err := slot.ReadHead(bytes.NewReader(req.Head), entry)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Usage, "the offered version: %v", err)
+	}
+	version, err := head.OpenOwnedVersion(s.Self.Network())
+	if err != nil || version.Signer != operator {
+		return nil, rpc.Errorf(rpc.Denied, "only a name's owner may add a version to it")
+	}
+	state, swap, err := s.stateOf(ctx, version.Name())
+	switch {
+	case err != nil || state.Head == entry.Ref():
+		return nil, err
+	case !follows(version, state):
+		if state.Head.Number > 0 {
+			s.overtaken.note(swap.Name, req.Writer)
+		}
+		return nil, api.ErrOvertaken
+	case swap.Old == catalog.NameHead{} && len(s.Catalog.Labels(operator)) >= api.MaxNames:
+		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
+	}
+	return &swap, nil
+}
+
+// follows reports whether a version may come next. After a loss its parent is the owner's choice.
+func follows(v slot.VersionStatement, state api.NameState) bool {
+	if state.Loss != nil {
+		return v.Number == state.Loss.ResumeAt
+	}
+	return v.Parent == state.Head && v.Number-1 == state.Head.Number
+}
+
+// Contended reports whether another writer has been overtaken since it was last called for a name.
+func (s *Service) Contended(name slot.Name, writer uint64) bool {
+	o := &s.overtaken
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	writers := o.byName[name]
+	delete(o.byName, name)
+	return writers[1] != 0 || writers[0] != 0 && writers[0] != writer
+}
+
+// overtakenWriters has the last two writers that were refused, for names that have heads.
+type overtakenWriters struct {
+	mu     sync.Mutex
+	byName map[slot.Name][2]uint64
+}
+
+func (o *overtakenWriters) note(name slot.Name, writer uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.byName == nil {
+		o.byName = map[slot.Name][2]uint64{}
+	}
+	if last := o.byName[name][0]; last != writer {
+		o.byName[name] = [2]uint64{writer, last}
+	}
+}

@@ -1,0 +1,118 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
+)
+
+// highestVersions returns [api.NameLoss.Found], by the survey as it stands.
+func (s *Service) highestVersions(ctx context.Context, name slot.Name) (found []uint32) {
+	for _, c := range s.survey.claimsOf(name.ID()) {
+		if len(found) > 0 && found[len(found)-1]/slot.ResumeStep == c.step() {
+			continue
+		} else if _, signed := s.statementOf(ctx, c.id); signed {
+			found = append(found, c.number)
+		}
+	}
+	// A false claim hides the true ones of its stretch.
+	for next := (api.NameLoss{Found: found}).Highest() + 1; ; next++ {
+		if _, signed := s.statementOf(ctx, name.Version(next).ID()); !signed {
+			return found
+		} else if len(found) > 0 && next%slot.ResumeStep != 0 {
+			found = found[1:]
+		}
+		found = slices.Insert(found, 0, next)
+	}
+}
+
+// labelsOnShelves returns the labels under which an operator has signed any version that the survey finds.
+func (s *Service) labelsOnShelves(ctx context.Context, owner identity.ID) (labels []string) {
+	s.survey.refresh(s.Catalog)
+	for _, name := range s.survey.names() {
+		for _, c := range s.survey.claimsOf(name) {
+			v, signed := s.statementOf(ctx, c.id)
+			if signed && v.Owner == owner {
+				labels = append(labels, v.Label)
+			}
+			if signed {
+				break
+			}
+		}
+	}
+	return labels
+}
+
+// statementOf returns the statement of a version with an ID, if some host has one that the name's owner signed.
+func (s *Service) statementOf(ctx context.Context, id slot.ContentID) (_ slot.VersionStatement, signed bool) {
+	if v, ok := s.statements.get(id); ok {
+		return v, true
+	}
+	unlisted := s.Catalog.FindUnlisted(id, 1)
+	for _, f := range append(s.Catalog.Find(id), unlisted...) {
+		if ctx.Err() != nil || !s.statements.unsigned.Get(f.Place.Entry).IsZero() || time.Since(s.statements.unread.Get(f)) < s.Deadline.Retry() {
+			continue
+		}
+		switch v, err := s.readStatement(ctx, f); {
+		case err == nil:
+			s.statements.add(id, v)
+			return v, true
+		case errors.Is(err, gather.ErrFalse):
+			s.statements.unsigned.Set(f.Place.Entry)
+		case ctx.Err() == nil:
+			s.statements.unread.Set(f)
+		}
+	}
+	return slot.VersionStatement{}, false
+}
+
+func (s *Service) readStatement(ctx context.Context, f catalog.Found) (slot.VersionStatement, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
+	defer cancel()
+	return s.gatherer.Statement(ctx, api.Location{Group: f.Group, Place: f.Place, Sources: s.sourcesOf(f)}, s.Self.Network())
+}
+
+func (s *Service) sourcesOf(f catalog.Found) (sources []api.Source) {
+	v := s.View()
+	if rec, ok := s.Catalog.Group(f.Group); ok {
+		sources = s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true))
+	}
+	return s.groups.WithUnlisted(v, f.Group, sources, true, func(u catalog.Unlisted) bool { return u.Places.Has(f.Place) })
+}
+
+// maxStatements are remembered, in about 16 MiB.
+const maxStatements = 1 << 16
+
+// statements remembers what has been read from hosts.
+type statements struct {
+	unsigned recent.Times[slot.Entry]
+	unread   recent.Times[catalog.Found] // when no host last gave its head
+
+	mu     sync.Mutex
+	signed map[slot.ContentID]slot.VersionStatement
+}
+
+func (s *statements) get(id slot.ContentID) (slot.VersionStatement, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v, ok := s.signed[id]
+	return v, ok
+}
+
+func (s *statements) add(id slot.ContentID, v slot.VersionStatement) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.signed == nil || len(s.signed) == maxStatements {
+		s.signed = map[slot.ContentID]slot.VersionStatement{}
+	}
+	s.signed[id] = v
+}

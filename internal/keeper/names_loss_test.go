@@ -1,0 +1,256 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of a name "n" whose writers fail in mid-commit, or whose catalog is lost.
+
+type signedVersion struct {
+	head  slot.Head
+	slots [][]byte
+}
+
+// signVersion makes a version that has empty files under some sorted keys.
+func (s *swarm) signVersion(signer *identity.Self, number uint32, parent slot.VersionRef, keys ...listing.Key) signedVersion {
+	var record listing.Record
+	for _, key := range keys {
+		record.Changes = append(record.Changes, listing.Row{Key: key})
+	}
+	statement, data := slot.Name{Owner: s.operator.ID(), Label: "n"}.Version(number), listing.EncodeVersion(record, nil)
+	statement.Parent = parent
+	slots := make([][]byte, s.code.N)
+	head, err := slot.EncodeVersion(signer, statement, s.code, bytes.NewReader(data), int64(len(data)), func(blocks [][]byte) error {
+		for i, block := range blocks {
+			slots[i] = slices.Clone(block)
+		}
+		return nil
+	})
+	s.must(err)
+	for i := range slots {
+		slots[i] = append(head.Encode(), slots[i]...)
+	}
+	return signedVersion{head, slots}
+}
+
+func (s *swarm) offerVersion(operator *identity.Self, v signedVersion) (api.OfferReply, error) {
+	return s.byHand(operator).tryOffer(api.OfferRequest{Files: []slot.Entry{v.head.Entry}, Advance: &api.Advance{Head: v.head.Encode(), Writer: 1}})
+}
+
+// leaveUncommitted has hosts keep the next version, as if its writer had died before the commit, and waits until it is listed.
+func (s *swarm) leaveUncommitted(keys ...listing.Key) signedVersion {
+	op := s.byHand(s.operator)
+	state, err := api.ReadName.Do(s.Context(), op.c, s.keeper.peer(), api.NameRequest{Name: slot.Name{Owner: s.operator.ID(), Label: "n"}})
+	s.must(err)
+	v := s.signVersion(s.operator, state.Head.Number+1, state.Head, keys...)
+	offer, err := s.offerVersion(s.operator, v)
+	s.must(err)
+	op.send(offer, v.slots, 0, 1, 2)
+	s.failToCommit(offer)
+	op.abandon(offer)
+	s.awaitStatus("the version to be listed", func(r api.SwarmReport) bool { return r.Files == int64(v.head.Param) })
+	return v
+}
+
+// awaitNeedsResume fails if the name is ever read.
+func (s *swarm) awaitNeedsResume(found string) {
+	s.Helper()
+	n := s.name("n")
+	s.await("the name to say: "+found, func() bool {
+		_, err := n.Snapshot(s.Context())
+		if client.CodeOf(err) != client.Unavailable {
+			s.Fatalf("reading a name after a loss: %v", err)
+		}
+		return errors.Is(err, client.ErrCatalogLost) && strings.Contains(err.Error(), found)
+	})
+}
+
+func (s *swarm) resume(from uint32) uint32 {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
+	defer cancel()
+	r, err := s.name("n").Resume(ctx)
+	if s.must(err); !r.Resumed || r.From != from {
+		s.Fatalf("%+v, and should have gone on from %d", r, from)
+	}
+	return r.Version
+}
+
+func TestAVersionThatWasNeverCommittedIsNeverRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		s.write(n, contents{"a": ""})
+		s.leaveUncommitted("a", "loser")
+		s.keeper.stop()
+		s.start(s.keeper)
+		s.wantContents("n", contents{"a": ""})
+		s.write(n, contents{"b": ""})
+		s.write(n, contents{"c": ""})
+		s.wantContents("n@2", contents{"a": "", "b": ""})
+		s.loseCatalogWithout()
+		s.wantContents("n@2", contents{"a": "", "b": ""})
+	})
+}
+
+// spoiledConn calls spoil with each answer, and breaks instead of delivering it if that says so.
+type spoiledConn struct {
+	net.Conn
+	spoil func() bool
+}
+
+func (c spoiledConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.spoil() {
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return n, err
+}
+
+func TestAWriteWhoseCommitSucceededUnheardIsNotMadeAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		other := s.name("n")
+		s.must(other.Create(t.Context()))
+		var spoiled atomic.Bool
+		spoil := func() bool {
+			if now, err := other.Snapshot(t.Context()); err != nil || now.Version() != 2 || spoiled.Swap(true) {
+				return false
+			}
+			_, err := s.apply(other, s.change("lock", "second"))
+			return err == nil
+		}
+		path := filepath.Join(t.TempDir(), "client.toml")
+		s.must(config.Client{Self: s.operator, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
+		c, err := client.Open(path, client.WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := rpctest.Dial(t)(ctx, network, addr)
+			if err == nil && addr == s.keeper.addr {
+				conn = spoiledConn{conn, spoil}
+			}
+			return conn, err
+		}))
+		s.must(err)
+		defer c.Close()
+		n, err := c.OpenName("n")
+		s.must(err)
+		first := s.change("lock", "first")
+		first.If = client.IfAbsent
+		if version, err := s.apply(n, first); err != nil || version != 2 || !spoiled.Load() {
+			t.Errorf("version %d, %v; an answer was lost: %v", version, err, spoiled.Load())
+		}
+		s.wantContents("n", contents{"lock": "second"})
+	})
+}
+
+func TestANameIsUnavailableAfterALossUntilItIsResumed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		s.write(n, contents{"a": "1"})
+		s.write(n, contents{"b": "2"})
+		s.loseCatalogWithout()
+		s.awaitNeedsResume("highest version found is 2")
+		if _, err := s.apply(n, s.change("refused", "")); !errors.Is(err, client.ErrCatalogLost) {
+			t.Errorf("a write before the resume: %v", err)
+		}
+		if names, err := s.client.Names(t.Context()); err != nil || len(names) != 1 || names[0].Label != "n" || names[0].Version != 2 || !names[0].NeedsResume {
+			t.Errorf("the operator's names are %v, %v", names, err)
+		}
+		s.resume(2)
+		last := s.write(n, contents{"c": "3"})
+		s.loseCatalogWithout()
+		s.awaitNeedsResume(fmt.Sprint("highest version found is ", last))
+		s.resume(last)
+		s.wantContents("n", contents{"a": "1", "b": "2", "c": "3"})
+		if skipped, err := n.Skipped(t.Context()); err != nil || skipped != nil {
+			t.Errorf("skipped %v, %v", skipped, err)
+		}
+	})
+}
+
+func TestAKeeperWithAnOldDiskNeverGivesAnOldHead(t *testing.T) {
+	for name, restarts := range map[string]bool{"copied while it was stopped": true, "copied a moment ago": false} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarm(t)
+				n := s.name("n")
+				s.write(n, contents{"a": ""})
+				restore := s.backup(s.keeper)
+				if restarts {
+					s.keeper.stop()
+					s.start(s.keeper)
+				}
+				s.write(n, contents{"b": ""})
+				s.write(n, contents{"c": ""})
+				s.keeper.stop()
+				restore()
+				s.start(s.keeper)
+				s.awaitNeedsResume("highest version found is 3")
+				s.resume(3)
+				s.wantContents("n", contents{"a": "", "b": "", "c": ""})
+			})
+		})
+	}
+}
+
+func TestAResumeKeepsTheKeysOfBothRivalsForTheHighestNumber(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		loser := s.leaveUncommitted("a", "loser")
+		s.write(s.name("n"), contents{"winner": "acknowledged"})
+		s.loseCatalogWithout()
+		choice := fmt.Sprintf("@2.%.16s", loser.head.Root)
+		if _, err := s.name("n@2").Snapshot(t.Context()); client.CodeOf(err) != client.Unavailable || !strings.Contains(err.Error(), choice) {
+			t.Errorf("a number that two versions have: %v", err)
+		}
+		s.wantContents("n"+choice, contents{"a": "", "loser": ""})
+		s.resume(2)
+		s.wantContents("n", contents{"a": "", "loser": "", "winner": "acknowledged"})
+	})
+}
+
+func TestAForgottenVersionIsKeptAndToldOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		s.write(n, contents{"forgotten": "1"})
+		away := slices.Clone(s.hosts)
+		s.addHosts(5)
+		s.loseCatalogWithout(away...)
+		s.awaitNeedsResume("No version of it has been found")
+		s.resume(0)
+		version := s.write(n, contents{"new": "2"})
+		for _, h := range away {
+			s.start(h)
+		}
+		s.awaitWarning("resumed without forgotten versions")
+		s.await("the name to tell of version 1", func() bool {
+			skipped, _ := n.Skipped(t.Context())
+			return slices.Equal(skipped, []client.VersionRange{{First: 1, Last: 1}})
+		})
+		s.wantContents("n@1", contents{"forgotten": "1"})
+		s.wantContents("n", contents{"new": "2"})
+		s.wantContents(fmt.Sprint("n@", version), contents{"new": "2"})
+	})
+}
