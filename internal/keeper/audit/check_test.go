@@ -96,8 +96,11 @@ func TestComplaintsThatComeToNothingAreLimited(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		var tries atomic.Int32
-		api.ReadShelf.Handle(k.Server, func(context.Context, rpc.Caller, api.ReadRequest, io.Writer) error {
+		api.ReadShelf.Handle(k.Server, func(_ context.Context, _ rpc.Caller, _ api.ReadRequest, w io.Writer) error {
 			tries.Add(1)
+			// The host begins its reply, since a download that is cut off before that is sent again.
+			w.Write([]byte{0})
+			w.(interface{ Flush() error }).Flush()
 			panic(http.ErrAbortHandler) // It answers no echo either, so each check is void after one read.
 		})
 		for range 3 * checksPerHost { // These name no file, and use up nothing.
