@@ -117,10 +117,11 @@ func TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves(t *testing.T) {
 // wantDoubtedButReadable checks that the keeper calls a file unavailable, and that stat, which reads it, calls it repairing.
 func (s *swarm) wantDoubtedButReadable(f file) {
 	s.Helper()
-	if report, err := api.Ask(s.Context(), s.client.Keepers(), api.Stat, f.cid); err != nil || report.State != api.FileUnavailable {
-		s.Fatalf("the keeper says %q, %v", report.State, err)
-	}
+	// Stat comes first, since it waits for a keeper that is still catching up.
 	if report, err := s.client.Stat(s.Context(), f.cid); err != nil || report.State != api.FileRepairing {
 		s.Fatalf("stat says %q, %v", report.State, err)
+	}
+	if report, err := api.Ask(s.Context(), s.client.Keepers(), api.Stat, f.cid); err != nil || report.State != api.FileUnavailable {
+		s.Fatalf("the keeper says %q, %v", report.State, err)
 	}
 }
