@@ -52,11 +52,15 @@ type Client struct {
 	idle       pool
 	handshakes handshakes
 	backlogs   backlogs
+
+	open      context.Context // ends at Close
+	setClosed context.CancelFunc
 }
 
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, relays: opts.Relays, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	c.open, c.setClosed = context.WithCancel(context.Background())
 	if c.connect = opts.Dial; c.connect == nil {
 		c.connect = dialTCP(opts)
 	}
@@ -79,8 +83,11 @@ func WithReached(ctx context.Context, reached *netip.AddrPort) context.Context {
 // Self returns whom the client calls as.
 func (c *Client) Self() *identity.Self { return c.self }
 
-// Close closes the idle connections, and the others when their calls end.
-func (c *Client) Close() { c.idle.close() }
+// Close closes the idle connections, and the others when their calls end. Downloads that are waiting to be sent again fail.
+func (c *Client) Close() {
+	c.setClosed()
+	c.idle.close()
+}
 
 // CloseIdle gives back the descriptors of the idle connections. Calls can go on.
 func (c *Client) CloseIdle() { c.idle.empty() }

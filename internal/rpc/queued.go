@@ -12,8 +12,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -85,7 +83,12 @@ func (c *Client) download(ctx context.Context, rt route, to Peer, message any) (
 		if err == nil || refused || errors.Is(err, os.ErrDeadlineExceeded) || unanswered == maxUnanswered || !hungUp(err) && !d.crowded() {
 			return res, err
 		}
-		if d.notify(); !pause.For(ctx, wait/2+rand.N(wait)) {
+		d.notify()
+		select {
+		case <-time.After(wait/2 + rand.N(wait)):
+		case <-ctx.Done():
+			return nil, err
+		case <-c.open.Done():
 			return nil, err
 		}
 	}
