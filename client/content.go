@@ -89,6 +89,32 @@ func (c Content) Pieces() []Piece {
 	return pieces
 }
 
+// Sum identifies the content's bytes. It is their BLAKE3, unless there are several pieces. Then it is [SumOfPieces].
+func (c Content) Sum() ContentID { return SumOfPieces(c.Pieces()) }
+
+// SumOfPieces returns [Content.Sum] for a content with some pieces.
+func SumOfPieces(pieces []Piece) ContentID {
+	switch len(pieces) {
+	case 0:
+		return merkle.Sum(nil)
+	case 1:
+		return pieces[0].Sum
+	}
+	all := []byte("holdfast sum of pieces v1")
+	for _, p := range pieces {
+		all = append(all, p.Sum[:]...)
+	}
+	return merkle.Sum(all)
+}
+
+// Stored returns the file by whose content ID the content can be fetched. It is zero for one that is empty, packed or joined.
+func (c Content) Stored() Stored {
+	if len(c.pieces) != 1 || c.pieces[0].IsPacked() {
+		return Stored{}
+	}
+	return c.pieces[0].holder()
+}
+
 // CopyContent is [Client.GetRange] for a content. Its error is never [NotFound].
 func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, from, to int64) error {
 	if from < 0 || to < from {

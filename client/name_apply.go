@@ -44,7 +44,7 @@ func IfAbsent(current *Object) error {
 //
 // After an error other than a condition's, the changes may yet take effect. Apply waits for a busy swarm as [Client.Put] does.
 func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ error) {
-	if err := n.mayWrite(); err != nil {
+	if err := n.CheckWritable(); err != nil {
 		return 0, err
 	}
 	w := &write{ctx: ctx, changes: slices.Clone(changes), done: make(chan struct{})}
@@ -58,14 +58,15 @@ func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ 
 
 // Create gives a new name an empty first version, or else returns [ErrNameExists].
 func (n *Name) Create(ctx context.Context) error {
-	err := n.mayWrite()
+	err := n.CheckWritable()
 	if err == nil {
 		_, err = n.submit(&write{ctx: ctx, creates: true, done: make(chan struct{})})
 	}
 	return err
 }
 
-func (n *Name) mayWrite() error {
+// CheckWritable returns why this config can never write to the name, or nil. It makes no call.
+func (n *Name) CheckWritable() error {
 	if n.IsPinned() {
 		return rpc.Errorf(Usage, "a version never changes: leave out @%d to write to the name", n.pinned.number)
 	} else if n.client.operator && n.id.Owner != n.client.rpc.Self().ID() {

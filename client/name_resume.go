@@ -29,7 +29,7 @@ var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for
 //
 // Nobody can tell whether a label was used before the loss, so a new name must then be begun by Resume too.
 func (n *Name) Resume(ctx context.Context) (Resumed, error) {
-	if err := n.mayWrite(); err != nil {
+	if err := n.CheckWritable(); err != nil {
 		return Resumed{}, err
 	}
 	for retry := n.client.timing().untilDeadline(ctx); ; {

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -88,51 +87,4 @@ func keyBeyond(prefix string) string {
 
 func (s *Snapshot) failure(err error) error {
 	return fmt.Errorf("version %d of %q: %w", s.ref.Number, s.name.Label, err)
-}
-
-// Holding is a stored file that a version needs.
-type Holding struct {
-	Stored
-	Key string // the first that has bytes in it; empty for a part of the listing
-
-	inParts bool
-}
-
-// Holdings returns each stored file that the keys with a prefix need, for [Client.Verify] and
-// [Client.StatHolding]. It also counts those keys and their bytes.
-func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Holding, keys, bytes int64, _ error) {
-	seen, nodes := map[Stored]bool{}, s.client.nodes(ctx)
-	add := func(h Holding) {
-		if !seen[h.Stored] {
-			holdings, seen[h.Stored] = append(holdings, h), true
-		}
-	}
-	add(Holding{Stored: Stored{s.name.Version(s.ref.Number).ID(), s.ref.Root}})
-	noting := func(cid ContentID) (*listing.Node, error) {
-		add(Holding{Stored: Stored{CID: cid}})
-		return nodes(cid)
-	}
-	for object, err := range s.list(noting, ListOptions{Prefix: prefix}) {
-		if err != nil {
-			return nil, 0, 0, err
-		}
-		keys, bytes = keys+1, bytes+object.Content.Size()
-		for _, p := range object.Content.pieces {
-			add(Holding{Stored: p.holder(), Key: object.Key, inParts: p.Length > s.client.partSize()})
-		}
-	}
-	return holdings, keys, bytes, nil
-}
-
-// StatHolding is [Client.Stat] for a file of a name. It need not read one whose root the name's owner has signed.
-func (c *Client) StatHolding(ctx context.Context, h Holding) (FileReport, error) {
-	report, err := c.statHolding(ctx, h)
-	return report, asDependency(err)
-}
-
-func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error) {
-	if h.inParts || h.Root == (Root{}) {
-		return c.Stat(ctx, h.CID)
-	}
-	return askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: h.CID, Root: h.Root})
 }

@@ -92,7 +92,7 @@ func (l *partList) addParts(ctx context.Context, report FileReport, statPart sta
 	asking.SetLimit(statWidth)
 	for i := range l.entry.Parts() {
 		asking.Go(func() error {
-			part, err := l.statPart(ctx, i, statPart)
+			part, err := statAsState(ctx, l.id(i), statPart)
 			parts[i], roots[i] = PartReport{CID: l.id(i), Offset: l.start(i), Size: l.sizeOf(i), State: part.State}, part.Root
 			mu.Lock()
 			defer mu.Unlock()
@@ -116,9 +116,9 @@ func (l *partList) addParts(ctx context.Context, report FileReport, statPart sta
 	return report, nil
 }
 
-// statPart reports on part i. What is wrong with that part alone is a state, and no error.
-func (l *partList) statPart(ctx context.Context, i int64, stat statFunc) (FileReport, error) {
-	report, err := stat(ctx, l.id(i))
+// statAsState reports on one of several files. What is wrong with that one alone is a state, and no error.
+func statAsState(ctx context.Context, cid ContentID, stat statFunc) (FileReport, error) {
+	report, err := stat(ctx, cid)
 	switch {
 	case err == nil || ctx.Err() != nil || errors.Is(err, ErrNoKeeper):
 	case CodeOf(err) == NotFound:

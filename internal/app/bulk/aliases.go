@@ -58,7 +58,7 @@ func keepOne(ctx context.Context, root *os.Root, aliases []*download) {
 		return
 	}
 	kept := aliases[max(0, slices.IndexFunc(aliases, func(d *download) bool {
-		_, had := has(ctx, root, d.name, d.CID)
+		_, had := has(ctx, root, d.name, d.Item)
 		return had
 	}))]
 	for _, d := range aliases {

@@ -23,8 +23,8 @@ var ErrNotTried = errors.New("not tried")
 // Result is what became of one file.
 type Result struct {
 	Path string
-	CID  client.ContentID
-	Root client.Root // of a file that was stored
+	CID  client.ContentID // zero for a file of a name that cannot be fetched by one
+	Root client.Root      // of a file that was stored
 	Size int64
 	Had  bool // a restore found it already there
 	Err  error
@@ -106,26 +106,42 @@ func each[Job any](jobs []Job, width int, do func(Job)) {
 	workers.Wait()
 }
 
-// holds reports whether f is a regular file with exactly the content cid.
-func holds(ctx context.Context, f *os.File, cid client.ContentID) (size int64, ok bool) {
+// holds reports whether f is a regular file with exactly the content cid. For a file
+// of a name, cid is its [client.Content.Sum], and pieces says where it is cut.
+func holds(ctx context.Context, f *os.File, cid client.ContentID, pieces ...client.Piece) (size int64, ok bool) {
 	info, err := f.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return 0, false
 	}
-	size = info.Size()
+	found := make([]client.Piece, max(len(pieces), 1))
+	for i := range found {
+		length := info.Size() - size
+		if i+1 < len(pieces) {
+			length = min(length, pieces[i].Size)
+		}
+		if found[i].Sum, ok = hash(ctx, io.NewSectionReader(f, size, length)); !ok {
+			return info.Size(), false
+		}
+		size += length
+	}
+	return size, client.SumOfPieces(found) == cid
+}
+
+func hash(ctx context.Context, f *io.SectionReader) (sum client.ContentID, ok bool) {
+	size := f.Size()
 	hasher := merkle.NewHasher(size, nil)
 	buf := make([]byte, min(size, 256<<10))
 	for at := int64(0); at < size; at += int64(len(buf)) {
 		buf = buf[:min(int64(len(buf)), size-at)]
 		if ctx.Err() != nil || merkle.ReadAt(f, buf, at) != nil {
-			return size, false
+			return sum, false
 		}
 		if _, err := hasher.Write(buf); err != nil {
-			return size, false
+			return sum, false
 		}
 	}
 	sum, err := hasher.Sum()
-	return size, err == nil && sum == cid
+	return sum, err == nil
 }
 
 // Source is what a fetch needs of a client. [From] makes one.

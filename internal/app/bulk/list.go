@@ -33,11 +33,15 @@ var (
 
 // Line returns a file's line in the plain form of a list.
 func (r Result) Line() string {
+	id := r.CID.String()
+	if r.CID == (client.ContentID{}) {
+		id = fmt.Sprintf("%-*s", len(id), "(only in the name)")
+	}
 	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) {
-		return r.CID.String() + "  " + r.Path
+		return id + "  " + r.Path
 	}
 	path := lineStart.ReplaceAllStringFunc(escaper.Replace(r.Path), strings.NewReplacer(" ", `\x20`, `"`, `\x22`).Replace)
-	return `\` + r.CID.String() + "  " + path
+	return `\` + id + "  " + path
 }
 
 // record is a line in the JSON form of a list.
@@ -82,6 +86,8 @@ type Item struct {
 	CID  client.ContentID
 	Root client.Root // zero if the list does not say
 	Size int64       // a hint for showing progress; zero if the list does not say
+
+	named *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
 }
 
 // List is what a list says.

@@ -77,7 +77,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		defer d.tally.finish()
 		reporting.Lock()
 		defer reporting.Unlock()
-		r.Report(Result{Path: d.Path, CID: d.CID, Size: d.size, Had: d.had, Err: d.err})
+		r.Report(Result{Path: d.Path, CID: d.fetchedBy(), Size: d.size, Had: d.had, Err: d.err})
 	}
 	deadline, waits := ctx.Deadline()
 	trying := ctx
@@ -164,14 +164,14 @@ func (r *Restore) plan(items []Item) []*download {
 	}
 	latest := make(map[string]client.ContentID, len(items))
 	for _, item := range items {
-		name, _ := localName(item.Path) // The error is reported below.
+		name, _ := item.localName() // The error is reported below.
 		latest[name] = item.CID
 	}
 	var downloads []*download
 	seen := make(map[version]bool, len(items))
 	for _, item := range items {
 		d := &download{Item: item}
-		d.name, d.err = localName(item.Path)
+		d.name, d.err = item.localName()
 		switch replaced := latest[d.name] != d.CID; {
 		case d.err != nil:
 		case seen[version{d.name, d.CID}] || replaced && r.Latest:
@@ -200,12 +200,12 @@ func localName(path string) (string, error) {
 }
 
 func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size int64, had bool, err error) {
-	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace && d.before != nil, resumable: true}
+	p := part{root: root, name: d.name, cid: d.CID, pieces: d.pieces(), tally: d.tally, replace: r.Replace && d.before != nil, resumable: true}
 	if d.before == nil {
 		if _, err := root.Lstat(d.name); err == nil && ctx.Err() == nil { // An interrupted run may not have looked before.
 			return 0, false, errTakenSince
 		}
-	} else if size, had = has(ctx, root, d.name, d.CID); had {
+	} else if size, had = has(ctx, root, d.name, d.Item); had {
 		_ = root.Remove(p.hiddenName()) // Mostly there is none, but a run that was killed may have left one.
 		d.tally.setSize(size)
 		return size, true, nil
@@ -246,6 +246,9 @@ func (r *Restore) find(ctx context.Context, d *download) (file File, err error) 
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, errOutOfTime)
 	}
 	find := func(ctx context.Context) (File, error) {
+		if d.named != nil {
+			return d.named.find(ctx)
+		}
 		return r.Source.Find(ctx, client.Stored{CID: d.CID, Root: d.Root})
 	}
 	if d.gaveWay {
@@ -262,7 +265,7 @@ func (r *Restore) find(ctx context.Context, d *download) (file File, err error) 
 }
 
 // has reports whether the file is there already.
-func has(ctx context.Context, root *os.Root, name string, cid client.ContentID) (int64, bool) {
+func has(ctx context.Context, root *os.Root, name string, item Item) (int64, bool) {
 	if info, err := root.Lstat(name); err != nil || !info.Mode().IsRegular() {
 		return 0, false // Opening a pipe would hang.
 	}
@@ -271,5 +274,5 @@ func has(ctx context.Context, root *os.Root, name string, cid client.ContentID) 
 		return 0, false
 	}
 	defer f.Close()
-	return holds(ctx, f, cid)
+	return holds(ctx, f, item.CID, item.pieces()...)
 }

@@ -116,6 +116,7 @@ type part struct {
 	root      *os.Root
 	name      string
 	cid       client.ContentID
+	pieces    []client.Piece // see [holds]
 	tally     *tally
 	replace   bool // whatever has the name
 	resumable bool // the hidden name is the same in every run, so the next takes up what one leaves
@@ -236,7 +237,7 @@ func (p part) fill(ctx context.Context, f *os.File, file File) error {
 		return err
 	}
 	// What was kept was never synced, and may not have survived a crash.
-	if _, ok := holds(ctx, f, p.cid); ok {
+	if _, ok := holds(ctx, f, p.cid, p.pieces...); ok {
 		return nil
 	}
 	p.tally.skipTo(size - kept)

@@ -50,6 +50,7 @@ type Store struct {
 	Except   []fs.FileInfo
 	Progress Progress
 
+	publisher *publisher // nil unless the files go into a name
 	reporting sync.Mutex
 	folders   listings // see [Store.CheckSpelling]
 }
@@ -84,39 +85,54 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow(ctx, &s.Progress)
 	return round(uploads, widest, func(u upload) bool {
-		result, removing := Result{Path: u.name, Err: u.err}, s.Remove && u.path != Stdin
+		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}
+		result := &file.result
 		trying, mayPutOff := ctx, hurried && !u.isStream()
 		if mayPutOff {
 			trying = noDeadline{ctx}
 		}
 		if result.Err == nil {
 			result.Err = window.through(u.size(), func() error {
-				if removing {
+				if s.removes(u) {
 					if err := s.checkAtRest(u.path); err != nil {
 						return err
 					}
 				}
-				return s.put(trying, u, &result)
+				if s.publisher != nil {
+					return s.publisher.send(trying, s, &file)
+				}
+				return s.put(trying, u, result)
 			})
 		}
 		if mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
 			return false
 		}
-		defer u.tally.finish()
-		if s.report(result) != nil || result.Err != nil || !removing {
-			return true
-		}
-		err := s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
-		if err == nil {
-			err = remove(ctx, u, result.CID)
-		}
-		if err != nil {
-			result.Err = fmt.Errorf("stored, but not removed: %w", err)
-			_ = s.report(result) // The file is still there, so nothing hangs on it.
+		if s.publisher != nil && result.Err == nil {
+			s.publisher.uploaded <- file
+		} else {
+			s.finish(ctx, u, *result, result.CID)
 		}
 		return true
 	})
 }
+
+// finish reports a file, and removes it if it is acknowledged and still hashes to sum.
+func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.ContentID) {
+	defer u.tally.finish()
+	if s.report(result) != nil || result.Err != nil || !s.removes(u) {
+		return
+	}
+	err := s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
+	if err == nil {
+		err = remove(ctx, u, sum)
+	}
+	if err != nil {
+		result.Err = fmt.Errorf("stored, but not removed: %w", err)
+		_ = s.report(result) // The file is still there, so nothing hangs on it.
+	}
+}
+
+func (s *Store) removes(u upload) bool { return s.Remove && u.path != Stdin }
 
 func (s *Store) excepts(info fs.FileInfo) bool {
 	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
@@ -201,27 +217,41 @@ func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
 }
 
 func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
-	opts := []client.PutOption{client.WithRoot(&r.Root), client.WithProgress(func(done, size int64) {
+	opts := append(s.optionsFor(u), client.WithRoot(&r.Root))
+	if u.isStream() {
+		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
+		return err
+	}
+	f, err := s.open(u)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	r.CID, r.Size, err = s.Sink.PutOpened(ctx, f, opts...)
+	return err
+}
+
+func (s *Store) optionsFor(u upload) []client.PutOption {
+	opts := []client.PutOption{client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
 	})}
 	if s.Remove {
 		opts = append(opts, client.WithReadBack())
 	}
-	if u.isStream() {
-		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
-		return err
-	}
+	return opts
+}
+
+// open opens a file, if it is still the one that was meant.
+func (s *Store) open(u upload) (*os.File, error) {
 	f, err := u.open()
 	if err != nil {
-		return err
+		return nil, err
+	} else if opened, err := f.Stat(); err != nil || s.excepts(opened) || u.top == "" && !u.isNamed(opened) {
+		f.Close()
+		return nil, cmp.Or(err, errReplaced)
 	}
-	defer f.Close()
-	if opened, err := f.Stat(); err != nil || s.excepts(opened) || u.top == "" && !u.isNamed(opened) {
-		return cmp.Or(err, errReplaced)
-	}
-	r.CID, r.Size, err = s.Sink.PutOpened(ctx, f, opts...)
-	return err
+	return f, nil
 }
 
 // open follows no link in the folder that was walked. Whoever can write there may have made one since.

@@ -20,9 +20,15 @@ type transferFlags struct {
 	quiet   bool
 }
 
-func addTransferFlags(cmd *cobra.Command) *transferFlags {
+// addClientFlags adds only --config and --timeout.
+func addClientFlags(cmd *cobra.Command) *transferFlags {
 	f := &transferFlags{config: addConfigFlag(cmd)}
 	cmd.Flags().Var(&f.timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
+	return f
+}
+
+func addTransferFlags(cmd *cobra.Command) *transferFlags {
+	f := addClientFlags(cmd)
 	// --rate leaves part of the link to other programs. It is off because only the user knows the link, and it slows transfers.
 	// Turn it on beside a running chain node. The gain was not measured. See journal/when-a-client-stops-waiting.md.
 	cmd.Flags().Var(&f.rate, "rate", "use no more of the link than this, such as 20mbit")

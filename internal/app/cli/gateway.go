@@ -79,7 +79,7 @@ put a proxy in front.`,
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
-		settings.Log = newLog(cmd)
+		settings.Log, settings.Names = newLog(cmd), c
 		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
 		return watching.serve(cmd.Context(), listener, gateway.Cached(gateway.Through(c), int64(cache)), c, settings)
 	}

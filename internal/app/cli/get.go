@@ -16,9 +16,10 @@ import (
 
 func newGet() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "get {CID [-o FILE] | --list FILE --into DIR}",
-		Short: "Fetch a file, or all the files of a list",
-		Long: `Fetch a file, or all the files of a list that "holdfast put" printed.
+		Use:   "get {CID [-o FILE] | {--list FILE | --name NAME[/PREFIX]} --into DIR}",
+		Short: "Fetch a file, or all the files of a list or a name",
+		Long: `Fetch a file, or all the files of a list that "holdfast put" printed, or of a name.
+A name is restored as a list is, and each file gets its whole path within the name.
 
 Every byte is checked against its content ID before it is written, and a file gets
 its name only when it is whole. With -o, a file of over 256 MiB that was interrupted
@@ -32,7 +33,8 @@ Of several files that a list gives one path, the last is restored. The others ar
 reported as failed, unless --latest is given. So is a line that was cut short, or
 that records a failure.`,
 		Example: `  holdfast get bafkr4if... -o block.dat
-  holdfast get --list old-blocks.list --into old-blocks/`,
+  holdfast get --list old-blocks.list --into old-blocks/
+  holdfast get --name mainnet-era --into era/`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addTransferFlags(cmd)
@@ -46,15 +48,21 @@ that records a failure.`,
 	// --replace lets a restore mend local files. It is off because the file that differs may be the only copy of something
 	// newer. Turn it on when the folder's files are known to be damaged. The gain was not measured. See
 	// journal/bugs/b17-commands-destroyed-files.md.
-	replace := cmd.Flags().Bool("replace", false, "with --list, replace files in the folder that differ from the list's")
+	replace := cmd.Flags().Bool("replace", false, "with --into, replace files in the folder that differ from the list's")
+	name := addNameFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("list", "output")
+	cmd.MarkFlagsMutuallyExclusive("name", "output")
+	cmd.MarkFlagsMutuallyExclusive("list", "name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if (len(args) == 1) == (*list != "") || (*list == "") != (*into == "") {
-			return usagef("give either a content ID, or --list and --into; see `holdfast get --help`")
+		if many := *list+*name != ""; (len(args) == 1) == many || many != (*into != "") {
+			return usagef("give either a content ID, or --list and --into, or --name and --into; see `holdfast get --help`")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			if *list != "" {
-				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Latest: *latest, Replace: *replace}, *list, *into, flags.quiet)
+			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Latest: *latest, Replace: *replace}
+			if *name != "" {
+				return getName(ctx, cmd, c, job, *name, *into, flags.quiet)
+			} else if *list != "" {
+				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
 		})
@@ -100,6 +108,10 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 	if err != nil {
 		return err
 	}
+	return restoreList(ctx, cmd, job, list, into, quiet)
+}
+
+func restoreList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, list bulk.List, into string, quiet bool) error {
 	var failed failures
 	tellBadLines(cmd, list, &failed)
 	bar := showProgress(cmd, &job.Progress, quiet)

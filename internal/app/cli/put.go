@@ -29,7 +29,13 @@ Each file's content ID and path are printed once the swarm has acknowledged it.
 Keep that list: it is all that "holdfast get --list" needs. A file that the swarm
 already has is not sent again, so after an interruption just run the same command.
 
---remove deletes a file only once its line is synced to the file that --list names.
+With --name there is no list to keep: the paths are added to that name, or replace
+those that it has, and this config is all that "holdfast get --name" needs. Files of
+up to 128 KiB are packed together, and have no content ID. LABEL/FOLDER puts the paths
+under that folder, or gives standard input that path. Anyone may read a name.
+
+--remove deletes a file only once its line is synced to the file that --list names,
+or a version of the name that has it is acknowledged.
 It leaves alone a file that is open for writing, or has changed within --min-age.
 Where the system does not show a file's writers, --min-age must be given.
 
@@ -38,22 +44,25 @@ bytes are stored: not their modes or times, nor empty folders.
 
 A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		Example: `  holdfast put block.dat
-  holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/`,
+  holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/
+  holdfast put --name mainnet-era era/`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addTransferFlags(cmd)
 	listPath := cmd.Flags().String("list", "", "also append each stored file's line to this `file`")
+	name := cmd.Flags().String("name", "", "add the files to the name with this `label`")
+	cmd.MarkFlagsMutuallyExclusive("list", "name")
 	// --remove frees the operator's disk as files are stored. It is off because it deletes the only local copy, and downloads
 	// each duplicate once to be sure of it. Turn it on to prune files that no longer change. The gain was not measured. See
 	// journal/removing-a-stored-file.md.
-	remove := cmd.Flags().Bool("remove", false, "delete each file once it is acknowledged and listed; needs --list")
+	remove := cmd.Flags().Bool("remove", false, "delete each file once it is acknowledged and listed; needs --list or --name")
 	minAge := unit.Duration(time.Minute)
 	cmd.Flags().Var(&minAge, "min-age", "with --remove, leave alone a file that has changed within this long")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if i := slices.Index(paths, bulk.Stdin); i >= 0 && slices.Contains(paths[i+1:], bulk.Stdin) {
 			return usagef("standard input can be stored only once")
-		} else if *remove && *listPath == "" {
-			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted")
+		} else if *remove && *listPath == "" && *name == "" {
+			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted, or else --name LABEL")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
@@ -66,6 +75,9 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 					job.Except = append(job.Except, info)
 				}
 			}
+			if cmd.Flags().Changed("name") {
+				return putName(ctx, cmd, c, job, paths, *name, flags.quiet)
+			}
 			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
 		})
 	}
@@ -73,6 +85,11 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 }
 
 func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []string, listPath string, quiet bool) error {
+	return reportStores(cmd, job, listPath, quiet, func() error { job.Run(ctx, paths); return nil })
+}
+
+// reportStores has a job's files reported while run carries it out.
+func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bool, run func() error) error {
 	stdout := regularFile(cmd.OutOrStdout())
 	job.Except = append(job.Except, stdout)
 	var list *bulk.ListFile
@@ -109,7 +126,9 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 		}
 		return err
 	}
-	job.Run(ctx, paths)
+	if err := run(); err != nil {
+		return failed.stoppedBy(err)
+	}
 	if list != nil {
 		if err := list.Sync(); err != nil {
 			return failed.stoppedBy(err)

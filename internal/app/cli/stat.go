@@ -16,7 +16,7 @@ import (
 
 func newStat() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "stat CID...",
+		Use:   "stat {CID... | --name NAME[/PREFIX]}",
 		Short: "Show where a file's slots are, and when each last passed a proof",
 		Long: `Show where a file's slots are, and when each last passed a proof.
 
@@ -29,20 +29,32 @@ may be given too.
 Anyone who may store can claim a content ID for other bytes. If an ID has several
 roots, each is listed, and they are read in full until the file's own is found.
 So is an only root that seems readable, unless it was stored or read with this config.
-Such roots are remembered beside the config, in a file that ends in ".roots".`,
+Such roots are remembered beside the config, in a file that ends in ".roots".
+
+With --name it reports on the worst off of the files that the name needs, its listing's too.`,
 		Example: `  holdfast stat bafkr4if...`,
-		Args:    cobra.MinimumNArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("name") {
+				return cobra.NoArgs(cmd, args)
+			}
+			return cobra.MinimumNArgs(1)(cmd, args)
+		},
 	}
 	config := addConfigFlag(cmd)
 	// --read shows that the file can be read and is genuine, whatever roots are remembered. It is off because it downloads the
 	// whole file. Turn it on when a root is in doubt. The gain was not measured. See journal/health-belongs-to-a-root.md.
 	read := cmd.Flags().Bool("read", false, "read each file in full, to check that it is what its ID names")
+	name := addNameFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("name", "read")
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
 		c, err := openClient(config)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		if len(ids) == 0 {
+			return statName(cmd, c, *name)
+		}
 		report := c.Stat
 		if *read {
 			report = c.ReadAndStat

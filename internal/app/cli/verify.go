@@ -15,7 +15,7 @@ import (
 
 func newVerify() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "verify {--list FILE | CID...}",
+		Use:   "verify {--list FILE | --name NAME[/PREFIX] | CID...}",
 		Short: "Have every slot of some files proved now, and check the proofs here",
 		Long: `Have every slot of some files proved now, and check the proofs here.
 
@@ -26,6 +26,9 @@ Anyone who may store can claim a content ID for other bytes, so proofs count onl
 under the file's own root. A list that "put --json" or "verify --json" wrote has
 the roots, and then one random stripe of each file is read, of at most 256 KiB.
 Any other file is read in full.
+
+A name has the roots of its large files. Small ones are packed, and each pack is read in
+full, and shown under the first path in it. The listing's own files are verified too.
 
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable". A path whose last line
@@ -41,9 +44,10 @@ worst failure.`,
 	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe; needs a list with roots")
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
+	name := addNameFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := limitTime(cmd, timeout)
-		files, err := namedFiles(ctx, cmd, *list, args)
+		files, err := namedFiles(ctx, cmd, *list, *name, args)
 		if err != nil {
 			return err
 		}
@@ -55,6 +59,11 @@ worst failure.`,
 			return err
 		}
 		defer c.Close()
+		if *name != "" {
+			if files, err = holdingsOf(ctx, c, *name); err != nil {
+				return err
+			}
+		}
 		depth := client.ProofsAndSample
 		if *proofsOnly {
 			depth = client.ProofsOnly
@@ -64,10 +73,10 @@ worst failure.`,
 	return cmd
 }
 
-// namedFiles returns the files of a list, or those of some content IDs.
-func namedFiles(ctx context.Context, cmd *cobra.Command, list string, ids []string) (files bulk.List, err error) {
-	if (len(ids) > 0) == (list != "") {
-		return files, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
+// namedFiles returns the files of a list, or those of some content IDs. It leaves those of a name to the caller.
+func namedFiles(ctx context.Context, cmd *cobra.Command, list, name string, ids []string) (files bulk.List, err error) {
+	if list != "" && name != "" || (len(ids) > 0) == (list+name != "") {
+		return files, usagef("give either --list or some content IDs, or --name; see `%s --help`", cmd.CommandPath())
 	}
 	if list != "" {
 		return readList(ctx, cmd, list)

@@ -28,12 +28,20 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 	if contentType == rawType { // A cache must not take one type for the other.
 		etag = `"` + cid.String() + `.raw"`
 	}
-	if hasTag(r.Header.Get("If-None-Match"), etag) {
-		w.Header().Set("ETag", etag)
-		w.Header().Set("Cache-Control", immutable)
-		w.WriteHeader(http.StatusNotModified)
-		return
+	d := &download{w: w, contentType: contentType, etag: etag, caching: immutable}
+	if !d.answerIfUnchanged(r) {
+		g.inTurn(w, r, func() error {
+			file, err := g.find(r, cid)
+			if err == nil {
+				g.sendRange(d, r, file)
+			}
+			return err
+		})
 	}
+}
+
+// inTurn runs serve as one of the downloads, and answers with its error, if any.
+func (g *Gateway) inTurn(w http.ResponseWriter, r *http.Request, serve func() error) {
 	if r.ContentLength != 0 {
 		w.Header().Set("Connection", "close") // Or the server would wait for the body before it answers, and hold the turn.
 	}
@@ -42,27 +50,32 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer func() { <-g.downloads }()
+	if err := serve(); err != nil {
+		g.fail(w, r, err)
+	}
+}
 
+func (g *Gateway) find(r *http.Request, cid client.ContentID) (File, error) {
 	swarm := g.swarm
 	if c, ok := swarm.(*cache); ok && r.Method == http.MethodHead {
 		swarm = c.Swarm // HEAD says that the file can be read now, and a cached size does not show that.
 	}
-	file, err := swarm.Find(r.Context(), cid)
-	if err != nil {
-		g.fail(w, r, err)
-		return
-	}
+	return swarm.Find(r.Context(), cid)
+}
+
+// sendRange answers with what a request asks for of a file.
+func (g *Gateway) sendRange(d *download, r *http.Request, file File) {
 	ranges := r.Header.Get("Range")
-	if unless := r.Header.Get("If-Range"); unless != "" && unless != etag {
+	if unless := r.Header.Get("If-Range"); unless != "" && unless != d.etag {
 		ranges = ""
 	}
-	part := partOf(ranges, file.Size())
-	if part.status == http.StatusRequestedRangeNotSatisfiable {
-		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
-		refuse(w, part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
+	d.part, d.size = partOf(ranges, file.Size()), file.Size()
+	if d.part.status == http.StatusRequestedRangeNotSatisfiable {
+		d.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
+		refuse(d.w, d.part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
 		return
 	}
-	g.send(&download{w: w, contentType: contentType, etag: etag, part: part, size: file.Size()}, r, file)
+	g.send(d, r, file)
 }
 
 func (g *Gateway) send(d *download, r *http.Request, file File) {
@@ -77,11 +90,16 @@ func (g *Gateway) send(d *download, r *http.Request, file File) {
 	case !d.begun:
 		g.fail(d.w, r, err)
 	default:
-		if r.Context().Err() == nil {
-			g.config.Log.Warn("read broke off", "path", r.URL.Path, "err", err)
-		}
-		panic(http.ErrAbortHandler)
+		g.breakOff(r, err)
 	}
+}
+
+// breakOff ends a reply that has begun by breaking its connection. It does not return.
+func (g *Gateway) breakOff(r *http.Request, err error) {
+	if r.Context().Err() == nil {
+		g.config.Log.Warn("read broke off", "path", r.URL.Path, "err", err)
+	}
+	panic(http.ErrAbortHandler)
 }
 
 // hasTag reports whether a list of entity tags has the given one, weak or strong.
@@ -99,9 +117,21 @@ type download struct {
 	w           http.ResponseWriter
 	contentType string
 	etag        string
+	caching     string
 	part        part
 	size        int64
 	begun       bool
+}
+
+// answerIfUnchanged answers, and reports true, if the caller has the file already.
+func (d *download) answerIfUnchanged(r *http.Request) bool {
+	if !hasTag(r.Header.Get("If-None-Match"), d.etag) {
+		return false
+	}
+	d.w.Header().Set("ETag", d.etag)
+	d.w.Header().Set("Cache-Control", d.caching)
+	d.w.WriteHeader(http.StatusNotModified)
+	return true
 }
 
 func (d *download) begin() {
@@ -119,7 +149,7 @@ func (d *download) begin() {
 	h.Set("Content-Length", strconv.FormatInt(d.part.to-d.part.from, 10))
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("ETag", d.etag)
-	h.Set("Cache-Control", immutable)
+	h.Set("Cache-Control", d.caching)
 	// With its buffering on, nginx reads nothing for as long as a slow reader takes over a gigabyte.
 	h.Set("X-Accel-Buffering", "no")
 	if d.part.status == http.StatusPartialContent {

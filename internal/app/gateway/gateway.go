@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -73,7 +74,10 @@ type Config struct {
 	Idle         time.Duration // after which a transfer that does not move may be ended; default a minute
 	Log          *slog.Logger
 
-	// Count, if set, wraps the handlers of the routes "store" and "fetch".
+	// Names, if set, is the client through which /names/ is served.
+	Names *client.Client
+
+	// Count, if set, wraps the handlers of the routes "store", "fetch" and "name".
 	Count func(route string, next http.Handler) http.Handler
 }
 
@@ -89,6 +93,8 @@ type Gateway struct {
 	swarm     Swarm
 	config    Config
 	mux       *http.ServeMux
+	names     http.Handler // nil if they are not served
+	pinned    pinnedVersions
 	uploads   chan struct{}
 	downloads chan struct{}
 }
@@ -108,6 +114,10 @@ func New(swarm Swarm, config Config) *Gateway {
 	g.mux.Handle("POST /files", g.counted("store", g.store))
 	// This takes HEAD too, and any path under /ipfs/, since the router's 404 would say that a file was never stored.
 	g.mux.Handle("GET /ipfs/{cid...}", g.counted("fetch", g.fetch))
+	if config.Names != nil {
+		g.names = g.counted("name", g.serveName)
+		g.mux.Handle("GET "+namesPrefix, g.names) // for its answers to other methods
+	}
 	g.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	})
@@ -131,7 +141,14 @@ func (g *Gateway) Mount(prefix string, pages http.Handler) {
 	g.mux.Handle(prefix, pages)
 }
 
-func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// The router would tidy a path, and so send the caller to another key.
+	if g.names != nil && strings.HasPrefix(r.URL.Path, namesPrefix) && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+		g.names.ServeHTTP(w, r)
+		return
+	}
+	g.mux.ServeHTTP(w, r)
+}
 
 // drainTime is how long requests may go on once the gateway is told to stop.
 const drainTime = 3 * time.Second

@@ -69,6 +69,28 @@ paths:
       operationId: findFile
       summary: Learn a file's size, and that its end can be read now
       responses: *fetched
+  /names/{name}/{path}:
+    parameters:
+      - {name: name, in: path, required: true, description: "LABEL~OWNER, or the LABEL of one of the gateway's own operator's. With @N after it, version N, which needs no keeper.", schema: {type: string}}
+      - {name: path, in: path, required: true, description: "A key, which may have slashes. One that is empty or ends in a slash gives an index page in HTML.", schema: {type: string}}
+      - {name: Range, in: header, description: As for a file., schema: {type: string}}
+    get:
+      operationId: fetchByName
+      summary: Fetch a file of a name's latest version, or a range of it
+      description: A file is always application/octet-stream, so that no browser runs it. A cache must ask again each time, with the ETag.
+      responses: &named
+        "200": {description: The file or the index page.}
+        "206": {description: The range.}
+        "302": {description: The path is a folder's. Add a slash.}
+        "304": {description: The caller's copy is the latest.}
+        "400": {$ref: "#/components/responses/Usage"}
+        "404": {description: "The swarm is sure that there is no such name, or that its latest version has no such path."}
+        "416": {$ref: "#/components/responses/Usage"}
+        "503": {$ref: "#/components/responses/TryLater"}
+    head:
+      operationId: findByName
+      summary: Learn a file's size, and that its end can be read now
+      responses: *named
   /healthz:
     get:
       operationId: health

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+)
+
+// Holding is a stored file that a version needs.
+type Holding struct {
+	Stored
+	Key string // the first that has bytes in it; empty for a part of the listing
+
+	inParts bool
+}
+
+// Holdings returns each stored file that the keys with a prefix need, for [Client.Verify] and
+// [Client.StatWorst]. It also counts those keys and their bytes.
+func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Holding, keys, bytes int64, _ error) {
+	seen, nodes := map[Stored]bool{}, s.client.nodes(ctx)
+	add := func(h Holding) {
+		if !seen[h.Stored] {
+			holdings, seen[h.Stored] = append(holdings, h), true
+		}
+	}
+	add(Holding{Stored: Stored{s.name.Version(s.ref.Number).ID(), s.ref.Root}})
+	noting := func(cid ContentID) (*listing.Node, error) {
+		add(Holding{Stored: Stored{CID: cid}})
+		return nodes(cid)
+	}
+	for object, err := range s.list(noting, ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return nil, 0, 0, err
+		}
+		keys, bytes = keys+1, bytes+object.Content.Size()
+		for _, p := range object.Content.pieces {
+			add(Holding{Stored: p.holder(), Key: object.Key, inParts: p.Length > s.client.partSize()})
+		}
+	}
+	return holdings, keys, bytes, nil
+}
+
+// StatWorst is [Client.Stat] for whichever of some holdings is worst off. There must be at least one.
+func (c *Client) StatWorst(ctx context.Context, holdings []Holding) (Holding, FileReport, error) {
+	var mu sync.Mutex
+	worst, worstAt := FileReport{State: api.FileWhole}, len(holdings)
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(statWidth)
+	for i, h := range holdings {
+		asking.Go(func() error {
+			report, err := statAsState(ctx, h.CID, func(ctx context.Context, _ ContentID) (FileReport, error) { return c.statHolding(ctx, h) })
+			mu.Lock()
+			defer mu.Unlock()
+			if cmp.Or(cmp.Compare(healthOf(report.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
+				worst, worstAt = report, i
+			}
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return Holding{}, FileReport{}, err
+	}
+	return holdings[worstAt], worst, nil
+}
+
+// statHolding need not read a file whose root the name's owner has signed.
+func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error) {
+	if h.inParts || h.Root == (Root{}) {
+		return c.Stat(ctx, h.CID)
+	}
+	return askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: h.CID, Root: h.Root})
+}

@@ -1,0 +1,70 @@
+package bulk
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var errNoPath = rpc.Errorf(rpc.Failed, "the key is not a plain path within the folder, so it is not restored: read it through the gateway")
+
+// ItemsOf returns, for a [Restore], the files of a version whose keys have a prefix. Each one's path is its whole key.
+func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, prefix string) (items []Item, _ error) {
+	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return nil, err
+		}
+		content := object.Content
+		if content.Size() > 0 || !strings.HasSuffix(object.Key, "/") { // Clients of S3 mark a folder so.
+			items = append(items, Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: &namedFile{c, content}})
+		}
+	}
+	return items, nil
+}
+
+// localName is [localName] for the item's path. A key is never tidied, since the result may be another key.
+func (i Item) localName() (string, error) {
+	name, err := localName(i.Path)
+	if i.named != nil && (err != nil || filepath.ToSlash(name) != i.Path) {
+		return "", errNoPath
+	}
+	return name, err
+}
+
+// fetchedBy returns the content ID by which the item can be fetched, or zero.
+func (i Item) fetchedBy() client.ContentID {
+	if i.named != nil {
+		return i.named.Content.Stored().CID
+	}
+	return i.CID
+}
+
+// pieces returns what [holds] needs besides the item's CID.
+func (i Item) pieces() []client.Piece {
+	if i.named == nil {
+		return nil
+	}
+	return i.named.Pieces()
+}
+
+// namedFile is a [File] of a name.
+type namedFile struct {
+	client *client.Client
+	client.Content
+}
+
+// find reads a small file, as [Source.Find] does, and so leaves it in the client's cache.
+func (f *namedFile) find(ctx context.Context) (File, error) {
+	if f.Size() > client.MaxPacked {
+		return f, nil
+	}
+	return f, f.CopyRange(ctx, io.Discard, 0, f.Size())
+}
+
+func (f *namedFile) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
+	return f.client.CopyContent(ctx, f.Content, w, from, to)
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// This file has what put, get, stat and verify do with --name.
+
+func addNameFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("name", "", "the files of this `name`; NAME@N for version N, and NAME/PREFIX for the paths that begin so")
+}
+
+// openName opens what NAME[/PREFIX] gives.
+func openName(c *client.Client, arg string) (_ *client.Name, prefix string, _ error) {
+	text, prefix, _ := strings.Cut(arg, "/")
+	name, err := c.OpenName(text)
+	return name, prefix, err
+}
+
+func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, arg string, quiet bool) error {
+	name, folder, err := openName(c, arg)
+	if folder = strings.TrimSuffix(folder, "/"); err != nil {
+		return err
+	} else if folder == "." || folder != "" && !fs.ValidPath(folder) {
+		return usagef("%q is not a plain path within a name", folder)
+	}
+	var version uint32
+	err = reportStores(cmd, job, "", quiet, func() (err error) {
+		version, err = job.Publish(ctx, c, name, folder, paths)
+		return err
+	})
+	if version == 0 {
+		return err
+	}
+	return cmp.Or(err, printResult(cmd, nameAndVersion{name.String(), version}, "%v is at version %d\n", name, version))
+}
+
+type nameAndVersion struct {
+	Name    string `json:"name"`
+	Version uint32 `json:"version"`
+}
+
+func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, arg, into string, quiet bool) error {
+	name, prefix, err := openName(c, arg)
+	if err != nil {
+		return err
+	}
+	version, err := name.Snapshot(ctx)
+	if errors.Is(err, client.ErrNoKeeper) && !name.IsPinned() {
+		return fmt.Errorf("%w. Only keepers know the latest version, but `holdfast ls NAME` finds the highest, which can be restored as NAME@N", err)
+	} else if err != nil {
+		return err
+	}
+	items, err := bulk.ItemsOf(ctx, c, version, prefix)
+	if err = cmp.Or(err, checkMatched(version, prefix, int64(len(items)))); err != nil {
+		return err
+	}
+	return restoreList(ctx, cmd, job, bulk.List{Items: items}, into, quiet)
+}
+
+// checkMatched keeps a mistyped prefix from passing for success.
+func checkMatched(version *client.Snapshot, prefix string, files int64) error {
+	if files == 0 && prefix != "" {
+		return rpc.Errorf(rpc.NotFound, "version %d has no file whose path begins with %q", version.Version(), prefix)
+	}
+	return nil
+}
+
+// nameReport is what `stat --name` prints. Its state and slots are those of the file that is worst off.
+type nameReport struct {
+	nameAndVersion
+	Files int64               `json:"files"`
+	Size  int64               `json:"size"`
+	State string              `json:"state"`
+	K     int                 `json:"k"`
+	N     int                 `json:"n"`
+	Worst string              `json:"worst"`
+	Slots []client.SlotReport `json:"slots"`
+
+	holdings []client.Holding
+}
+
+// surveyName fills in what the listing of NAME[/PREFIX] says.
+func surveyName(ctx context.Context, c *client.Client, arg string) (r nameReport, _ error) {
+	name, prefix, err := openName(c, arg)
+	if err != nil {
+		return r, err
+	}
+	version, err := name.Snapshot(ctx)
+	if err != nil {
+		return r, err
+	}
+	r.nameAndVersion = nameAndVersion{name.String(), version.Version()}
+	r.holdings, r.Files, r.Size, err = version.Holdings(ctx, prefix)
+	return r, cmp.Or(err, checkMatched(version, prefix, r.Files))
+}
+
+func pathOf(h client.Holding) string { return cmp.Or(h.Key, "(the listing)") }
+
+// holdingsOf returns the stored files that NAME[/PREFIX] needs, to be verified.
+func holdingsOf(ctx context.Context, c *client.Client, arg string) (list bulk.List, _ error) {
+	r, err := surveyName(ctx, c, arg)
+	for _, h := range r.holdings {
+		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root})
+	}
+	return list, err
+}
+
+func statName(cmd *cobra.Command, c *client.Client, arg string) error {
+	r, err := surveyName(cmd.Context(), c, arg)
+	if err != nil {
+		return err
+	}
+	h, worst, err := c.StatWorst(cmd.Context(), r.holdings)
+	if err != nil {
+		return err
+	}
+	r.State, r.K, r.N, r.Worst, r.Slots = worst.State, worst.K, worst.N, pathOf(h), worst.Slots
+	return printResult(cmd, r, "%s@%d\n%s: %d files of %d bytes, in %d stored files. The one that is worst off has %s:\n%s",
+		r.Name, r.Version, r.State, r.Files, r.Size, len(r.holdings), printable(r.Worst), describeFile(worst, time.Now()))
+}
