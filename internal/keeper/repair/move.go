@@ -40,6 +40,7 @@ const maxSwapTries = 5
 
 var (
 	errCancelled  = errors.New("the seat needs no new shelf")
+	errNotOurs    = fmt.Errorf("%w from this keeper", errCancelled)
 	errHoles      = errors.New("the shelf still has holes")
 	errAbandoned  = errors.New("the new host did not finish")
 	errPlaceTaken = errors.New("the holder keeps another slot in the place of a hole")
@@ -47,11 +48,17 @@ var (
 
 // move carries out one repair. It adds before it drops: the new host rebuilds the shelf and proves it, and
 // only then takes the seat. The old shelf is left for an inventory to find.
+//
+// Only a verdict ends the host's rebuild: the shelf has its seat, or is not wanted, or its host has failed.
+// After trouble of the keeper's own the order stands, and this keeper or the next resumes it.
 func (s *Service) move(ctx context.Context, mv *move) error {
 	if err := s.order(ctx, mv); err != nil {
-		return err
+		return s.excuseHost(err)
 	}
 	report, err := s.rebuildAndSeat(ctx, mv)
+	if err = s.excuseHost(err); !isVerdict(err) {
+		return err
+	}
 	mv.calledOff = errors.Is(err, errCancelled)
 	s.Tasks.Go(func(ctx context.Context) { s.endRebuild(ctx, mv) })
 	if err != nil && s.groups.HasGrown(mv.Shelf.Group, mv.contents) {
@@ -60,6 +67,20 @@ func (s *Service) move(ctx context.Context, mv *move) error {
 		return s.judgeHoles(ctx, mv, report, err)
 	} else if errors.Is(err, errAbandoned) && len(report.Miscoded) > 0 {
 		s.startFileCheck(mv.Shelf, report, func() {}) // so that the next host need not try those files
+	}
+	return err
+}
+
+// isVerdict reports whether the end of a move says anything of its shelf or host, and not just of the keeper.
+func isVerdict(err error) bool {
+	return !errors.Is(err, errNotOurs) && endingOf(err) != planner.Interrupted
+}
+
+// excuseHost turns a host's failure into an interruption, if this keeper has no session or cannot make calls.
+// It may then have missed the host's answers.
+func (s *Service) excuseHost(err error) error {
+	if errors.Is(err, errAbandoned) && (s.View().Session == 0 || s.Health.CallError() != nil) {
+		return fmt.Errorf("this keeper was unable to follow the rebuild (%v)", err)
 	}
 	return err
 }
@@ -96,11 +117,9 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	if mv.seated != nil && !mv.inPlace() && s.groups.Assign(ctx, mv.seated, mv.Shelf.Index, mv.to) != nil {
 		s.members.MonitorOf(mv.To).RequestInventory()
 	}
-	if mv.seated != nil || s.View().Ours(mv.Shelf.Group) { // Otherwise the group's new keeper takes the rebuild over.
-		node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
-		if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
-			s.noteSeatless(ctx, mv, mv.To)
-		}
+	node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
+	if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
+		s.noteSeatless(ctx, mv, mv.To)
 	}
 	if mv.seated != nil {
 		s.noteSeatless(ctx, mv, mv.Holder)
@@ -126,8 +145,10 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 	rec, ok := s.Catalog.Group(mv.Shelf.Group)
 	if ok && mv.inRing && mv.ringStands(v, rec) {
 		return rec, mv.Need, nil
-	} else if !ok || mv.inRing || !v.Ours(rec.ID) {
+	} else if !ok || mv.inRing {
 		return nil, seats.Need{}, errCancelled
+	} else if !v.Ours(rec.ID) {
+		return nil, seats.Need{}, errNotOurs
 	}
 	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
 	need = duringScan(v, need)

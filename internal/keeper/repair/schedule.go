@@ -184,6 +184,8 @@ func endingOf(err error) planner.Ending {
 		return planner.LeftHoles
 	case errors.Is(err, errAbandoned):
 		return planner.Abandoned
+	case errors.Is(err, seats.ErrOvertaken):
+		return planner.Outdated
 	}
 	return planner.Interrupted
 }

@@ -16,6 +16,7 @@ type history struct {
 	moves []*Move   // under way, oldest first
 
 	holderAsked  bool
+	finishedBy   group.HostNum   // had finished the shelf when its move was interrupted; or Vacant
 	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late
 	failures     int             // moves that have failed in a row
 	lateFailures int             // those of them that were late, and of low risk

@@ -96,6 +96,11 @@ func (b *rebuilder) eligible(now time.Time) bool {
 func (b *rebuilder) free() bool               { return b.spare > 0 && b.moves < maxMovesPerHost }
 func (b *rebuilder) ready(now time.Time) bool { return b.free() && b.eligible(now) }
 
+// mayResume reports whether the host is not backed off. How busy it is does not matter to a rebuild that it has begun.
+func (b *rebuilder) mayResume(now time.Time) bool {
+	return !now.Before(b.pausedUntil) && !now.Before(b.lastResortUntil)
+}
+
 // fail backs a host off. Each failure in a row makes it a last resort for four times as long, up to a day.
 // Moves that fail together, as when the host's link drops, count once.
 func (b *rebuilder) fail(now time.Time, d settings.Deadline) {
@@ -155,7 +160,8 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 			rest = append(rest, queue[i:]...)
 			break
 		}
-		h, begun := r.historyOf(need), r.inherited[need.Shelf]
+		h := r.historyOf(need)
+		begun := r.begunBy(h)
 		delete(r.inherited, need.Shelf)
 		rec, ok := r.Group(need.Shelf.Group)
 		if index := need.Shelf.Index; !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
@@ -198,7 +204,8 @@ const (
 	Healed      Ending = iota
 	Cancelled          // no longer wanted
 	Refused            // its host was busy after all, or has another shelf of the group
-	Interrupted        // by something other than its host, such as the catalog
+	Interrupted        // by the keeper's own trouble, such as a lost quorum; its host keeps the order
+	Outdated           // the group has changed, and the shelf may no longer take the seat
 	LeftHoles          // its host finished, with holes that are not its fault
 	Abandoned          // its host did not finish, or failed its first proof
 	FalseHoles         // its host finished without a slot that the keeper could make
@@ -215,6 +222,7 @@ func (e Ending) BlamesHost() bool { return e == Abandoned || e == FalseHoles }
 // If the host is to blame it is backed off, and the shelf goes straight to another host. Otherwise the
 // shelf waits for a while.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
+	finished := mv.released
 	p.Release(now, mv, 0) // The host's next status will give the true number.
 	if !mv.Extant && !mv.Extra {
 		p.lostMoves--
@@ -248,6 +256,9 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 		h.falseHoles = h.falseHoles || how == FalseHoles
 	} else {
 		p.backOffShelf(now, mv, h, how)
+	}
+	if how == Interrupted && finished {
+		h.finishedBy = mv.To
 	}
 	return h.failures
 }

@@ -103,6 +103,19 @@ func (r *round) assign(mv *Move, begun bool) {
 // exhausted reports whether the round can draw no more hosts. It can still resume inherited rebuilds.
 func (r *round) exhausted() bool { return r.capacity <= 0 || r.searched > maxSearch }
 
+// begunBy returns the host whose earlier rebuild of a shelf is to be resumed, or Vacant.
+//
+// Once any host has failed the shelf, only a move that this planner drew is resumed. Otherwise hosts that had
+// saved up old orders could take turns to stall the repair.
+func (r *round) begunBy(h *history) group.HostNum {
+	if h.finishedBy != group.Vacant && r.host(h.finishedBy).answering() {
+		return h.finishedBy
+	} else if num := r.inherited[h.need.Shelf]; len(h.triedHosts) == 0 && num != group.Vacant && r.rebuilders[num].mayResume(r.now) {
+		return num
+	}
+	return group.Vacant
+}
+
 // tryMove starts a move that meets a need, and reports false if the need must wait.
 func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extra bool) bool {
 	mv := r.plan(h, rec, begun, extra)
@@ -115,6 +128,9 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 	if !mv.Extant && !extra {
 		r.lostMoves++
 	}
+	if mv.To == h.finishedBy {
+		h.finishedBy = group.Vacant
+	}
 	r.assign(mv, mv.To == begun)
 	r.start(h, mv)
 	r.started = append(r.started, mv)
@@ -125,17 +141,12 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 // is a host that has begun on the shelf by an earlier order, if there is one.
 func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra bool) *Move {
 	need := h.need
-	// Once any host has failed the shelf, draw the next at random. Otherwise hosts that had saved up old
-	// orders could take turns to stall the repair.
-	if begun != group.Vacant && (!r.rebuilders[begun].eligible(r.now) || len(h.triedHosts) > 0) {
-		begun = group.Vacant
-	}
 	if r.now.Before(h.retryAt) || r.exhausted() && begun == group.Vacant {
 		return nil
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
-	if !beside && (r.storm && (r.yieldsToLost(h) || r.awaitsHelpers(need, rec)) ||
-		lastSources && begun == group.Vacant && r.readers(rec) >= maxOnLastSources) {
+	if !beside && begun == group.Vacant && (r.storm && (r.yieldsToLost(h) || r.awaitsHelpers(need, rec)) ||
+		lastSources && r.readers(rec) >= maxOnLastSources) {
 		return nil
 	}
 	mv := r.newSearch(h, rec, begun, extra).choose()

@@ -125,14 +125,13 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	if s.need.Reason == seats.Misplaced {
 		return nil
 	}
-	nums := append([]group.HostNum{s.begun}, s.triedHosts...)
+	nums := slices.Clone(s.triedHosts)
 	if s.Spares != nil {
 		nums = append(nums, s.Spares(s.need.Shelf)...)
 	}
 	for _, num := range nums {
 		h := s.host(num)
-		short := h.Free < s.need.Bytes && !h.Shedding && s.inTier(h.Host) && s.maySeat(num) && !s.strays.blocks(num, s.need.Shelf)
-		if short && s.tried(num) == tried && s.mayAsk(num) && h.answering() && (num == s.begun || s.isIdle(h.Host)) {
+		if h.Free < s.need.Bytes && s.mayComplete(h) && s.tried(num) == tried && s.isIdle(h.Host) {
 			hosts = append(hosts, h.Host)
 		}
 	}
@@ -140,26 +139,33 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	return hosts
 }
 
+// mayComplete reports whether a host that may have some of the shelf can be asked for the rest, whatever room it has.
+func (s *search) mayComplete(h Host) bool {
+	return h.answering() && !h.Shedding && s.inTier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
+}
+
 // preferred reports whether a host is not slow, not in a failing region and not backed off.
 func (s *search) preferred(h placement.Host) bool {
 	return !s.host(h.Num).Slow && !s.inFailingRegion(h, s.need) && !s.now.Before(s.rebuilders[h.Num].lastResortUntil)
 }
 
-// drawNewHost draws a host from those that have been tried, or from the rest. It takes a preferred host,
-// then any that fits, then one that may have some of the shelf, then one that must first hand a stray over, and
-// loosens the placement limits until it finds one. If the best kind of host exists but is busy, a first move
-// waits, so that load alone does not worsen a group's placement. An extra move takes a worse kind of host, in any region.
+// drawNewHost draws a host from those that have been tried, or from the rest. It takes the host that has begun,
+// then a preferred host, then any that fits, then one that may have some of the shelf, then one that must first
+// hand a stray over, and loosens the placement limits until it finds one. If the best kind of host exists but
+// is busy, a first move waits, so that load alone does not worsen a group's placement. An extra move takes a
+// worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.tier.limits
 	fits := func(h placement.Host) bool {
 		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
 	}
 	best := func(h placement.Host) bool { return fits(h) && s.preferred(h) }
-	if h := s.host(s.begun).Host; s.begun != group.Vacant && best(h) && limits.Admits(s.seated, h) {
-		return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
-	}
 	n, short := s.rec.Code.N, s.shortOfRoom(tried)
+	resumable := s.mayComplete(s.host(s.begun))
 	for range n + 1 {
+		if resumable && limits.Admits(s.seated, s.host(s.begun).Host) {
+			return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
+		}
 		for _, kind := range []func(placement.Host) bool{best, fits} {
 			if h, ok := s.drawIdle(limits, kind); ok {
 				return &Move{Need: need, To: h.Num, Limits: limits}, false
@@ -169,7 +175,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		}
 		for _, h := range short {
 			if limits.Admits(s.seated, h) {
-				return &Move{Need: need, To: h.Num, Limits: limits, Resumed: h.Num == s.begun}, false
+				return &Move{Need: need, To: h.Num, Limits: limits}, false
 			}
 		}
 		if mv, exists := s.afterHandover(limits); mv != nil || exists && !s.extra {
@@ -192,7 +198,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		candidate := func(h placement.Host) bool {
 			return fits(h) && (!s.extra || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
 		}
-		if s.onlyImproves() || len(short) == 0 && !s.exists(limits.Anywhere(s.rec.Code), candidate) {
+		if s.onlyImproves() || len(short) == 0 && !resumable && !s.exists(limits.Anywhere(s.rec.Code), candidate) {
 			break
 		}
 		if limits = limits.Loosen(); s.mayAddNewcomer(limits, fits) {
