@@ -39,6 +39,8 @@ type Job struct {
 	// Progress is told, as pieces arrive, how many bytes of slots they are worth.
 	// Work that must be done again counts again.
 	Progress func(bytes int)
+	// Made, if not nil, is shown each block as it is written, before its slot has been checked.
+	Made func(offset, stripe int64, block []byte)
 	// Spoiled, if not nil, is told at once of each slot that may end in [Gaps.Miscoded].
 	Spoiled func(offset int64)
 	// Grace, if not zero, is how long the caller can bear to see no progress.
@@ -294,6 +296,9 @@ func (m *rebuild) write(f *file, blocks *stream, seen func(*row, query)) error {
 			}
 			if seen(next.row, next.query); next.patch != nil {
 				seen(next.patch, next.query)
+			}
+			if m.Made != nil {
+				m.Made(f.Offset, next.row.number, next.block)
 			}
 			if _, err := body.Write(next.block); err != nil {
 				return err

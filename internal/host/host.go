@@ -195,6 +195,7 @@ func (h *Host) route() {
 	api.AskLoad.Handle(h.server, h.askLoad)
 	api.Rebuild.Handle(h.server, h.startRebuild)
 	api.AwaitRebuild.Handle(h.server, h.awaitRebuild)
+	api.ShowProgress.Handle(h.server, h.showProgress)
 	api.ShowOrders.Handle(h.server, h.showOrders)
 	api.ListDamage.Handle(h.server, h.listDamage)
 	api.ScrubShelf.Handle(h.server, h.orderScrub)

@@ -56,6 +56,10 @@ func (h *Host) awaitRebuild(ctx context.Context, _ rpc.Caller, req api.RebuildWa
 	return progress, refusal(err)
 }
 
+func (h *Host) showProgress(_ context.Context, _ rpc.Caller, id group.ShelfID) (group.BlockSums, error) {
+	return h.rebuilder.BlockSums(id)
+}
+
 func (h *Host) showOrders(context.Context, rpc.Caller, rpc.None) ([]identity.Signed[group.Label], error) {
 	return h.rebuilder.Orders(), nil
 }

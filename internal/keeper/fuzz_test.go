@@ -93,6 +93,7 @@ func (z *fuzzer) standIn(server *rpc.Server, real rpc.Peer) {
 	passOn(z, server, real, api.ListDamage, nil)
 	passOn(z, server, real, api.ScrubShelf, nil)
 	passOn(z, server, real, api.AwaitRebuild, nil)
+	passOn(z, server, real, api.ShowProgress, nil)
 	passOn(z, server, real, api.ShowOrders, nil)
 	passOn(z, server, real, api.EndRebuild, nil)
 	passOn(z, server, real, api.CopySlots, nil)

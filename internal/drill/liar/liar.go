@@ -98,6 +98,7 @@ func New(config Config) *Host {
 	pass(h, api.ListDamage)
 	pass(h, api.ScrubShelf)
 	pass(h, api.EndRebuild)
+	pass(h, api.ShowProgress)
 	passOr(h, api.ReadProbe, accuseOthers)
 	pass(h, api.AskLoad)
 	pass(h, api.Verify)

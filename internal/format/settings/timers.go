@@ -169,6 +169,16 @@ func (d Deadline) NoticeLoss() time.Duration { return time.Duration(d) / 15 }
 // RebuildQueue is how much work a host takes on beyond the rebuilds that it is running.
 func (d Deadline) RebuildQueue() time.Duration { return d.Move() / 3 }
 
+// ProgressLife is for how long one check of a rebuild's progress keeps other hosts from being asked too.
+func (d Deadline) ProgressLife() time.Duration { return 2 * d.Move() }
+
+// ProgressLead is how long before they would be asked the keeper makes that check.
+func (d Deadline) ProgressLead() time.Duration { return d.Move() * 2 / 3 }
+
+// ExtantWait is how long after its loss a shelf that its holder still has may wait for other repairs.
+// The rest of the deadline is enough for n−k liars to be tried first.
+func (d Deadline) ExtantWait() time.Duration { return time.Duration(d) * 2 / 3 }
+
 // InPlaceLimit is how long a shelf's holder has to fill its holes, before other hosts are asked.
 func (d Deadline) InPlaceLimit() time.Duration { return 2 * d.Grace() }
 

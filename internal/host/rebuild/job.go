@@ -29,6 +29,7 @@ type job struct {
 	extra  bool  // as in api.RebuildOrder
 	cancel context.CancelFunc
 	bytes  atomic.Int64 // as in api.Progress
+	made   *blockSums
 
 	done chan struct{} // closed once the rest of these are set
 	gaps gather.Gaps
@@ -45,7 +46,7 @@ func startJob(cfg Config, o *order) *job {
 	ctx, cancel := context.WithCancel(context.Background())
 	j := &job{
 		shelf: o.shelf, code: o.code, span: spanOf(o.places), extra: o.Extra, cancel: cancel, done: make(chan struct{}),
-		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{},
+		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{}, made: newBlockSums(o.places),
 	}
 	j.memory = min(j.traffic(j.span), gather.MaxMemory)
 	go func() {
@@ -95,6 +96,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []api.Source { return j.latest().Sources },
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
+			Made:     j.made.add,
 			Spoiled:  j.noteSpoiled,
 			Grace:    cfg.Deadline().Grace(),
 			Extra:    yield,

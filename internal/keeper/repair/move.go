@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -33,6 +34,10 @@ type move struct {
 	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
 	contents group.Contents
 	list     group.List
+	ordered  *group.Record // the group's record at that time
+
+	checked        group.BlockSums // as of the last check of its progress that passed
+	showedWrongSum atomic.Bool     // so it gets no more checks, or it could guess until it passed
 }
 
 // maxSwapTries is how often a swap is tried while it conflicts with other writes.
@@ -186,7 +191,7 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	mv.contents = rec.Contents
+	mv.contents, mv.ordered = rec.Contents, rec
 	if mv.list, err = group.DecodeList(sealed.List); err != nil {
 		return err
 	}
@@ -249,7 +254,9 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 		case time.Since(began) > mv.Limit:
 			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)
 		case err == nil && !mv.inRing:
-			s.scheduler.noteProgress(mv, p.Bytes)
+			if check := s.scheduler.noteProgress(mv, p.Bytes); check && !mv.showedWrongSum.Load() {
+				s.startProgressCheck(mv)
+			}
 		}
 		if _, _, err := s.currentNeed(mv); err != nil {
 			return p, err
@@ -295,6 +302,8 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 	built, err := s.prove(ctx, mv, rec, holes)
 	if err != nil {
 		return err
+	} else if len(holes) == 0 {
+		s.scheduler.noteProved(mv)
 	}
 	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
 	for tries := 1; ; tries++ {

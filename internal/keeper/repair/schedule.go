@@ -128,10 +128,23 @@ func (sch *scheduler) release(mv *move, spare int) {
 	sch.planner.Release(time.Now(), mv.Move, spare)
 }
 
-func (sch *scheduler) noteProgress(mv *move, made int64) {
+// noteProgress reports whether the keeper should check the host's claim.
+func (sch *scheduler) noteProgress(mv *move, made int64) bool {
 	sch.mu.Lock()
 	defer sch.mu.Unlock()
-	sch.planner.NoteProgress(time.Now(), mv.Move, made)
+	return sch.planner.NoteProgress(time.Now(), mv.Move, made)
+}
+
+func (sch *scheduler) noteChecked(at time.Time, mv *move, part float64) {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	sch.planner.NoteChecked(at, mv.Move, part)
+}
+
+func (sch *scheduler) noteProved(mv *move) {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	sch.planner.NoteProved(time.Now(), mv.Move)
 }
 
 // end returns how many moves of the shelf have now failed in a row.

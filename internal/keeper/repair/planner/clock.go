@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -16,8 +17,14 @@ import (
 // Most rebuilds that outlast a step are honest, so those further moves are extra. They get only the hosts
 // that first moves have left idle, and only a small part of a link that a first move wants.
 //
+// Evidence can do what a host's word cannot. While a move is on course (progress.go), the steps are counted but
+// start no host. A liar can be on course too, by doing the work and stopping just short of the end. So steps are put
+// off only for half of the time that the seat had left, and then all taken at once: the hosts that they start
+// have as long as the first has had. journal/checked-progress.md has the argument, and its limit.
+//
 // Blame is a separate matter, and delays no step. A move is late once it has had its turn, the time in which
-// an honest host would have finished. Its host is then backed off, and the seat may have another first move.
+// an honest host would have finished, unless it is on course. Its host is then backed off, and the seat may have
+// another first move.
 
 const (
 	// linkSharing is how many times slower than its link an honest rebuild may be: it shares
@@ -25,6 +32,8 @@ const (
 	linkSharing = 12
 	// usualSharing is how many times slower than its link a rebuild usually is, in a storm.
 	usualSharing = 4
+	// bestLinkUse is the most of its link that a rebuild can fill with shares.
+	bestLinkUse = 0.9
 	// maxTurns is when a move is given up. For a small shelf it is half the deadline.
 	maxTurns = 10
 	// maxOnLastSources is how many first moves may read from a group's last k sources at once.
@@ -38,33 +47,73 @@ type clock struct {
 	steps  int       // that have ended since a host was first asked, or one if none has been
 	asked  bool      // some host has been given a move
 	owed   int       // hosts that this step has yet to start
+
+	firstAt time.Time // the start of the first step
+	taken   int       // those of the steps that have started their hosts
+	putOff  bool      // the latest step has not
 }
 
-func startClock(at time.Time) clock { return clock{since: at, stepAt: at} }
+func startClock(at time.Time) clock { return clock{since: at, stepAt: at, firstAt: at} }
 
-// tick begins the seat's next step, if that is due.
+// tick counts the seat's next step if that is due, and takes a step unless it can be put off.
 func (r *round) tick(h *history, rec *group.Record) {
 	lagged := r.noteLate(h, rec)
 	switch reason := h.need.Reason; {
 	case reason == seats.AtRisk || reason == seats.Misplaced: // No seat may change hands yet, or none need.
-		h.stepAt, h.owed = r.now, 0
+		h.stepAt, h.owed, h.putOff = r.now, 0, false
+		if h.steps == 0 {
+			h.firstAt = r.now
+		}
 		return
 	case reason != seats.Lost && r.holderHasTime(h):
 		return
-	case r.now.Sub(h.stepAt) <= r.step(h, rec) && !lagged:
-		return
 	}
-	if h.stepAt = r.now; h.steps == 0 || len(h.moves)+len(h.triedHosts) > 0 {
-		h.steps++
+	if r.now.Sub(h.stepAt) > r.step(h, rec) || lagged {
+		if h.stepAt, h.putOff = r.now, true; h.steps == 0 || len(h.moves)+len(h.triedHosts) > 0 {
+			h.steps++
+		}
 	}
+	for _, mv := range h.moves {
+		if mv.nextStep = h.stepAt; !h.putOff {
+			mv.nextStep = h.stepAt.Add(r.step(h, rec))
+		}
+	}
+	switch {
+	case h.taken < h.steps && r.lastChance(h, rec):
+		r.takeStep(h, rec, h.steps)
+	case h.putOff && !r.extrasWait(h, rec):
+		r.takeStep(h, rec, min(h.taken+1, h.steps))
+	}
+}
+
+// takeStep has the seat owe the hosts of its nth step.
+func (r *round) takeStep(h *history, rec *group.Record, n int) {
 	switch spare := rec.Code.N - rec.Code.K; {
-	case h.steps == 1, h.steps > 3 && r.onLastSources(h.need, rec):
+	case n == 1, h.taken >= 3 && r.onLastSources(h.need, rec):
 		h.owed = 1
-	case h.steps == 2:
+	case n == 2:
 		h.owed = min(4, spare)
 	default:
 		h.owed = spare
 	}
+	h.taken, h.putOff = n, false
+}
+
+// extrasWait reports whether a seat's extra moves are put off.
+func (r *round) extrasWait(h *history, rec *group.Record) bool {
+	return slices.ContainsFunc(h.moves, func(mv *Move) bool { return mv.onCourse(r.now) }) && !r.lastChance(h, rec)
+}
+
+// lastChance reports whether a seat must ask more hosts now if its deadline is to be safe from n−k liars: half of
+// its time is over, all of its moves could be theirs, and a new host could still finish in time.
+func (r *round) lastChance(h *history, rec *group.Record) bool {
+	left, liars := r.deadlineOf(h.need).Sub(r.now), rec.Code.N-rec.Code.K
+	if !lacksSlots(h.need) || left > r.now.Sub(h.firstAt) || len(h.moves) > liars {
+		return false
+	}
+	byLink := forecast.TransferTime(float64(h.need.Bytes)*rec.Code.RepairCost(), bestLinkUse*float64(r.Link))
+	bySpeeds := time.Duration(r.speeds.medianDespite(liars) * float64(r.turn(h.need, rec)))
+	return left > max(byLink, bySpeeds)
 }
 
 // holderHasTime reports whether a shelf that is still on its holder's disk is left to the holder for now. It is
@@ -96,10 +145,15 @@ func (r *round) deadlineOf(need seats.Need) time.Time {
 // the seat was in the queue. But a change of keeper must not give a rebuild that again.
 func (r *round) start(h *history, mv *Move) {
 	if h.owed = max(h.owed-1, 0); !h.asked && !mv.Extra && mv.Reason != seats.Holed {
-		h.stepAt, h.steps, h.owed = r.now, 0, 0
+		h.stepAt, h.steps, h.taken, h.owed, h.putOff = r.now, 0, 0, 0, false
 		if ordered := time.UnixMilli(mv.SinceMS).Add(r.deadline.Grace()); mv.Resumed && ordered.Before(r.now) {
 			h.stepAt = ordered
 		}
+		h.firstAt = h.stepAt
+	}
+	mv.askedFirst = h.steps == 0 && h.failures == 0
+	if r.allowUnchecked(mv); mv.Resumed {
+		r.awaitSwap(r.now, mv, r.deadline.CallTimeout())
 	}
 	if mv.Extra && h.tried(mv.To) { // A second try is worth one host in a step.
 		h.owed = 0
@@ -114,16 +168,17 @@ func (r *round) turn(need seats.Need, rec *group.Record) time.Duration {
 	return max(r.deadline.Move(), forecast.TransferTime(float64(need.Bytes)*cost, float64(r.Link/linkSharing)))
 }
 
-func (mv *Move) late(now time.Time) bool { return now.After(mv.due) }
+func (mv *Move) late(now time.Time) bool { return mv.lagged || now.After(mv.due) && !mv.onCourse(now) }
 
 // noteLate backs off the hosts of a seat's late moves, as if they had failed. A move that lags is late at
 // once, and noteLate then reports true.
 func (r *round) noteLate(h *history, rec *group.Record) (lagged bool) {
 	for _, mv := range h.moves {
 		b := &r.rebuilders[mv.To]
+		r.allowUnchecked(mv)
 		lags := !mv.late(r.now) && r.lags(mv, h.need, rec)
 		if lags {
-			mv.due, lagged = mv.began, true
+			mv.lagged, lagged = true, true
 		}
 		if mv.late(r.now) && !h.tried(mv.To) && h.need.Reason != seats.AtRisk {
 			h.addTried(mv.To)
@@ -146,20 +201,16 @@ func (p *Planner) noteOvertaken(now time.Time, h *history, winner *Move) {
 	}
 }
 
-// NoteProgress records how many bytes of its shelf a move's host says that it has made.
-func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) {
-	mv.made, mv.madeAt = min(max(made, 0), mv.Bytes), now
-}
-
 // lags reports whether a rebuild of a lost shelf will miss the deadline at its pace so far, where a new host
 // might be quicker. The host does not set the pace of an extra move, or of one from the last k sources.
 func (r *round) lags(mv *Move, need seats.Need, rec *group.Record) bool {
 	took := mv.madeAt.Sub(mv.began)
-	if took < r.deadline.Move() || mv.released || mv.Extra || need.Reason != seats.Lost || need.Extant || r.onLastSources(need, rec) {
+	if took < max(r.deadline.Move(), mv.turns(r.speeds.median()/2)) ||
+		mv.released || mv.Extra || need.Reason != seats.Lost || need.Extant || r.onLastSources(need, rec) {
 		return false
 	}
 	left := forecast.TransferTime(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
-	fresh := max(2*r.deadline.Move(), r.turn(need, rec)*usualSharing/linkSharing)
+	fresh := max(2*r.deadline.Move(), r.turn(need, rec)*usualSharing/linkSharing, mv.turns(uncheckedTimes*r.speeds.median()))
 	return left > fresh && mv.madeAt.Add(left).After(r.deadlineOf(need))
 }
 

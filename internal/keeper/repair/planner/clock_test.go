@@ -190,7 +190,10 @@ func TestANewKeeperGivesAnOldRebuildNoNewStep(t *testing.T) {
 	w := newWorld(26, 1).largeShelves()
 	w.hosts[25].Orders = []Order{{}}
 	w.wantOneMoveTo(t, 25)
-	w.wait(time.Second)
+	if w.wait(time.Second); len(w.dispatch()) > 0 {
+		t.Error("another host was asked before the keeper could see whether the shelf is finished")
+	}
+	w.wait(w.deadline.CallTimeout() - time.Second)
 	w.wantOneMoveTo(t, 26)
 }
 

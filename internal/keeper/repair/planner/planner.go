@@ -3,8 +3,8 @@
 //
 // [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
-// shelf. clock.go keeps a slow or lying host from holding a repair up. standin.go says when a repair may
-// break the rules on invitations.
+// shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
+// repeating honest work. speed.go measures rebuilds. standin.go says when a repair may break the rules on invitations.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -38,8 +38,9 @@ type Planner struct {
 	histories  map[group.ShelfID]*history
 	strays     strays
 	rebuilders []rebuilder // by host number
-	storm      bool        // as of the last call of Queue
-	lostMoves  int         // first moves under way of shelves that are not extant
+	speeds     speeds
+	storm      bool // as of the last call of Queue
+	lostMoves  int  // first moves under way of shelves that are not extant
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -64,6 +65,15 @@ type Move struct {
 	began    time.Time
 	made     int64     // bytes, by the host's own word
 	madeAt   time.Time // when it said so
+
+	turn          time.Duration
+	showTime      time.Duration // in which half of a typical link brings it new blocks to show
+	askedFirst    bool          // before any step or failure of its seat
+	timed         bool          // its duration shows how fast a whole shelf is rebuilt
+	releasedAt    time.Time
+	nextStep      time.Time // when its seat's clock wants more hosts; zero until that runs
+	onCourseUntil time.Time // see progress.go
+	lagged        bool      // by its host's own word, it will miss the deadline
 }
 
 // Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,
@@ -172,15 +182,17 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
 			rest = append(rest, need)
 		}
-		if h.owed > 0 {
+		if h.owed > 0 && !r.extrasWait(h, rec) {
 			overdue = append(overdue, h)
 		}
 	}
 	r.searched = 0 // or seats that wait for busy hosts would leave no search for the rest
-	for _, h := range overdue {
-		rec, ok := r.Group(h.need.Shelf.Group)
-		for ok && h.owed > 0 && r.mayAddExtra(rec) && r.tryMove(h, rec, group.Vacant, true) {
-		}
+	// The seats take turns, since there may not be room for all the extra moves that they are owed.
+	for len(overdue) > 0 {
+		overdue = slices.DeleteFunc(overdue, func(h *history) bool {
+			rec, ok := r.Group(h.need.Shelf.Group)
+			return !ok || h.owed == 0 || !r.mayAddExtra(rec) || !r.tryMove(h, rec, group.Vacant, true)
+		})
 	}
 	return r.started, rest
 }
@@ -189,7 +201,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 func (p *Planner) Release(now time.Time, mv *Move, spare int) {
 	if b := &p.rebuilders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
-		b.released++
+		b.released, mv.releasedAt = b.released+1, now
 		if b.spareSince = (time.Time{}); b.extra == mv {
 			b.extra = nil
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
@@ -35,6 +36,7 @@ type round struct {
 func (p *Planner) newRound(now time.Time, s Swarm) *round {
 	r := &round{Planner: p, Swarm: s, now: now, candidates: s.Pool, regions: map[string]int{}, inherited: map[group.ShelfID]group.HostNum{}}
 	p.rebuilders = append(p.rebuilders, make([]rebuilder, max(0, len(s.Hosts)-len(p.rebuilders)))...)
+	p.speeds.update(now.Add(-2 * p.deadline.Grace()))
 	for num := range s.Hosts {
 		h, b := &s.Hosts[num], &p.rebuilders[num]
 		if b.extra != nil && !b.extra.late(now) {
@@ -145,7 +147,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 		return nil
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
-	if !beside && begun == group.Vacant && (r.storm && (r.yieldsToLost(h) || r.awaitsHelpers(need, rec)) ||
+	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.storm && r.awaitsHelpers(need, rec) ||
 		lastSources && r.readers(rec) >= maxOnLastSources) {
 		return nil
 	}
@@ -156,6 +158,8 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	turn := r.turn(need, rec)
 	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
 	mv.toGuest = mv.To != mv.Holder && !r.host(mv.To).MaySit(rec.Code, need.Shelf.Index)
+	mv.turn, mv.timed = turn, !extra && !lastSources && mv.To != begun && mv.To != mv.Holder
+	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)
 	if lastSources && beside {
 		mv.Limit = turn
@@ -175,9 +179,13 @@ func later(a, b time.Time) time.Time {
 
 // yieldsToLost reports whether an extant shelf should wait, and leave the links to lost shelves. Those fill
 // the links for a while even after the last has begun. Daily churn keeps far fewer than half the hosts
-// busy, so it never makes an extant shelf wait. If its holder fails its readers, it waits two graces at most.
+// busy, so it never makes an extant shelf wait. A shelf that counts as lost, as its holder fails its readers,
+// waits for as long as its deadline allows. Any other has no deadline, and waits until the storm is over.
 func (r *round) yieldsToLost(h *history) bool {
-	mayWait := h.need.Reason != seats.Lost || r.now.Sub(h.since) < r.deadline.InPlaceLimit()
+	mayWait := r.storm
+	if h.need.Reason == seats.Lost {
+		mayWait = max(r.now.Sub(h.since), r.now.Sub(time.UnixMilli(h.need.SinceMS))) < r.deadline.ExtantWait()
+	}
 	return h.need.Extant && mayWait && !h.need.Endangered && 2*r.lostMoves*max(r.Planners, 1) > r.Pool.Len()
 }
 
