@@ -22,9 +22,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
-// maxMovesPerHost keeps a host that boasts of its link from drawing every move.
-const maxMovesPerHost = 8
-
 // immediateRetries is how many hosts may fail a shelf before each further try waits a beat. Without that
 // wait, an order that every host fails would quickly back off the whole swarm.
 const immediateRetries = 4
@@ -69,6 +66,7 @@ type Move struct {
 	turn          time.Duration
 	showTime      time.Duration // in which half of a typical link brings it new blocks to show
 	askedFirst    bool          // before any step or failure of its seat
+	sharedBy      int           // the most moves that its host has been seen to have, with this one
 	timed         bool          // its duration shows how fast a whole shelf is rebuilt
 	releasedAt    time.Time
 	nextStep      time.Time // when its seat's clock wants more hosts; zero until that runs
@@ -95,16 +93,21 @@ type rebuilder struct {
 	released   int       // moves that have ended since the status whose room is known
 	extra      *Move     // the one of those that is extra
 
+	speed   float64   // shelves that it makes in a turn, as its latest rebuild has shown
+	speedAt time.Time // when that was
+	atOnce  int       // how many moves that speed is good for
+	slow    bool      // not even one, so it gets only shelves that no other host can take
+
 	failures        int       // in a row
 	pausedUntil     time.Time // until then the host gets no new shelf
 	lastResortUntil time.Time // until then it gets only shelves that no other host can take
 }
 
-func (b *rebuilder) eligible(now time.Time) bool {
-	return b.moves < maxMovesPerHost && !now.Before(b.pausedUntil)
+func (b *rebuilder) ready(now time.Time) bool {
+	return b.free() && !now.Before(b.pausedUntil)
 }
-func (b *rebuilder) free() bool               { return b.spare > 0 && b.moves < maxMovesPerHost }
-func (b *rebuilder) ready(now time.Time) bool { return b.free() && b.eligible(now) }
+
+func (b *rebuilder) free() bool { return b.spare > 0 && b.moves < b.atOnce }
 
 // mayResume reports whether the host is not backed off. How busy it is does not matter to a rebuild that it has begun.
 func (b *rebuilder) mayResume(now time.Time) bool {

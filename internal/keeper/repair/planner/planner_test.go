@@ -102,7 +102,7 @@ func TestAHostIsNeverHandedMoreThanItAskedFor(t *testing.T) {
 	for _, mv := range moves {
 		given[mv.To]++
 	}
-	if len(given) != 3 || given[25] != 2 || given[26] != 2 || given[27] != maxMovesPerHost || len(w.dispatch()) != 0 {
+	if len(given) != 3 || given[25] != 2 || given[26] != 2 || given[27] != untestedMoves || len(w.dispatch()) != 0 {
 		t.Fatalf("moves by host: %v", given)
 	}
 	w.Release(w.now, moves[0], 1)

@@ -56,6 +56,9 @@ func (p *Planner) earnedBy(at time.Time, mv *Move, part float64) time.Time {
 func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) (check bool) {
 	mv.made, mv.madeAt = min(max(made, 0), mv.Bytes), now
 	part := float64(mv.made) / float64(max(mv.Bytes, 1))
+	if mv.timed {
+		p.noteClaimedSpeed(now, mv, part)
+	}
 	rivalsAt := mv.due
 	if !mv.nextStep.IsZero() && mv.nextStep.Before(rivalsAt) {
 		rivalsAt = mv.nextStep

@@ -170,5 +170,22 @@ func TestAHostGetsRebuildsByTheSpeedThatItShows(t *testing.T) {
 		}
 		return link / sharing
 	}, nobody)
-	t.Log(took, started, len(wasted))
+	if t.Log(took, started); len(wasted) > 4*(untestedMoves+1) {
+		t.Errorf("the four slow hosts were given %d moves", len(wasted))
+	}
+}
+
+func TestAHostThatHasShownItsSpeedGetsAllTheMovesThatItAsksFor(t *testing.T) {
+	w := newWorld(25, 20)
+	w.hosts[25].Spare = 1000
+	first := w.dispatch()
+	w.wait(time.Second)
+	if w.NoteProgress(w.now, first[0], first[0].Bytes); len(w.dispatch()) > 0 {
+		t.Error("its own word earned it more moves")
+	}
+	w.Release(w.now, first[0], 1000)
+	w.NoteProved(w.now, first[0])
+	if all := len(first) - 1 + len(w.dispatch()); all != maxMovesPerHost {
+		t.Errorf("it has %d moves", all)
+	}
 }

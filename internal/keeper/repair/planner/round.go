@@ -36,7 +36,7 @@ type round struct {
 func (p *Planner) newRound(now time.Time, s Swarm) *round {
 	r := &round{Planner: p, Swarm: s, now: now, candidates: s.Pool, regions: map[string]int{}, inherited: map[group.ShelfID]group.HostNum{}}
 	p.rebuilders = append(p.rebuilders, make([]rebuilder, max(0, len(s.Hosts)-len(p.rebuilders)))...)
-	p.speeds.update(now.Add(-2 * p.deadline.Grace()))
+	p.speeds.update(now.Add(-p.deadline.SpeedLife()))
 	for num := range s.Hosts {
 		h, b := &s.Hosts[num], &p.rebuilders[num]
 		if b.extra != nil && !b.extra.late(now) {
@@ -51,8 +51,8 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 		if h.AsOf.After(b.asOf) {
 			b.noteStatus(h, s.hasPriority(h), p.deadline.Beat())
 		}
-		if b.ready(now) {
-			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, maxMovesPerHost-b.moves)
+		if p.allot(now, b); b.ready(now) {
+			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, b.atOnce-b.moves)
 		}
 		for _, order := range h.Orders {
 			if past := p.histories[order.Shelf]; past != nil && len(past.moves) > 0 {
@@ -97,6 +97,7 @@ func (r *round) assign(mv *Move, begun bool) {
 		b.spare, b.asOf = b.spare-1, r.now
 		r.capacity--
 	}
+	mv.sharedBy = b.moves
 	if wasIdle && !b.ready(r.now) {
 		r.idle = max(0, r.idle-r.Hosts[mv.To].Weight)
 	}

@@ -146,7 +146,8 @@ func (s *search) mayComplete(h Host) bool {
 
 // preferred reports whether a host is not slow, not in a failing region and not backed off.
 func (s *search) preferred(h placement.Host) bool {
-	return !s.host(h.Num).Slow && !s.inFailingRegion(h, s.need) && !s.now.Before(s.rebuilders[h.Num].lastResortUntil)
+	b := &s.rebuilders[h.Num]
+	return !s.host(h.Num).Slow && !b.slow && !s.inFailingRegion(h, s.need) && !s.now.Before(b.lastResortUntil)
 }
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes the host that has begun,

@@ -8,7 +8,8 @@ import (
 )
 
 // The planner measures how long rebuilds take, from proved shelves and checked progress. The unit is the move's
-// turn, so that shelves of different sizes can be compared.
+// turn, so that shelves of different sizes can be compared. That says when a move is slower than usual, and how many
+// moves a host may have. The link and the spare capacity that a host claims can only lower that number.
 
 const (
 	// maxSamples is how many hosts' latest rebuilds are remembered, and minSamples how many it takes to say what is usual.
@@ -16,6 +17,12 @@ const (
 	minSamples = 3
 	// calmTurns is how long a rebuild takes on half of a typical link.
 	calmTurns = 2.0 / linkSharing
+
+	// A host may have as many moves as it could finish in slowTimes the usual time, up to maxMovesPerHost.
+	// Until it has shown its speed it may have untestedMoves, which is what an honest host begins with.
+	slowTimes       = 3
+	maxMovesPerHost = 8
+	untestedMoves   = 3
 )
 
 // speeds is how long rebuilds have lately taken.
@@ -61,14 +68,45 @@ func (s *speeds) usual() float64 { return max(calmTurns, s.median()) }
 
 func (mv *Move) turns(n float64) time.Duration { return time.Duration(n * float64(mv.turn)) }
 
-// noteSpeed records that a move had made some part of its shelf by a time.
+// noteSpeed records that a move had made some part of its shelf by a time, as the keeper has checked.
 func (p *Planner) noteSpeed(at time.Time, mv *Move, part float64) {
-	if mv.timed {
+	if b := &p.rebuilders[mv.To]; mv.timed {
 		p.speeds.add(sample{mv.To, mv.turnsAtPace(at, part), at})
+		b.speed, b.speedAt = mv.hostSpeed(at, part), at
 	}
+}
+
+// noteClaimedSpeed is [Planner.noteSpeed] for the host's own word, which counts only against it.
+func (p *Planner) noteClaimedSpeed(now time.Time, mv *Move, part float64) {
+	b := &p.rebuilders[mv.To]
+	if mv.sharedBy = max(mv.sharedBy, b.moves); now.Sub(mv.began) < max(p.deadline.Move(), mv.turns(p.speeds.median())) {
+		return
+	}
+	if speed := mv.hostSpeed(now, part); p.movesAt(speed) <= b.atOnce && (!b.slow || p.movesAt(speed) == 0) {
+		b.speed, b.speedAt = speed, now
+	}
+}
+
+// allot decides how many moves a host may have at once. It is taken for slower than an
+// untested host only in comparison with others, since the cause may lie with the whole swarm.
+func (p *Planner) allot(now time.Time, b *rebuilder) {
+	moves := untestedMoves
+	if now.Sub(b.speedAt) < p.deadline.SpeedLife() && (p.speeds.median() > 0 || p.movesAt(b.speed) > moves) {
+		moves = p.movesAt(b.speed)
+	}
+	b.atOnce, b.slow = max(moves, 1), moves == 0
+}
+
+func (p *Planner) movesAt(speed float64) int {
+	return int(min(speed*slowTimes*p.speeds.usual(), maxMovesPerHost))
+}
+
+// hostSpeed returns how many shelves a move's host makes in a turn, if its other moves are as quick as this one.
+func (mv *Move) hostSpeed(at time.Time, part float64) float64 {
+	return float64(mv.sharedBy) / mv.turnsAtPace(at, part)
 }
 
 // turnsAtPace returns how long the whole move takes, if it has made some part of its shelf by a time.
 func (mv *Move) turnsAtPace(at time.Time, part float64) float64 {
-	return min(maxTurns, at.Sub(mv.began).Seconds()/max(mv.turns(part).Seconds(), 1e-9))
+	return min(maxTurns, float64(max(at.Sub(mv.began), 1))/float64(max(mv.turns(part), 1)))
 }
