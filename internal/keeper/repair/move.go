@@ -48,6 +48,7 @@ var (
 	errNotOurs    = fmt.Errorf("%w from this keeper", errCancelled)
 	errHoles      = errors.New("the shelf still has holes")
 	errAbandoned  = errors.New("the new host did not finish")
+	errUnfollowed = errors.New("this keeper was unable to follow the rebuild")
 	errPlaceTaken = errors.New("the holder keeps another slot in the place of a hole")
 )
 
@@ -85,7 +86,7 @@ func isVerdict(err error) bool {
 // It may then have missed the host's answers.
 func (s *Service) excuseHost(err error) error {
 	if errors.Is(err, errAbandoned) && (s.View().Session == 0 || s.Health.CallError() != nil) {
-		return fmt.Errorf("this keeper was unable to follow the rebuild (%v)", err)
+		return fmt.Errorf("%w (%v)", errUnfollowed, err)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -181,6 +182,9 @@ func (s *Service) endMove(mv *move, err error) {
 	}
 }
 
+// ownTroubles are the keeper's own failures. No host can cause one, or it could have its move resumed for ever.
+var ownTroubles = []error{errUnfollowed, catalog.ErrNoQuorum, catalog.ErrFull, node.ErrNoList, context.Canceled, context.DeadlineExceeded}
+
 // endingOf classifies the result of [Service.move].
 func endingOf(err error) planner.Ending {
 	_, occupied := api.OtherShelf(err)
@@ -197,8 +201,8 @@ func endingOf(err error) planner.Ending {
 		return planner.LeftHoles
 	case errors.Is(err, errAbandoned):
 		return planner.Abandoned
-	case errors.Is(err, seats.ErrOvertaken):
-		return planner.Outdated
+	case slices.ContainsFunc(ownTroubles, func(own error) bool { return errors.Is(err, own) }):
+		return planner.Interrupted
 	}
-	return planner.Interrupted
+	return planner.Outdated
 }

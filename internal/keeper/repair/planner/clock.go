@@ -152,8 +152,8 @@ func (r *round) start(h *history, mv *Move) {
 		h.firstAt = h.stepAt
 	}
 	mv.askedFirst = h.steps == 0 && h.failures == 0
-	if r.allowUnchecked(mv); mv.Resumed {
-		r.awaitSwap(r.now, mv, r.deadline.CallTimeout())
+	if r.allowUnchecked(mv); mv.Resumed { // Its shelf may be finished.
+		mv.keepOnCourse(r.now.Add(r.deadline.CallTimeout()))
 	}
 	if mv.Extra && h.tried(mv.To) { // A second try is worth one host in a step.
 		h.owed = 0

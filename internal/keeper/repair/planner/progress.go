@@ -76,14 +76,6 @@ func (p *Planner) NoteChecked(at time.Time, mv *Move, part float64) {
 
 // NoteProved records that a move's whole shelf has passed its first proof, and lacks only the swap.
 func (p *Planner) NoteProved(now time.Time, mv *Move) {
-	p.awaitSwap(now, mv, p.deadline.ProgressLife())
+	mv.keepOnCourse(now.Add(p.deadline.ProgressLife()))
 	p.noteSpeed(mv.releasedAt, mv, 1)
-}
-
-// awaitSwap keeps a move whose shelf may be finished on course for a time. It does so only a few
-// times for a seat, in case the host has found a way to make each swap fail.
-func (p *Planner) awaitSwap(now time.Time, mv *Move, wait time.Duration) {
-	if p.histories[mv.Shelf].failures < immediateRetries {
-		mv.keepOnCourse(now.Add(wait))
-	}
 }
