@@ -19,6 +19,7 @@ type Host struct {
 	downtime
 	schedule
 	conduct
+	capacity capacity
 }
 
 // NewHost returns the history of a host that has not been heard from yet.
