@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -143,25 +141,29 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 	})
 }
 
-// A host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
-func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
+// B490: a host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
+func TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		s.limitSpace(14<<20, s.hosts...)
-		s.fill()
-		for _, h := range s.hosts[1:] {
-			h.stop()
+		s.addHosts(5)
+		s.limitSpace(13<<20, s.hosts...)
+		for range 12 {
+			s.put(ownGroup)
+		}
+		for next := 1; next < len(s.hosts) && s.anyStatus().Storing; next++ {
+			s.hosts[next].stop()
 			time.Sleep(2 * s.deadline.Grace())
-			s.start(h)
+			s.start(s.hosts[next])
 			time.Sleep(s.deadline.Grace())
+		}
+		if status := s.anyStatus(); status.Storing || !strings.Contains(strings.Join(status.Warnings, ""), "trash is using up") {
+			t.Errorf("stores are taken: %v; the warnings are %q", status.Storing, status.Warnings)
 		}
 		s.hosts[0].stop()
 		time.Sleep(time.Duration(s.deadline))
-		var err error
-		if s.anyStatus().SlotsLost > 0 {
-			err = errors.New("slots are lost a deadline after a host has left")
+		if lost := s.anyStatus().SlotsLost; lost > 0 {
+			t.Errorf("a deadline after a host has left, %d slots are lost", lost)
 		}
-		knownbug.Shows(t, "B490", err)
 	})
 }
 

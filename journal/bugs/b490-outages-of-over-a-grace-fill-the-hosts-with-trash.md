@@ -1,6 +1,6 @@
 # B490: outages of over a grace fill the hosts with trash, and leave no room for repairs
 
-Status: open. Effect: repair.
+Status: limit.
 
 ## How it showed
 Found by a tester of fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.
@@ -12,11 +12,17 @@ A host that is away for over a grace is replaced, and those rebuilds rightly tak
 So each such outage takes as much room as the host held, for a day.
 
 ## Fix
-None, and no complete one is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
+Stores now stop sooner. Outages tend to recur, so admission keeps free as much room again as hosts have moved to the trash in the last day. `status` warns once the room that is left for stores
+is less than that too. Hosts give their own counts, so guests' are ignored, and the room kept is at most a quarter of what the swarm holds.
+
+That does not help a swarm that was full before its first outage, as in the runs above.
+
+## Why it is a limit
+No complete fix is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
 Whichever copy then goes keeps its room for a day (P31), and that day is what saves files from a stolen key, which can order both drops and rebuilds (P71). So every such outage of another host takes room for a day,
 and enough of them fill any swarm. Giving the seat back to the old holder only puts the other copy in the trash.
 
-Two partial fixes were built, and neither was kept. Each ran on the expected failure's swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
+Two partial fixes were built, and neither was kept. Each ran on a full swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
 
 | | six hosts away in turn, two graces each | the same, four graces or more | two hosts away three times each |
 |---|---|---|---|
@@ -28,14 +34,11 @@ The first does not mend the case that showed the bug, and gives a host that has 
 takes half of the deadline from the repair of every true loss.
 
 ## Cost
-None.
+A swarm with many outages holds up to a fifth less.
 
 ## Tests
-Expected failure: `TestOutagesOfOverAGraceLeaveRoomForRepairs` in `internal/keeper`.
-
-## Attacked
-There is no fix to attack.
+`TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
 
 ## Known issue
 A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. If many hosts do that within a day, they can take all the free room.
-Stores then wait, and a further loss is not repaired until that day is over. `status` warns of it. Add hosts or raise `--space`, and keep restarts shorter than a grace.
+`status` warns of it, and then stores stop. If the outages go on, a further loss is not repaired until that day is over. Add hosts or raise `--space`, and keep restarts shorter than a grace.

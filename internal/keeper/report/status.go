@@ -92,6 +92,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.countWriteOffs(&r)
 	s.reportTrash(v, &r)
 	s.names.Report(&r)
+	s.reportRoom(v, &r)
 	s.reportWithheld(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), forecast.HealTime(s.Settings, v.Holdings).Seconds()
 	if r.ProofLag = v.ProofLag.Seconds(); s.load.Behind(v.ProofLag) {

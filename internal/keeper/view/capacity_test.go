@@ -58,6 +58,8 @@ func TestStoresLeaveRoomForRepairs(t *testing.T) {
 		"no shelf has anywhere to go":     {4, free(0), true},
 		"hosts claim all that there is":   {100, free(math.MaxInt64), true},
 		"hosts have yet to be heard from": {100, func(h *Host) { h.StatusAt = time.Time{} }, true},
+		"a day's outages would take it":   {100, func(h *Host) { h.Status.Free, h.Status.Trashed = 1100, 5 }, false},
+		"hosts claim endless trash":       {100, func(h *Host) { h.Status.Free, h.Status.Trashed = 3600, 2048 }, true},
 		"lost shelves are waiting for it": {100, func(h *Host) {
 			if h.Status.Free = 1100; h.Num <= 2 {
 				h.Record.Standing = api.Gone

@@ -12,6 +12,10 @@ import (
 // goes with them, and a host can take no shelf of a group in which it has a seat.
 const roomMargin = 2
 
+// maxTrashShare is the most room that is kept for further outages, for each byte held. Hosts give their own counts
+// of their trash, and without a limit a few could stop all stores.
+const maxTrashShare = 0.25
+
 // Room is the disk space that stores must leave for repairs.
 type Room struct {
 	// Short is by how many bytes the swarm's free space is below what repairs may need. It is
@@ -20,17 +24,21 @@ type Room struct {
 	// Reserve is the bytes that must stay free in the swarm for each byte that it holds. It is
 	// zero with n hosts or fewer, as a shelf then has nowhere to go.
 	Reserve float64
+	// Trash is the bytes that hosts have moved to the trash within a day, as far as that is believed. Most come
+	// from outages, which are likely to recur, so Short counts as many again.
+	Trash int64
 	// Shelf is the bytes of a mean shelf, and Largest those of the largest.
 	Shelf, Largest int64
 }
 
 // MeasureRoom works out the room that it takes to rebuild the shelves that have to move already, and
-// then those of a storm, or of the fullest host if that is more. Hosts that have yet to answer are left out.
+// then those of a storm, or of the fullest host if that is more, and those of another day's outages.
+// Hosts that have yet to answer are left out.
 // The guests' room counts only towards their own shelves, since the other seats are for invited hosts.
 func (v *View) MeasureRoom(code erasure.Code) (r Room) {
 	seats, guestSeats, standIns := v.countSeats(code)
 	r.Shelf = v.Holdings.Bytes / max(1, seats)
-	var invited, guests struct{ held, owed, free int64 }
+	var invited, guests struct{ held, owed, free, trash int64 }
 	members, most := 0, int64(0)
 	for h := range v.All() {
 		sum := &invited
@@ -43,12 +51,14 @@ func (v *View) MeasureRoom(code erasure.Code) (r Room) {
 		case !h.StatusAt.IsZero():
 			members, sum.held, most = members+1, sum.held+shelves*r.Shelf, max(most, shelves)
 			sum.free += min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) // Only whole shelves count.
+			sum.trash += int64(h.Status.Trashed) * r.Shelf
 		}
 	}
 	if members > code.N {
 		r.Reserve = roomMargin * max(forecast.StormShare, float64(most)/float64(max(1, seats)))
 		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
-		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free) +
+		r.Trash = min(invited.trash, int64(maxTrashShare*float64(invited.held)))
+		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free-r.Trash) +
 			max(0, short(min(guests.held, guestSeats*r.Shelf), guests.owed, guests.free))
 	}
 	return r
