@@ -7,6 +7,7 @@
   with each turn.
 - **Figure.** In the planner's tests, 30 liars delay a seat by at most seven turns, or 10½ minutes for a small shelf.
 - **Since then.** [One clock for a seat](bugs/b31-seat-stays-empty.md) decides when more hosts begin. A turn now decides only blame.
+  [Checked progress](checked-progress.md), which this entry rejects, now puts that clock's steps off.
 
 ## How we knew
 | seed | what happened |

@@ -115,7 +115,7 @@ func TestRebuildsThatAreAllSlowGetFewRivals(t *testing.T) {
 			luck := 0.7 + 0.1*float64(mv.To%7)
 			return luck * groups / needed.Seconds() / float64(len(all))
 		}, nobody)
-		if t.Log(span, took, started); started > groups*21/20 || took > w.deadline.Grace()+needed*11/10 {
+		if started > groups*21/20 || took > w.deadline.Grace()+needed*11/10 {
 			t.Errorf("%d moves for %d shelves of %d bytes, healed after %v", started, groups, span, took)
 		}
 	}
@@ -130,8 +130,8 @@ func TestAStormThatEndsAtItsDeadlineStartsFewExtraMoves(t *testing.T) {
 	took, started := w.repair(func(mv *Move, all []*Move) float64 {
 		return (0.7 + 0.1*float64(mv.To%7)) * min(groups/needed.Seconds()/float64(len(all)), 1.0/60)
 	}, nobody)
-	if t.Log(took, started); started > groups*51/50 {
-		t.Errorf("%d moves for %d shelves", started, groups)
+	if started > groups*51/50 {
+		t.Errorf("%d moves for %d shelves, healed after %v", started, groups, took)
 	}
 }
 
@@ -170,8 +170,8 @@ func TestAHostGetsRebuildsByTheSpeedThatItShows(t *testing.T) {
 		}
 		return link / sharing
 	}, nobody)
-	if t.Log(took, started); len(wasted) > 4*(untestedMoves+1) {
-		t.Errorf("the four slow hosts were given %d moves", len(wasted))
+	if len(wasted) > 4*(untestedMoves+1) {
+		t.Errorf("the four slow hosts were given %d of %d moves in %v", len(wasted), started, took)
 	}
 }
 
