@@ -57,10 +57,19 @@ Each row is one run on a busy machine, so the heal times are rough. The bytes ar
 | finished shelves are resumed | 54 s | 4.2 | 129 for 92 | 7 |
 | and moves on course get no rivals | 54 s | 3.0 | 108 for 97 | 5 |
 
-STORM
+A storm that is short only of links gained nothing. This is one run each of `drill storm --hosts 40 --k 4 --n 12 --deadline 2m --link 1200kbit --weight 4.5 --mean-size 1MiB --slow-speed 0.25 --liar --random 0.075 --over 0 --restores 1`.
+The two runs lost different amounts, and like runs differ by about 5%. Extra moves already yield on full links.
+
+| | lost | healed after | seconds for 100 MB | wire bytes for each byte lost |
+|---|---|---|---|---|
+| before | 234 MB | 185 s | 79 | 2.53 |
+| with every change | 256 MB | 211 s | 83 | 2.62 |
+
+That storm is far past its deadline, so the liar's shelves did not wait until its end. They wait for two thirds of their own deadline, which is all that the promise allows. Their part of the traffic was not measured.
 
 ## What failed
 - **The first checks found no blocks.** A rebuild reads two batches at once, so blocks appear 4 MiB at a time. On a slow link that is longer than a step. A move now has that time before it must show anything.
 - **Giving every move the median's allowance let liars take it in turn,** and the test of n−k liars failed. Only a seat's first move has it.
 - **Resuming after any unexplained failure** would have let a host that makes each swap conflict keep the seat for ever. Only a list of the keeper's own errors counts.
+- **Leaving the order standing was not enough.** In two runs of six, a keeper took over a group with news of the hosts from before the order, and drew new hosts. It now waits four beats before it repairs a group that has just become its own.
 - We first meant to make the last call at the deadline less an estimate of a rebuild's time. No estimate suited both a storm and a very large shelf. Half of the time needs none.

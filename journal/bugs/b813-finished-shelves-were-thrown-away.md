@@ -13,11 +13,12 @@ Even a standing order was resumed only on a host that the planner would have pre
 ## Fix
 Only a verdict ends an order: the shelf has its seat, or is not wanted, or its host has failed. After the keeper's own trouble the order stands, and this keeper or the next
 resumes it, however slow, busy or full the host is. A host that seems to fail while its keeper has no session is not blamed.
+A keeper that takes over a group first waits for news of the hosts' orders.
 
 The same run now rebuilds none of seven shelves again, and sends 3.3 bytes for each byte lost.
 
 ## Cost
-A resumed host reads its shelf once more, and proves it again. If the seat no longer needs the shelf, the host remembers the order for a deadline.
+A group's repairs start 20 s later after a change of its keeper. A resumed host reads its shelf once more, and proves it again. If the seat no longer needs the shelf, the host remembers the order for a deadline.
 
 ## Tests
-`TestAShelfThatIsFinishedWhileTheCatalogTakesNoWritesGetsItsSeat` in `internal/keeper`.
+`TestAShelfThatIsFinishedWhileTheCatalogTakesNoWritesGetsItsSeat` in `internal/keeper`, and `takeover_test.go` in `repair`.

@@ -40,8 +40,8 @@
 // (copies.go).
 //
 // The keeper saves nothing about a move. Its successor finds the same needs in the catalog, and takes over
-// the rebuilds for which hosts can show a signed order (orders.go). So does the same keeper after trouble of
-// its own, such as a lost quorum, which never ends a rebuild.
+// the rebuilds for which hosts can show a signed order (orders.go, takeover.go). So does the same keeper after
+// trouble of its own, such as a lost quorum, which never ends a rebuild.
 //
 // Moves also spread out the groups that were placed when the swarm was smaller, and replace the hosts
 // that stand in where the rules on invitations want others (spread.go).

@@ -41,13 +41,14 @@ func (sch *scheduler) init(d settings.Deadline) {
 func (s *Service) Run(ctx context.Context) {
 	var queue []seats.Need
 	var nextPlan time.Time
+	var taking takeover
 	for task.Await(ctx, nil, s.RepairDue) {
 		v := s.View()
-		if v.Session == 0 || s.RepairsWait(v) {
+		if taking.observe(time.Now(), v, s.Deadline.HeardLately()); v.Session == 0 || s.RepairsWait(v) {
 			continue
 		}
 		if began := time.Now(); began.After(nextPlan) {
-			queue = s.plan(v)
+			queue = slices.DeleteFunc(s.plan(v), func(need seats.Need) bool { return taking.waitsFor(need.Shelf.Group, v.Self) })
 			nextPlan = time.Now().Add(max(s.Deadline.BusyTick()/2, s.ReuseTime(time.Since(began))))
 		}
 		began := time.Now()
