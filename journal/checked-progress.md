@@ -3,7 +3,7 @@
 - **Problem.** A seat's clock started more hosts at every step, whatever the first was doing. A shelf that was merely large was rebuilt by seventeen hosts, and a swarm that was merely slow made itself slower.
 - **Options.** Longer steps; a bound on the bytes of extra moves; a challenge of finished slots; a read of the unfinished slot; a sample of sums that the host has committed to.
 - **Choice.** The last, together with the measured speed of other rebuilds. Either puts the steps off, for at most half of the seat's time.
-- **Figure.** One host rebuilds that shelf. On one overloaded core, a repair sends 3.0 bytes for each byte lost, where it sent 7.4.
+- **Figure.** One host rebuilds that shelf. On one overloaded core, a repair sends 3.0 to 4.1 bytes for each byte lost, where it sent 7.4.
 
 ## How we knew
 Three runs of real processes: [B813](bugs/b813-finished-shelves-were-thrown-away.md), [B814](bugs/b814-many-hosts-rebuilt-one-large-shelf.md) and [B815](bugs/b815-a-repair-short-of-processor-fed-itself.md).
@@ -56,6 +56,7 @@ Each row is one run on a busy machine, so the heal times are rough. The bytes ar
 | before | 98 s | 7.4 | 161 for 102, and 159 more had been dropped | 13 |
 | finished shelves are resumed | 54 s | 4.2 | 129 for 92 | 7 |
 | and moves on course get no rivals | 54 s | 3.0 | 108 for 97 | 5 |
+| every change, on a busier machine: the core was 92% busy before the loss | 74 s | 4.1 | 106 for 90 | 4 |
 
 A storm that is short only of links gained nothing. This is one run each of `drill storm --hosts 40 --k 4 --n 12 --deadline 2m --link 1200kbit --weight 4.5 --mean-size 1MiB --slow-speed 0.25 --liar --random 0.075 --over 0 --restores 1`.
 The two runs lost different amounts, and like runs differ by about 5%. Extra moves already yield on full links.

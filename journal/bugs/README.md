@@ -79,7 +79,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
-| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late puts off its other challenges | **open** |
+| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late can put off its other challenges for over an hour | **limit** |
 | [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats | **open** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
@@ -206,7 +206,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
-| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
+| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **limit** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
@@ -320,11 +320,15 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B809](b809-nginx-cut-off-a-slow-download.md) | a slow download through nginx was cut off | fixed |
 | [B810](b810-ipfs-formats-and-upnp-error-729.md) | the gateway ignored IPFS's formats, and a host gave up at UPnP's error 729 | fixed |
 | [B811](b811-dev-waited-on-a-full-swarm.md) | `dev` never became ready on a swarm that was full | fixed |
+| [B813](b813-finished-shelves-were-thrown-away.md) | a finished shelf was thrown away if the catalog could not be written just then | fixed |
+| [B814](b814-many-hosts-rebuilt-one-large-shelf.md) | seventeen hosts rebuilt one large shelf, though the first was on time | fixed |
+| [B815](b815-a-repair-short-of-processor-fed-itself.md) | short of processor, a small repair fed itself | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
 | [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
+| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **limit** |
 | [B865](b865-old-guests-with-a-new-leak.md) | guests that were a day old took files as soon as an invitation leaked | fixed |
 | [B866](b866-a-leak-and-its-guests-keep-a-file.md) | a leaked invitation and its guests kept over n−k seats after a short outage | fixed |
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |

@@ -15,7 +15,7 @@ Only a verdict ends an order: the shelf has its seat, or is not wanted, or its h
 resumes it, however slow, busy or full the host is. A host that seems to fail while its keeper has no session is not blamed.
 A keeper that takes over a group first waits for news of the hosts' orders.
 
-The same run now rebuilds none of seven shelves again, and sends 3.3 bytes for each byte lost.
+In eight such runs none of 51 finished shelves was rebuilt again.
 
 ## Cost
 A group's repairs start 20 s later after a change of its keeper. A resumed host reads its shelf once more, and proves it again. If the seat no longer needs the shelf, the host remembers the order for a deadline.
