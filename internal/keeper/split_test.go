@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -142,5 +144,21 @@ func TestLastProofsDoNotStandStillOnTheHostsOfAKeeperThatCannotBeCalled(t *testi
 				t.Errorf("slot %d was last proved %v ago, which is over a period and a grace", slot.Index, age)
 			}
 		}
+	})
+}
+
+func TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(2)
+		f, holders := s.addFileOf(k[0], k[1])
+		s.makeRest(k[1])
+		s.refuseCalls(k[:1], holders[:1])
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if !slices.Contains(s.holders(f), holders[0]) {
+			err = errors.New("a sound host has lost its seat")
+		}
+		knownbug.Shows(t, "B871", err)
 	})
 }
