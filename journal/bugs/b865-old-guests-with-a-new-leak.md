@@ -11,10 +11,14 @@ The limit on hosts under a day old gives the admin time to notice a leak. But a 
 
 ## Fix
 In a closed network, a host's first day begins again when it goes from guest to invited. Closing a network does not do that, since its hosts are invited while it is still open.
+In the same run with the fix, the stranger had two slots of each of the 60 files.
+
+The first fix missed a guest that stays away until the catalog has forgotten it, joins as a new invited host, and gets its age back from an old shelf's label. That was found by reading.
+So an unknown host counts as newly invited too, unless a lost catalog is being rebuilt.
 
 ## What is left
 The date is only in the catalog. After a lost catalog, hosts get back the ages on their shelves' labels, so a leak and a loss on the same day leave such hosts unlimited.
 Honest hosts whose invitation was revoked, and that are given another, also count as new for a day.
 
 ## Tests
-`TestOldGuestsTakeNoFileWithANewlyLeakedInvitation` in `internal/keeper`.
+`TestOldGuestsTakeNoFileWithANewlyLeakedInvitation` in `internal/keeper`, and `TestAnUnknownHostIsNewlyInvitedUnlessTheCatalogWasLost` in its package `members`.

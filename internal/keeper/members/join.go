@@ -181,6 +181,9 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 	defer cancel()
 	known, enrolled := s.Catalog.HostByID(applicant.Peer.ID)
 	if !enrolled {
+		if s.becomesInvited(applicant, nil) && !s.Catalog.Generation().WentBack { // It may be an old guest that was forgotten.
+			applicant.InvitedMS = applicant.JoinedMS
+		}
 		_, err := s.Catalog.AddHost(ctx, applicant)
 		return err
 	}
@@ -189,7 +192,7 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 			return catalog.ErrConflict // its number has just gone to a newcomer
 		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
-		if trust := s.Self.Trust(); trust.Set().Closed && !trust.Invited(h.Peer.ID, h.Voucher) && trust.Invited(h.Peer.ID, applicant.Voucher) {
+		if s.becomesInvited(applicant, h.Voucher) {
 			h.InvitedMS = applicant.JoinedMS
 		}
 		h.Voucher = applicant.Voucher
@@ -199,4 +202,10 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 		return nil
 	})
 	return err
+}
+
+// becomesInvited reports whether a host that joins is invited to a closed network, and was not by the voucher that it had before.
+func (s *Service) becomesInvited(applicant catalog.Host, before identity.Voucher) bool {
+	trust, id := s.Self.Trust(), applicant.Peer.ID
+	return trust.Set().Closed && trust.Invited(id, applicant.Voucher) && !trust.Invited(id, before)
 }
