@@ -267,6 +267,8 @@ type Challenge struct {
 	Strict bool `cbor:"6,keyasint,omitempty"`
 	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. Only a keeper is given that.
 	Fingerprint slot.Seed `cbor:"7,keyasint,omitzero"`
+	// ForHandover asks for [slot.Stored.ProveForHandover]. A successor sets it for itself.
+	ForHandover bool `cbor:"-"`
 }
 
 // MaxChallenge is the most slots in a challenge.
@@ -373,6 +375,8 @@ type RebuildOrder struct {
 	Extra bool `cbor:"7,keyasint,omitempty"`
 	// Beside lets the host keep another shelf of the group. Until that has gone, nothing is handed over to the new one.
 	Beside bool `cbor:"8,keyasint,omitempty"`
+	// Permit is the host's for the sources' shares, if the code asks for one.
+	Permit *SignedPermit `cbor:"30,keyasint,omitempty"`
 }
 
 // RebuildWait asks how a rebuild is going.
@@ -401,6 +405,8 @@ type ReadProbeRequest struct {
 	Within time.Duration `cbor:"5,keyasint"` // for each of its steps
 	// Evidence is the complaint's, unchecked.
 	Evidence *Evidence `cbor:"6,keyasint,omitempty"`
+	// Permit is the prober's. If the code asks for one and there is none, no shares are read.
+	Permit *SignedPermit `cbor:"30,keyasint,omitempty"`
 }
 
 // Finding is what a reader made of a host.

@@ -14,7 +14,7 @@ import (
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
 // more piece: any proofs that [slot.Stored.Shares] gives, and then the host's signature of their [Receipt].
-var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest, ToRevoked: true}
+var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest + maxPermit, ToRevoked: true}
 
 // AskLoad lets a rebuilder choose its helpers before it reads from any.
 var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true}
@@ -66,6 +66,10 @@ type ReadRequest struct {
 	Spans  []Span        `cbor:"4,keyasint"`
 	// Strict has the reply break off at an error of the disk, which may pass, so that a length of zero is certain.
 	Strict bool `cbor:"5,keyasint,omitempty"`
+	// Trim is by how many symbols to trim each of the [Blocks], at most [erasure.Code.MaxTrim].
+	Trim int `cbor:"30,keyasint,omitempty"`
+	// Permit is needed for [Shares] under the lane code, except by one who copies.
+	Permit *SignedPermit `cbor:"31,keyasint,omitempty"`
 }
 
 // MaxSpans is the most spans in a read.

@@ -14,6 +14,7 @@ func (s *swarm) tryWith(c api.Complaint) api.Finding {
 	place, _ := s.places.At(c.Offset)
 	var req api.ReadProbeRequest
 	must(s.t, codec.Unmarshal(codec.MustMarshal(api.ReadProbeRequest{
+		Permit: new(api.SignedPermit), // These hosts take any.
 		Source: s.hosts[s.number(c.Host)].Source, Place: place, Stripe: c.Stripe, Within: within, Evidence: c.Evidence,
 	}), &req))
 	return s.Probe(s.t.Context(), req)

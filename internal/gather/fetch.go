@@ -252,7 +252,7 @@ func (f *fetch) decode(w *row) (*[]byte, error) {
 		return nil, err
 	}
 	data := stripeBuffers.Get().(*[]byte)
-	stripe, err := f.file.layout.Decode(*data, w.number, w.pieces)
+	stripe, err := f.decodeRow(*data, w)
 	if err != nil {
 		return nil, err
 	}

@@ -359,7 +359,7 @@ func TestAFullLinkOfOurOwnStartsNoHedgingStorm(t *testing.T) {
 					fetching.Go(func() { s.fetch(file) })
 				}
 				fetching.Wait()
-				ratio := float64(s.sent(s.hosts...)) / float64(readers*len(data)*s.code.K*s.code.Symbols()/s.code.DataSymbols()) // k blocks, unpadded
+				ratio := float64(s.sent(s.hosts...)) / float64(readers*len(data))
 				if t.Logf("%d readers of %d bytes: %.2f", readers, len(data), ratio); ratio > 1.15 {
 					t.Errorf("%d readers of %d bytes: moved %.2f times that", readers, len(data), ratio)
 				}

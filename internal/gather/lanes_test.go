@@ -167,3 +167,12 @@ func TestAHostHasSharesForEveryTargetThatExistsAndNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderTakesNoMoreThanTheStripeHas(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{8 * mib}, func(t *testing.T, s *swarm) {
+		s.down.rate = 100 * mbit
+		if s.fetch(0); s.sent(s.hosts...) > 8*mib*101/100 {
+			t.Errorf("hosts sent %d bytes for a file of %d", s.sent(s.hosts...), 8*mib)
+		}
+	})
+}

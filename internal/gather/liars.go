@@ -40,8 +40,10 @@ func (r *run) contradicts(proof *row, c claim) bool {
 // truePiece returns the true answer to q of one index, given a row of proved blocks.
 func (r *run) truePiece(proof *row, q query, index int) ([]byte, error) {
 	block, err := r.restore(proof, index)
-	if err != nil || q.form != api.Shares || index == q.target {
-		return block, err
+	if err != nil {
+		return nil, err
+	} else if q.form != api.Shares || index == q.target {
+		return trimmed(r.code, nil, block, index, q.trim)
 	}
 	share := make([]byte, r.code.ShareSymbols(q.target)*r.coder.ShareSize(len(block)))
 	return share, r.coder.Share(share, block, index, q.target)

@@ -45,7 +45,7 @@ func (g *Gatherer) probe(ctx context.Context, req api.ReadProbeRequest, strict b
 	if err != nil {
 		return api.Unreachable, true
 	}
-	r.strict = strict
+	r.strict, r.permit = strict, func() *api.SignedPermit { return req.Permit }
 	t := &prober{run: r, ReadProbeRequest: req, file: newFile(req.Place)}
 	if t.headway, _ = ctx.Value(headwayKey{}).(*Headway); t.headway == nil {
 		t.headway = new(Headway)
@@ -103,8 +103,11 @@ type prober struct {
 func (t *prober) readAll(ctx context.Context) {
 	asRebuilder, asReader := shares(t.code, t.drawTarget()), blocks(t.code)
 	batch := t.batchAround(asReader)
+	if most := t.file.maxTrim(); most > 0 {
+		asReader.trim = rand.IntN(most + 1)
+	}
 	unproved := [][]*row{t.ask(ctx, asReader, batch)}
-	if !t.silent {
+	if !t.silent && (t.Permit != nil || !t.code.SharesAreSymbols()) {
 		unproved = append(unproved, t.ask(rpc.WithClass(ctx, rpc.Repair), asRebuilder, t.batchAround(asRebuilder)))
 		t.sharesLate = t.silent
 	}

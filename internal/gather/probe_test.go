@@ -11,7 +11,7 @@ import (
 const within = 30 * time.Second
 
 func (s *swarm) try(h *host, file int, stripe int64) api.Finding {
-	return s.Probe(s.t.Context(), api.ReadProbeRequest{Source: h.Source, Place: s.places[file], Stripe: stripe, Within: within})
+	return s.Probe(s.t.Context(), api.ReadProbeRequest{Source: h.Source, Place: s.places[file], Stripe: stripe, Within: within, Permit: new(api.SignedPermit)})
 }
 
 func TestReadProbes(t *testing.T) {
@@ -92,7 +92,7 @@ func (s *swarm) trickleProbe(file int, rate float64) api.Finding {
 	h.up.mu.Lock() // A cancelled read may still be on the link.
 	h.up.rate = rate
 	h.up.mu.Unlock()
-	return s.Probe(s.t.Context(), api.ReadProbeRequest{Source: h.Source, Place: s.places[file], Within: time.Hour})
+	return s.Probe(s.t.Context(), api.ReadProbeRequest{Source: h.Source, Place: s.places[file], Within: time.Hour, Permit: new(api.SignedPermit)})
 }
 
 var trickledSizes = []int{1, kib, 10 * kib, 64 * kib, mib}

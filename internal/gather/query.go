@@ -16,6 +16,7 @@ type query struct {
 	least       int                   // unless zero, so many pieces are worth having even if there cannot be enough
 	target      int                   // an index whose piece is enough by itself, or noTarget
 	admits      func(api.Source) bool // nil for every source
+	trim        int                   // of one request for blocks; see trim.go
 	hasFallback bool                  // the caller has another query to try, so a stalled source is not waited for
 }
 
@@ -60,6 +61,9 @@ func (q query) checked() bool { return q.form == api.ProvedBlocks || q.form == a
 
 // suits reports whether a source is worth asking for its slot of a file.
 func (q query) suits(f *file, s api.Source) bool {
+	if q.form == api.Shares && s.Pooled() && s.Index != q.target && f.Entry.Code.SharesAreSymbols() {
+		return false // Our permit is for one group.
+	}
 	_, has := s.OffsetOf(f.Offset)
 	return has && (q.form == api.Heads || s.Index == q.target || !f.writtenOff.Has(s.Index) && !f.writtenOff.Has(q.target))
 }
@@ -90,9 +94,9 @@ func (q query) worth(s stripe, index int) int {
 
 // message returns the request for some stripes, by rising offset, of one shelf.
 func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequest {
-	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form, Strict: r.strict}
+	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form, Strict: r.strict, Trim: q.trim}
 	if q.form == api.Shares {
-		req.Target = q.target
+		req.Target, req.Permit = q.target, r.permit()
 	}
 	for from, to := range spansOf(stripes) {
 		first := stripes[from]
@@ -125,7 +129,7 @@ func (r *run) partSize(q query, s stripe) int {
 	case api.Shares:
 		return r.code.ShareSymbols(q.target) * r.coder.ShareSize(s.blockLen())
 	}
-	return s.blockLen()
+	return s.blockLen() - q.trim*r.coder.ShareSize(s.blockLen())
 }
 
 // pieceSize returns the length of one source's piece, without its proof.

@@ -36,6 +36,8 @@ type Job struct {
 	// Sources is asked afresh for each batch. Those of the shelf's own index are
 	// copied from.
 	Sources func() []api.Source
+	// Permit, if not nil, is asked afresh for each request for shares.
+	Permit func() *api.SignedPermit
 	// Progress is told, as pieces arrive, how many bytes of slots they are worth.
 	// Work that must be done again counts again.
 	Progress func(bytes int)
@@ -66,7 +68,9 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 	if err != nil {
 		return Gaps{}, err
 	}
-	r.progress = job.Progress
+	if r.progress = job.Progress; job.Permit != nil {
+		r.permit = job.Permit
+	}
 	r.limitWaits(job.Grace)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

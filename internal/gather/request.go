@@ -52,12 +52,14 @@ func (q *request) progress(now time.Time) progress {
 
 // ask starts a request. It may outlive ctx, but not by more than complaintDelay.
 func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
-	q := &request{delivery: c.begin(candidate.Source, c.query), candidate: candidate, rows: rows, wave: c.wave, gone: make(chan struct{})}
+	asked := c.query
+	asked.trim = c.nextTrim()
+	q := &request{delivery: c.begin(candidate.Source, asked), candidate: candidate, rows: rows, wave: c.wave, gone: make(chan struct{})}
 	ctx, q.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stripes := make([]stripe, len(rows))
 	for i, row := range rows {
 		candidate.asked[row], stripes[i] = q, c.rows[row].stripe
-		q.size += c.pieceSize(c.query, stripes[i], candidate.Index)
+		q.size += c.pieceSize(asked, stripes[i], candidate.Index)
 	}
 	c.requests = append(c.requests, q)
 

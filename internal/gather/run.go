@@ -22,6 +22,7 @@ type run struct {
 	code           erasure.Code
 	coder          erasure.Coder
 	sources        func() []api.Source
+	permit         func() *api.SignedPermit // which may be nil
 	silenceTimeout time.Duration
 	progress       func(bytes int) // nil, or as in Job
 	watchdog       *watchdog
@@ -46,7 +47,7 @@ func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []api.S
 	}
 	return &run{
 		Gatherer: g, group: id, code: code, coder: coder, sources: sources, silenceTimeout: silenceTimeout,
-		liars: map[identity.ID]bool{}, timedOut: map[identity.ID]bool{},
+		liars: map[identity.ID]bool{}, timedOut: map[identity.ID]bool{}, permit: func() *api.SignedPermit { return nil },
 	}, nil
 }
 

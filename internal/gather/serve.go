@@ -21,6 +21,8 @@ type Reply struct {
 	// Failed is told of each slot that could not be served in full, and why.
 	Failed func(offset int64, err error)
 	Load   api.Load
+	// Permitted means that the request has a good [api.Permit].
+	Permitted bool
 
 	w       io.Writer
 	proofs  []byte // of the shares sent so far
@@ -114,12 +116,16 @@ func (r *Reply) pieces(req api.ReadRequest, span api.Span, stored *slot.Stored) 
 	switch {
 	case req.Form == api.Heads:
 		return func(yield func([]byte, error) bool) { yield(encodedHead(stored)) }
-	case span.To > stored.Entry.Layout().Stripes(), stored.Entry.Code.ShareSymbols(req.Target) == 0:
+	case span.To > stored.Entry.Layout().Stripes(), stored.Entry.Code.ShareSymbols(req.Target) == 0, req.Trim < 0, req.Trim > stored.Entry.Code.MaxTrim():
 		return noPieces(span)
 	case req.Form == api.ProvedBlocks:
 		return stored.ProvedBlocks(span.From, span.To)
+	case req.Form == api.Blocks && req.Trim > 0:
+		return trimmedBlocks(stored, span.From, span.To, req.Trim)
 	case req.Form == api.Blocks || req.Target == stored.Index:
 		return stored.Blocks(span.From, span.To)
+	case stored.Entry.Code.SharesAreSymbols() && !r.Permitted:
+		return noPieces(span)
 	}
 	return stored.Shares(req.Target, span.From, span.To, &r.proofs)
 }

@@ -280,7 +280,7 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 		return nil, api.ErrHandingOver
 	}
 	var out flushed
-	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.ownLoad(), Failed: func(int64, error) {
+	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.ownLoad(), Permitted: true, Failed: func(int64, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		h.failed++

@@ -250,7 +250,7 @@ func checkAnswer(answer api.Answer, index int, seed slot.Seed, places group.List
 	for i, p := range places {
 		if len(answer.Proofs[i]) == 0 {
 			lacking = append(lacking, p)
-		} else if err := slot.Check(p.Entry, index, seed, p.Offset, answer.Proofs[i]); err != nil {
+		} else if err := slot.CheckForHandover(p.Entry, index, seed, p.Offset, answer.Proofs[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -268,6 +268,15 @@ func (ho handover) checkInvited(owed group.List) error {
 	return nil
 }
 
+// placesAtOnce returns how many slots a successor is asked for at a time. Under the
+// lane code a proof has a cell for each lane, and the answer must stay as short as any.
+func placesAtOnce(owed group.List) int {
+	if len(owed) > 0 && owed[0].Entry.Code.SharesAreSymbols() {
+		return min(api.MaxChallenge, 2*api.MaxChallenge/owed[0].Entry.Code.Symbols())
+	}
+	return api.MaxChallenge
+}
+
 // inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
 // [lackingError] if the successor lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
@@ -278,7 +287,7 @@ func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.
 		return err
 	}
 	var lacking lackingError
-	for places := range slices.Chunk(owed, api.MaxChallenge) {
+	for places := range slices.Chunk(owed, placesAtOnce(owed)) {
 		part, err := ask(places)
 		if err != nil {
 			// Drop the successor's error code, which a keeper would take for this host's own.

@@ -112,6 +112,7 @@ type Host struct {
 	marksRead  chan struct{} // closed once state has taken in the marks on the shelves
 
 	fingerprints limiter
+	permits      permitExpiry
 
 	damageLoaded atomic.Bool // the shelves that were damaged before the start have been checked again
 }
@@ -209,7 +210,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints, h.expirePermits,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}

@@ -102,7 +102,11 @@ func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64) (*slot.Stored, []
 	if err != nil {
 		return nil, nil, err
 	}
-	proof, err := stored.Prove(c.Seed, offset)
+	prove := stored.Prove
+	if c.ForHandover {
+		prove = stored.ProveForHandover
+	}
+	proof, err := prove(c.Seed, offset)
 	if err == nil && c.Abridged {
 		proof = slot.Abridge(stored.Entry, stored.Index, proof)
 	}

@@ -21,7 +21,7 @@ const (
 // readShelf serves a reader or a rebuilder. Damage that it meets is queued for a full check, and so reaches
 // the keepers before any challenge would find it.
 func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-	reply := gather.Reply{Self: h.cfg.Self}
+	reply := gather.Reply{Self: h.cfg.Self, Permitted: h.isPermitted(from, req)}
 	if sh, err := h.store.Get(req.Shelf); err == nil {
 		defer sh.Close()
 		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {

@@ -191,6 +191,12 @@ func (m *savedState) noteMark(mark group.Mark, signed api.SignedMark) {
 	m.mark, m.current.Mark = mark, &signed
 }
 
+func (m *savedState) highestMark() group.Mark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.mark
+}
+
 // replaceMark is [savedState.noteMark] for the mark that a working keeper sends, which it does only after
 // checking the host's. It also discards a removed keeper's mark, which could otherwise block all later
 // ones.

@@ -56,7 +56,7 @@ func (h *Host) askSuccessor(ctx context.Context, _ rpc.Caller, req api.Successor
 // older than that. The other copy should stay until this one has been written again.
 func (h *Host) proveSuccessor(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (answer api.Answer, err error) {
 	err = h.asSuccessor(ctx, req, func(sh *shelf.Shelf) (err error) {
-		c := api.Challenge{Shelf: sh.ID, Seed: req.Seed}
+		c := api.Challenge{Shelf: sh.ID, Seed: req.Seed, ForHandover: true}
 		for _, p := range req.Places {
 			c.Offsets = append(c.Offsets, p.Offset)
 		}

@@ -56,6 +56,9 @@ func (c Code) Lane(helper, target int) (lane int, ok bool) {
 	return target, true
 }
 
+// SharesAreSymbols reports whether one helper's share can be a part of the target's block, as it is.
+func (c Code) SharesAreSymbols() bool { return c.Kind == Lanes }
+
 // MaxPatch returns how many of its d shares a rebuild can do without, if k helpers each give a patch
 // share with a symbol for each. Unless that is zero, the code's coder is a [Patcher].
 func (c Code) MaxPatch() int {
@@ -157,7 +160,7 @@ func (l lanes) Share(dst, block []byte, helper, target int) error {
 		copy(dst, block[lane*len(dst):])
 		return nil
 	}
-	plan := func() *program { return l.sharing(helper, target) }
+	plan := func() *program { return l.fromBlock(l.shareWeights(helper, target)) }
 	return l.run(job{purpose: share, have: setOf(helper), want: setOf(target)}, plan, l.ShareSize(len(block)), nil, dst, block)
 }
 

@@ -67,10 +67,10 @@ func (l lanes) shareWeights(helper, target int) matrix {
 	return l.topCoefficients(helper, l.code.ShareSymbols(target))
 }
 
-// sharing returns the program that makes such a share, as its block 0, from the helper's block, as its block 1.
-func (l lanes) sharing(helper, target int) *program {
+// fromBlock returns the program that makes its block 0 as a matrix times its block 1.
+func (l lanes) fromBlock(m matrix) *program {
 	p := new(program)
-	p.add(newKernel(l.shareWeights(helper, target)), symbolsOf(0, l.code.ShareSymbols(target)), symbolsOf(1, l.code.D))
+	p.add(newKernel(m), symbolsOf(0, len(m)), symbolsOf(1, l.code.D))
 	return p
 }
 
@@ -105,17 +105,22 @@ func (l lanes) regeneration(helpers, patchers []int, target int) *program {
 			in = append(in, coefficient)
 		}
 	}
+	l.makeBlock(p, target, helpers, in)
+	return p
+}
+
+// makeBlock has a program make block a. Its d inputs are the row's values in some columns, and then its highest coefficients.
+func (l lanes) makeBlock(p *program, a int, columns []int, in []ref) {
 	var absent []int
 	var out []ref
-	for _, e := range l.kept([]int{target}) {
-		if slices.Contains(helpers, e.b) {
-			p.add(identity, []ref{e.at}, []ref{symbolOf(e.b, 0)})
+	for _, e := range l.kept([]int{a}) {
+		if i := slices.Index(columns, e.b); i >= 0 {
+			p.add(identity, []ref{e.at}, in[i:i+1])
 		} else {
 			absent, out = append(absent, e.b), append(out, e.at)
 		}
 	}
 	if len(absent) > 0 {
-		p.add(newKernel(rowWeights(target, helpers, absent, l.code.D)), out, in)
+		p.add(newKernel(rowWeights(a, columns, absent, l.code.D)), out, in)
 	}
-	return p
 }

@@ -83,6 +83,36 @@ func TestPatchSharesMakeUpForMissingShares(t *testing.T) {
 	}
 }
 
+func TestAnyKBlocksThatAreTrimmedDifferentlyAreMadeWhole(t *testing.T) {
+	for _, c := range laneCodes() {
+		s := newStripe(c, 70_000)
+		trimmer, room := s.Coder.(Trimmer), make([]byte, c.K*len(s.blocks[0]))
+		for try := range tries {
+			order, spares := s.rng.Perm(c.N), try%(min(c.K, c.N-c.K)+1)
+			blocks := s.only(order[:c.K+spares])
+			for trim := 1; trim < c.K; trim++ {
+				a := order[trim]
+				blocks[a] = blocks[a][trim*s.ShareSize(len(blocks[a])):]
+				must(0, trimmer.Trim(blocks[a], s.blocks[a], a))
+			}
+			if spares == 0 && len(slices.Concat(blocks...)) != len(s.data) {
+				t.Errorf("%v: the trimmed blocks are not as long as the stripe", c)
+			}
+			for _, late := range s.rng.Perm(c.K)[:spares] {
+				blocks[order[late]] = nil
+			}
+			have := firstPresent(blocks, c.N)
+			if whole, err := trimmer.Untrim(room, blocks); err != nil || !slices.EqualFunc(whole, s.only(have.list()), bytes.Equal) {
+				t.Errorf("%v: blocks %v were not made whole: %v", c, have.list(), err)
+			}
+			blocks[have.list()[0]] = nil
+			if _, err := trimmer.Untrim(room, blocks); err == nil {
+				t.Errorf("%v: one block too few will do", c)
+			}
+		}
+	}
+}
+
 // Such an error leaves the syndromes of the top coefficients alone, and the symbols shared with k-2 right blocks.
 func TestWrongRowsThatDifferByALowDegreeAreFound(t *testing.T) {
 	c := laned(8, 24, 16)

@@ -25,6 +25,7 @@ type job struct {
 	purpose    purpose
 	have, want blockSet
 	patchers   blockSet // whose patch shares it has
+	trims      string   // a byte for each block
 }
 
 type purpose uint8
@@ -36,6 +37,8 @@ const (
 	encode
 	decode
 	reencode
+	trimming
+	untrimming
 )
 
 // programs lets the stripes of a file, or the files of a shelf, share the work

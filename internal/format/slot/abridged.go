@@ -27,7 +27,7 @@ func CheckAbridged(e Entry, index int, seed Seed, offset int64, proof []byte) er
 	if err := e.Validate(); err != nil {
 		return err
 	}
-	c := challenge{e.Root, seed, offset, index}
+	c := challenge{root: e.Root, seed: seed, offset: offset, index: index}
 	if len(proof) < abridgedRootsSize || !c.cellsLeadTo(e.Layout(), Hash(proof), Hash(proof[merkle.HashSize:]), proof[abridgedRootsSize:]) {
 		return ErrBadProof
 	}

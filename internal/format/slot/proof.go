@@ -46,22 +46,29 @@ func ProofSize(e Entry) int {
 // challenge is all that the choice of cells depends on. One seed thus serves a
 // whole shelf, and asks each slot for different cells.
 type challenge struct {
-	root   Hash
-	seed   Seed
-	offset int64
-	index  int
+	root      Hash
+	seed      Seed
+	offset    int64
+	index     int
+	everyLane bool // see [Stored.ProveForHandover]
 }
 
 // cell returns the outcome of a numbered draw among the cells of size bytes.
-func (c challenge) cell(draw int, size int64) int64 {
+func (c challenge) cell(draw int, size int64) int64 { return c.draw(draw, merkle.Cells(size)) }
+
+// draw returns the outcome of a numbered draw among the numbers below n.
+func (c challenge) draw(draw int, n int64) int64 {
 	var buf [len(c.seed) + 8 + 2]byte
 	message := binary.LittleEndian.AppendUint64(append(buf[:0], c.seed[:]...), uint64(c.offset))
-	return merkle.Draw(c.root, append(message, byte(c.index), byte(draw)), merkle.Cells(size))
+	return merkle.Draw(c.root, append(message, byte(c.index), byte(draw)), n)
 }
 
 // bodyCells yields the cells of the body that are asked for. They are evenly spaced from one
 // drawn start, going round, so that of m cells one lies in every mth part of the body.
 func (c challenge) bodyCells(l Layout) iter.Seq[int64] {
+	if c.everyLane && l.code.SharesAreSymbols() && l.size > 0 {
+		return c.laneCells(l)
+	}
 	return func(yield func(int64) bool) {
 		m, all := int64(l.cells()), merkle.Cells(l.Body())
 		if m == 0 {
@@ -76,15 +83,40 @@ func (c challenge) bodyCells(l Layout) iter.Seq[int64] {
 	}
 }
 
+// laneCells yields the cell of a random byte of each lane, unless that is the cell before.
+func (c challenge) laneCells(l Layout) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		last, symbol := int64(-1), int64(l.code.Symbol)
+		for lane := range l.code.Symbols() {
+			at := c.draw(bodyDraw+lane, l.Body()/int64(l.code.Symbols()))
+			cell := (l.laneRange(lane, at/symbol, at/symbol+1).From + at%symbol) / merkle.CellSize
+			if cell != last && !yield(cell) {
+				return
+			}
+			last = cell
+		}
+	}
+}
+
 // Prove answers a challenge to the slot at the given offset in its group. It
 // returns [ErrDamaged] rather than a proof that would fail, so that an honest
 // host admits a loss instead of being caught at one.
 func (s *Stored) Prove(seed Seed, offset int64) ([]byte, error) {
-	proof, err := s.prove(challenge{s.Entry.Root, seed, offset, s.Index})
+	return s.proveChecked(challenge{root: s.Entry.Root, seed: seed, offset: offset, index: s.Index})
+}
+
+// ProveForHandover is [Stored.Prove], but under the lane code it proves a cell in every lane. Each lane
+// also lies on one other host, so two cells would show only that two of those hosts have theirs.
+func (s *Stored) ProveForHandover(seed Seed, offset int64) ([]byte, error) {
+	return s.proveChecked(challenge{s.Entry.Root, seed, offset, s.Index, true})
+}
+
+func (s *Stored) proveChecked(c challenge) ([]byte, error) {
+	proof, err := s.prove(c)
 	if err != nil {
 		return nil, damage(err)
 	}
-	if Check(s.Entry, s.Index, seed, offset, proof) != nil {
+	if c.check(s.Entry, proof) != nil {
 		return nil, fmt.Errorf("challenged cells: %w", ErrDamaged)
 	}
 	return proof, nil
@@ -113,13 +145,22 @@ func (s *Stored) prove(c challenge) (_ []byte, err error) {
 // at the given offset in its group, to the challenge with that seed. It is the
 // keeper's main work, and allocates nothing.
 func Check(e Entry, index int, seed Seed, offset int64, proof []byte) error {
+	return challenge{root: e.Root, seed: seed, offset: offset, index: index}.check(e, proof)
+}
+
+// CheckForHandover is [Check] for what [Stored.ProveForHandover] returns.
+func CheckForHandover(e Entry, index int, seed Seed, offset int64, proof []byte) error {
+	return challenge{e.Root, seed, offset, index, true}.check(e, proof)
+}
+
+func (c challenge) check(e Entry, proof []byte) error {
 	if err := e.Validate(); err != nil {
 		return err
 	}
-	if err := e.checkIndex(index); err != nil {
+	if err := e.checkIndex(c.index); err != nil {
 		return err
 	}
-	if !(challenge{e.Root, seed, offset, index}).answeredBy(e, proof) {
+	if !c.answeredBy(e, proof) {
 		return ErrBadProof
 	}
 	return nil

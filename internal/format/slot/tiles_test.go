@@ -141,3 +141,24 @@ func TestRotInOneLaneCostsOnlyTheStripesOfItsLeaf(t *testing.T) {
 		t.Errorf("%d blocks are lost, or a share of another lane", lost)
 	}
 }
+
+func TestAHandoverDrawsACellInEveryLane(t *testing.T) {
+	for _, size := range []int{0, 1, 70_000, 20*erasure.StripeSize + 1} {
+		f := encode(laned(8, 24, 16), randomBytes(size))
+		s := must(Open(f.shelve(t, 9), shelfStart))
+		for seed := range byte(20) {
+			proof := must(s.ProveForHandover(Seed{seed}, Align))
+			if err := CheckForHandover(f.Entry, 9, Seed{seed}, Align, proof); err != nil {
+				t.Fatalf("%d bytes: %v", size, err)
+			} else if size == 0 {
+				continue
+			}
+			cells := slices.Collect(challenge{f.Root, Seed{seed}, Align, 9, true}.bodyCells(f.Layout()))
+			for lane, at := range f.Layout().laneRanges(0, f.Layout().Stripes()) {
+				if !slices.ContainsFunc(cells, func(cell int64) bool { return cell*1024 < at.To && at.From < (cell+1)*1024 }) {
+					t.Errorf("%d bytes: none of the cells %v is in lane %d", size, cells, lane)
+				}
+			}
+		}
+	}
+}

@@ -95,6 +95,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 		gaps, err := cfg.Gatherer.Rebuild(ctx, gather.Job{
 			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []api.Source { return j.latest().Sources },
+			Permit:   func() *api.SignedPermit { return j.latest().Permit },
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
 			Made:     j.made.add,
 			Spoiled:  j.noteSpoiled,

@@ -29,13 +29,15 @@ type Kind[Request, Result any] struct {
 	// Run makes the probe from this keeper.
 	Run  func(context.Context, *node.Node, Request) Result
 	call rpc.Call[Request, Result]
+	// address, if not nil, returns the request as it is for one prober.
+	address func(*node.Node, identity.ID, Request) Request
 }
 
 var (
 	// Ping finds out which of some hosts answer.
-	Ping = Kind[api.PingProbeRequest, []bool]{ping, api.PingProbe}
+	Ping = Kind[api.PingProbeRequest, []bool]{ping, api.PingProbe, nil}
 	// Read finds out how a host serves one stripe to a reader and to a rebuilder.
-	Read = Kind[api.ReadProbeRequest, api.Finding]{read, api.ReadProbe}
+	Read = Kind[api.ReadProbeRequest, api.Finding]{read, api.ReadProbe, withPermit}
 )
 
 // A Report is what one prober says that it found.
@@ -48,6 +50,10 @@ type Report[Result any] struct {
 func (k Kind[Request, Result]) Ask(ctx context.Context, n *node.Node, probers []rpc.Peer, timeout time.Duration, req Request) []Report[Result] {
 	reports := make([]Report[Result], len(probers))
 	task.Each(len(probers), func(i int) {
+		req := req
+		if k.address != nil {
+			req = k.address(n, probers[i].ID, req)
+		}
 		if result, err := node.Ask(ctx, n, timeout, k.call, probers[i], req); err == nil {
 			reports[i] = Report[Result]{probers[i].ID, result}
 		}
@@ -94,5 +100,10 @@ func ReadByAnyPath(ctx context.Context, n *node.Node, req api.ReadProbeRequest) 
 func readOver(ctx context.Context, n *node.Node, dial rpc.Dial, req api.ReadProbeRequest) api.Finding {
 	client := rpc.NewClient(identity.NewAnyone(n.Self.Trust().Network()), rpc.ClientOptions{Dial: dial, Source: n.Source, Payer: n.PayerOf})
 	defer client.Close()
-	return gather.New(client, gather.Options{}).Probe(ctx, req)
+	return gather.New(client, gather.Options{}).Probe(ctx, withPermit(n, client.Self().ID(), req))
+}
+
+func withPermit(n *node.Node, prober identity.ID, req api.ReadProbeRequest) api.ReadProbeRequest {
+	req.Permit = n.Permit(prober, req.Group, req.Place.Entry.Code)
+	return req
 }

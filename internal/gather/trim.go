@@ -1,0 +1,74 @@
+package gather
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// Under the lane code a reader asks its first k sources for blocks that are trimmed by 0 to k-1 symbols, and
+// so takes no more bytes than the stripe has. Spare sources send whole blocks, so any k pieces are enough.
+
+// minTrimmedFile is the size below which trimming saves less time on a link of 100 Mbit/s than its arithmetic takes.
+const minTrimmedFile = 16 << 10
+
+// maxTrim returns the most that a reader has a file's blocks trimmed by.
+func (f *file) maxTrim() int {
+	if f.Entry.Size < minTrimmedFile {
+		return 0
+	}
+	return f.Entry.Code.MaxTrim()
+}
+
+// nextTrim returns the trim for a race's next request. On a very fast link the processor is the limit, so there is none.
+func (c *race) nextTrim() int {
+	if nth := len(c.requests); c.plainRead() && nth <= c.rows[0].file.maxTrim() && c.inflow.rate() < fastRate {
+		return nth
+	}
+	return 0
+}
+
+// trimmed returns a block without some symbols' worth, in buf if that has the capacity.
+func trimmed(code erasure.Code, buf, block []byte, index, trim int) ([]byte, error) {
+	coder, err := erasure.For(code)
+	if err != nil || trim == 0 {
+		return block, err
+	}
+	buf = sized(buf, len(block)-trim*coder.ShareSize(len(block)))
+	return buf, coder.(erasure.Trimmer).Trim(buf, block, index)
+}
+
+// trimmedBlocks is [slot.Stored.Blocks] with a trim that the slot's code allows.
+func trimmedBlocks(stored *slot.Stored, from, to int64, trim int) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var piece []byte
+		for block, err := range stored.Blocks(from, to) {
+			if err == nil {
+				piece, err = trimmed(stored.Entry.Code, piece, block, stored.Index, trim)
+			}
+			if !yield(piece, err) {
+				return
+			}
+		}
+	}
+}
+
+// decodeRow is [slot.Layout.Decode] for a row of k blocks or more, which may be trimmed.
+func (r *run) decodeRow(buf []byte, w *row) (slot.Decoded, error) {
+	blocks := w.pieces
+	if w.file.maxTrim() > 0 {
+		room := stripeBuffers.Get().(*[]byte)
+		defer stripeBuffers.Put(room)
+		*room = sized(*room, r.code.MaxTrim()*w.blockLen())
+		var err error
+		if blocks, err = r.coder.(erasure.Trimmer).Untrim(*room, blocks); err != nil {
+			return slot.Decoded{}, err
+		}
+	}
+	return w.file.layout.Decode(buf, w.number, blocks)
+}
+
+// sized returns a buffer of n bytes: buf, if that is large enough.
+func sized(buf []byte, n int) []byte { return slices.Grow(buf[:0], n)[:n] }

@@ -1,0 +1,41 @@
+package host
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// permitExpiry holds the highest mark that the host had seen one to two deadlines ago.
+// An [api.Permit] with a lower one has expired. For a deadline after a start none has.
+type permitExpiry struct{ before atomic.Pointer[group.Mark] }
+
+func (h *Host) expirePermits(ctx context.Context) {
+	for {
+		mark := h.state.highestMark()
+		if !pause.For(ctx, time.Duration(h.deadline())) {
+			return
+		}
+		h.permits.before.Store(&mark)
+	}
+}
+
+// isPermitted reports whether a read comes with a permit that is good for it.
+func (h *Host) isPermitted(from rpc.Caller, req api.ReadRequest) bool {
+	if req.Permit == nil {
+		return false
+	}
+	permit, err := req.Permit.Open(h.cfg.Self.Trust())
+	return err == nil && permit.Holder == from.ID && permit.Group == req.Shelf.Group && !h.hasExpired(permit)
+}
+
+// hasExpired also goes by the mark that the host has now. That is lower if a stolen key gave the earlier one, and has been removed.
+func (h *Host) hasExpired(permit api.Permit) bool {
+	before := h.permits.before.Load()
+	return before != nil && permit.Mark.Compare(*before) < 0 && permit.Mark.Compare(h.state.highestMark()) < 0
+}
