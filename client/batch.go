@@ -60,7 +60,9 @@ func (s *store) storeInBatch(ctx context.Context) error {
 	}
 	if t := b.tried; t != nil {
 		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
-		s.copiesLeft = t.copiesLeft
+		if s.copiesLeft = t.copiesLeft; s.takeRecoding(t) {
+			return errRecode
+		}
 		if acked, ok := t.confirmed[file.entry]; ok {
 			s.confirmed[file.entry] = acked
 			if s.lastErr = s.readBack(ctx); s.lastErr == nil {
@@ -93,7 +95,7 @@ func (bs *batcher) join(keeper identity.ID, file *encodedFile) (_ *batch, first 
 	defer bs.mu.Unlock()
 	bs.stores++
 	size, b := file.slotSize(), bs.forming[keeper]
-	if first = b == nil || size > b.room; first {
+	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code; first {
 		b = bs.begin(keeper)
 	}
 	b.files, b.room = append(b.files, file), b.room-size

@@ -101,7 +101,7 @@ func (c *Client) putIfStoredWhole(ctx context.Context, r io.ReaderAt, size int64
 	}
 	var claimed []slot.Entry
 	for loc := range c.locationsOf(ctx, cid) {
-		if e := loc.Place.Entry; e.Kind == slot.File && e.Size == size && e.Code == network.Code {
+		if e := loc.Place.Entry; e.Kind == slot.File && e.Size == size && network.HasHadCode(e.Code) {
 			claimed = append(claimed, e)
 		}
 	}

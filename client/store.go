@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -33,6 +35,9 @@ type store struct {
 
 	confirmed   confirmedCopies
 	mayTakeTurn func() bool // a crowd has shared the uplink with it; nil once it has had its turn
+
+	recodings        map[slot.Entry]erasure.Code // that the latest reply to an offer has asked for
+	triedEarlierCode bool                        // see [api.OfferRequest]
 
 	avoided         []identity.ID // hosts that have failed this store
 	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
@@ -57,8 +62,16 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		return ContentID{}, err
 	}
 	s.timing = s.client.timing()
+	if only := s.options.onlyAs; only != nil {
+		network.Code = only[0].Code
+	}
+	return s.runUnderAnyCode(ctx, network.Code, r, size)
+}
+
+// runUnder is [store.run] under one code. It returns [errRecode] if a keeper asks for another.
+func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, size int64) (ContentID, error) {
 	entry := s.options.as
-	entry.Size, entry.Code = size, network.Code
+	entry.Size, entry.Code = size, code
 	if hosts := int(entry.Code.N); !isSmall(entry) && s.client.maxConns < hosts {
 		return ContentID{}, rpc.Errorf(Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.client.maxConns)
 	}
@@ -164,6 +177,8 @@ func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
 	switch {
 	case err != nil:
 		return policy.refused(err, time.Since(asked), len(s.avoided) > 0), err
+	case len(s.recodings) > 0:
+		return step{giveUp: true}, errRecode
 	case reply.MustWait():
 		return policy.waited(time.Since(asked)), rpc.Errorf(Busy, "another operator was still sending the same file")
 	}
@@ -218,6 +233,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
 	req.Following, req.Advance = s.options.following, s.advance()
+	req.TriedEarlierCode = s.triedEarlierCode
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
 	}
@@ -225,6 +241,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
 			s.heard = true
+			s.noteRecodings(reply)
 			s.client.offered.Store(time.Now().UnixNano())
 			return keeper, reply, err
 		}

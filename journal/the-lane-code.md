@@ -18,7 +18,17 @@ stored symbol lies in two slots. So a rebuild copies one *lane* from each of 16 
 - **Stand-ins.** The seven other slots of the lost one's class can work out a share, but must read all their lanes for it. They are asked when a helper is gone, or seems three or four times as slow.
 - **The patch.** With fewer than 16 helpers, each missing share takes one more symbol from each of any 8: a top coefficient of its row. That depends neither on the target nor on who else helps, so any helper
   can replace a late one. One missing helper costs 1.44 bytes a byte, and eight cost 4.5, where whole blocks cost 8.
+- **Readers take trimmed blocks.** Eight whole blocks are 28% longer than their stripe. So the first eight hosts are asked for the highest 16, 15, … 9 coefficients of their rows, which is just the stripe's length,
+  and spare hosts for whole blocks. Any eight such pieces decode (`erasure/lanes_trim.go`). To ask for chosen lanes would spare the hosts some arithmetic, but the choice depends on who else answers, so one spare could
+  not replace one late host. Files under 16 KiB, and readers faster than 400 Mbit/s, are not trimmed.
+- **Single lanes need a permit.** A share is a part of the target's own slot, so a host could keep nothing and ask its twins ([B52](bugs/b52-host-that-keeps-nothing.md)). A keeper signs a permit for one key and one group, with
+  each rebuild order and each probe. It lapses once the helper has known of a later moment of the catalog for one to two deadlines. The order's label would not do: a host keeps that for good, and a prober must not get one.
+- **A handover draws a cell in every lane,** since two cells would show only that two twins have theirs.
 - **Wrong blocks are located** by the syndromes of those coefficients, and by the symbol that each two rows share (`erasure/lanes_locate.go`).
+
+## Changing a network's code
+`holdfast code` signs a set with the new code, and keepers go by the set, so nothing restarts. A file has another root under each code. So a keeper that has a whole copy under an earlier code
+answers an offer by naming that code, and the client encodes the file again and offers that root (`intake/recode.go`). A false copy costs it one encoding. The forecast counts each group under its own code.
 
 ## Measured
 Forty hosts as processes in a network namespace of their own, with no readers and no limit on links. Some were killed at once. The figures are for each byte of the lost slots' bodies, until `status`
@@ -32,6 +42,7 @@ counted none lost, less what as long a calm spell took. *Wire* is the bytes on l
 | 600 of 64 KiB to 1 MiB; 2 | 1.97, 18.3 | 1.21, 6.4 |
 
 A host holds 28% more under the lane code, so for the same files the first row is 31% fewer bytes. `holdfast plan --code lanes` admits 2.1 PB. A helper checks whole leaves of 16 KiB, which is why small files read more.
+What is read depends on how many helpers stand in: the first row gave 1.7, 1.8 and 5.7 in three runs, with 1.09, 1.11 and 1.16 on the wire. The last was on a busier machine.
 
 The arithmetic, in MB/s of file on one core of a busy machine (`go test ./internal/format/erasure -bench .`):
 

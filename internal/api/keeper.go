@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -112,6 +113,8 @@ type OfferRequest struct {
 	Alone bool `cbor:"6,keyasint,omitempty"`
 	// Advance comes with a new version of a name. Without it a version is taken only as a further copy.
 	Advance *Advance `cbor:"60,keyasint,omitempty"`
+	// TriedEarlierCode means that the client has found no copy under the earlier code that it was told to try.
+	TriedEarlierCode bool `cbor:"30,keyasint,omitempty"`
 }
 
 // MaxBatch is the most files in an offer, and so on a ticket.
@@ -127,6 +130,8 @@ const (
 	Stored
 	// Ticketed means that it is on the reply's ticket.
 	Ticketed
+	// Recode means that it must be offered under another code: the next of the reply's.
+	Recode
 )
 
 // OfferReply answers for each file of an offer, or refers the offer to another keeper.
@@ -136,6 +141,9 @@ type OfferReply struct {
 	Copies []Copy `cbor:"2,keyasint,omitempty"`
 	// Keeper is whom to ask instead, if the offer allowed a referral.
 	Keeper *rpc.Peer `cbor:"4,keyasint,omitempty"`
+	// Codes has one for each file whose outcome is [Recode], and Set then shows that they are the network's.
+	Codes []erasure.Code     `cbor:"30,keyasint,omitempty"`
+	Set   identity.SignedSet `cbor:"31,keyasint,omitempty"`
 
 	Ticket identity.Signed[Ticket] `cbor:"5,keyasint"`
 	ID     TicketID                `cbor:"6,keyasint"`

@@ -46,9 +46,8 @@ type Settings struct {
 // DefaultSettings are those of the chain's network.
 //
 // The code "lanes" moves 28% fewer bytes to repair the same files, and its helpers read far less from their
-// disks. It is not the default yet: it takes 28% more disk, readers fetch 28% more, and a host can
-// pass its proofs cheaply with lanes that it asks of others. Choose it where repair traffic limits what
-// the network can hold, and the hosts are invited. journal/the-lane-code.md has the figures and what is left to do.
+// disks. It is not the default yet: it takes 28% more disk, and its reads take more seeks, which no hard
+// disk has been tried with. Choose it where repair traffic limits what the network can hold. See journal/the-lane-code.md.
 var DefaultSettings = Settings{Code: "msr", K: 8, N: 24, Deadline: unit.Duration(settings.DefaultDeadline)}
 
 // minDeadline makes a heartbeat 8 ms, which is as fast as a busy machine can
@@ -77,6 +76,15 @@ func (s Settings) Network() (settings.Network, error) {
 	return settings.Network{
 		Code: code, Deadline: settings.Deadline(s.Deadline), Period: time.Duration(s.Period), ShelfSize: int64(s.ShelfSize),
 	}, nil
+}
+
+// WithCode returns s with another code. It names the helpers only if they are not the usual number.
+func (s Settings) WithCode(code erasure.Code) Settings {
+	s.Code, s.K, s.N, s.Helpers = code.Kind.String(), code.K, code.N, 0
+	if usual, _ := erasure.UsualCode(code.Kind, code.K, code.N); usual != code {
+		s.Helpers = code.D
+	}
+	return s
 }
 
 // Pinned returns s with its helpers named, as it is to be saved. A later program

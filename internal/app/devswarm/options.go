@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
@@ -36,6 +37,12 @@ func optionsFile(dir string) string { return filepath.Join(dir, "dev.toml") }
 func LoadOptions(dir string) (o Options, err error) {
 	if err = config.Load(optionsFile(dir), &o); errors.Is(err, fs.ErrNotExist) {
 		return DefaultOptions, nil
+	}
+	if network, err := admin.Open(networkDir(dir)); err == nil { // `holdfast code` may have changed its code since.
+		code, _ := network.Codes()
+		if saved, _ := o.Settings.Network(); saved.Code != code {
+			o.Settings = o.Settings.WithCode(code)
+		}
 	}
 	return o, err
 }

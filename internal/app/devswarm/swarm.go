@@ -102,16 +102,16 @@ func Run(ctx context.Context, dir string, o Options, log *slog.Logger, ready fun
 
 // prepare brings the folder in line with the options.
 func (s *swarm) prepare() (err error) {
-	if admin.Exists(s.networkDir()) {
-		unlock, err := config.Lock(s.networkDir())
+	if admin.Exists(networkDir(s.dir)) {
+		unlock, err := config.Lock(networkDir(s.dir))
 		if err != nil {
 			return err
 		}
 		defer unlock()
-		if s.network, err = admin.Open(s.networkDir()); err != nil {
+		if s.network, err = admin.Open(networkDir(s.dir)); err != nil {
 			return err
 		} else if s.networkID() != s.Network {
-			return rpc.Errorf(rpc.Usage, "%s holds a network that `holdfast dev` did not make, and would be rewritten: choose another --dir", s.networkDir())
+			return rpc.Errorf(rpc.Usage, "%s holds a network that `holdfast dev` did not make, and would be rewritten: choose another --dir", networkDir(s.dir))
 		}
 	}
 	if err := os.Remove(s.listingFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -154,7 +154,7 @@ func (s *swarm) foundNetwork() (err error) {
 	if s.Open {
 		initNetwork = admin.InitOpen
 	}
-	s.network, err = initNetwork(s.networkDir(), s.Settings, addrs, 0)
+	s.network, err = initNetwork(networkDir(s.dir), s.Settings, addrs, 0)
 	s.founded = true
 	return err
 }
@@ -200,7 +200,7 @@ func (s *swarm) describeNodes() {
 
 func (s *swarm) publish() (Listing, error) {
 	url := "http://" + s.gateway.Addr.String()
-	listing := Listing{Config: s.network.OperatorConfig(), Admin: s.networkDir(), Gateway: url, Dashboard: url, Nodes: s.nodes()}
+	listing := Listing{Config: s.network.OperatorConfig(), Admin: networkDir(s.dir), Gateway: url, Dashboard: url, Nodes: s.nodes()}
 	text, err := json.MarshalIndent(listing, "", "  ")
 	if err != nil {
 		return Listing{}, err
@@ -209,5 +209,5 @@ func (s *swarm) publish() (Listing, error) {
 }
 
 func (s *swarm) networkID() string   { return s.network.Invitation().Network.ID().String() }
-func (s *swarm) networkDir() string  { return filepath.Join(s.dir, "network") }
+func networkDir(dir string) string   { return filepath.Join(dir, "network") }
 func (s *swarm) listingFile() string { return filepath.Join(s.dir, "swarm.json") }

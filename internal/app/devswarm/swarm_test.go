@@ -16,14 +16,14 @@ func TestDevRefusesANetworkThatItDidNotMake(t *testing.T) {
 		if s.Hosts = 1; ranBefore {
 			if err := s.prepare(); err != nil {
 				t.Fatal(err)
-			} else if err := os.RemoveAll(s.networkDir()); err != nil {
+			} else if err := os.RemoveAll(networkDir(s.dir)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if _, err := admin.Init(s.networkDir(), config.DefaultSettings, []string{"a.invalid"}, 0); err != nil {
+		if _, err := admin.Init(networkDir(s.dir), config.DefaultSettings, []string{"a.invalid"}, 0); err != nil {
 			t.Fatal(err)
 		}
-		record := filepath.Join(s.networkDir(), "network.toml")
+		record := filepath.Join(networkDir(s.dir), "network.toml")
 		before, _ := os.ReadFile(record)
 		s = &swarm{Options: s.Options, dir: s.dir}
 		s.Settings.N--

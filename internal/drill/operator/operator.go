@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -82,6 +83,9 @@ func (o *Operators) Deadline() time.Duration { return time.Duration(o.settings.D
 
 // Endpoint returns a client that has been open since the start.
 func (o *Operators) Endpoint() Endpoint { return o.veteran }
+
+// UseCode tells the operators that the network's code has changed. No store may be under way.
+func (o *Operators) UseCode(code erasure.Code) { o.settings.Code = code }
 
 // WithTimeout returns a context for one request. It lasts three graces: time to
 // wait out a silent host or a change of keeper, and to try again.

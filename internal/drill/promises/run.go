@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
 // Options describe one run.
@@ -37,6 +38,9 @@ type Options struct {
 	OwnMounts bool           // the process has a mount namespace of its own
 	Record    *record.Writer
 	Log       *slog.Logger
+
+	// NextCode, unless zero, replaces the swarm's code before the load begins. It must have the same k and n.
+	NextCode erasure.Code
 }
 
 // run is a swarm under test, and all that faults need to get at it.
@@ -152,6 +156,11 @@ func (r *run) steps() []Step {
 
 // play runs the load and the plan together.
 func (r *run) play(ctx context.Context) error {
+	if r.NextCode != (erasure.Code{}) {
+		if err := r.changeCode(ctx); err != nil {
+			return err
+		}
+	}
 	work, ctx := errgroup.WithContext(ctx)
 	var oneWide sync.Mutex
 	var striking sync.WaitGroup

@@ -32,6 +32,8 @@ type Simulation struct {
 	Steps           []Step
 
 	faults []Kind // from which the steps are drawn
+
+	NextCode erasure.Code `json:",omitzero"` // as in [Options]
 }
 
 // Draw returns a seed's plan. If kinds of fault are named, they replace those that
@@ -43,6 +45,7 @@ func Draw(seed uint64, named ...Kind) Simulation {
 	if seed%weekEvery != 0 { // A week's swarm has no seat for a guest.
 		s.Shape.Invitations, s.Shape.GuestEvery = drawInvitations(randFor(seed, "invitations"))
 		s.Shape.Settings.Code = drawLanes(randFor(seed, "lanes"), s.Shape.Settings.Code)
+		s.NextCode = drawNextCode(randFor(seed, "next code"), s.Shape.Settings.Code)
 	}
 	for _, kind := range Kinds {
 		if kind.added && !kind.undrawn && seed%weekEvery != 0 && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
@@ -161,7 +164,22 @@ func drawLanes(rng *rand.Rand, drawn erasure.Code) erasure.Code {
 	if rng.IntN(4) > 0 {
 		return drawn
 	}
-	code, err := erasure.UsualCode(erasure.Lanes, drawn.K, drawn.N)
+	return ofKind(erasure.Lanes, drawn)
+}
+
+// drawNextCode has a sixth of the seeds change their code, to the lane code or from it.
+func drawNextCode(rng *rand.Rand, first erasure.Code) erasure.Code {
+	if rng.IntN(6) > 0 {
+		return erasure.Code{}
+	} else if first.Kind == erasure.Lanes {
+		return ofKind(erasure.Regenerating, first)
+	}
+	return ofKind(erasure.Lanes, first)
+}
+
+// ofKind returns the usual code of some kind that has another's k and n.
+func ofKind(kind erasure.Kind, like erasure.Code) erasure.Code {
+	code, err := erasure.UsualCode(kind, like.K, like.N)
 	if err != nil {
 		panic(err)
 	}
@@ -191,7 +209,7 @@ func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, tra
 	}
 	defer bed.swarm.Close()
 	err = drill(ctx, bed, Options{
-		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least,
+		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least, NextCode: s.NextCode,
 		Steps:  append([]Step{}, s.Steps...), // Not nil, even if there are none.
 		Record: out, Log: bed.swarm.Log().With("node", "drill"),
 	})

@@ -40,6 +40,11 @@ func (s Set) LeastK() int {
 	return k
 }
 
+// HasHadCode reports whether a code is the set's, or an earlier one's.
+func (s Set) HasHadCode(code erasure.Code) bool {
+	return code == s.Code || slices.Contains(s.EarlierCodes, code)
+}
+
 // Purpose implements [Statement].
 func (Set) Purpose() string { return "holdfast set v1" }
 

@@ -31,6 +31,8 @@ type job struct {
 	bytes  atomic.Int64 // as in api.Progress
 	made   *blockSums
 
+	permit atomic.Pointer[api.SignedPermit] // of the latest order. A request may want it after the job has ended
+
 	done chan struct{} // closed once the rest of these are set
 	gaps gather.Gaps
 	err  error
@@ -48,6 +50,7 @@ func startJob(cfg Config, o *order) *job {
 		shelf: o.shelf, code: o.code, span: spanOf(o.places), extra: o.Extra, cancel: cancel, done: make(chan struct{}),
 		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{}, made: newBlockSums(o.places),
 	}
+	j.permit.Store(o.Permit)
 	j.memory = min(j.traffic(j.span), gather.MaxMemory)
 	go func() {
 		defer close(j.done)
@@ -95,7 +98,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 		gaps, err := cfg.Gatherer.Rebuild(ctx, gather.Job{
 			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []api.Source { return j.latest().Sources },
-			Permit:   func() *api.SignedPermit { return j.latest().Permit },
+			Permit:   j.permit.Load,
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
 			Made:     j.made.add,
 			Spoiled:  j.noteSpoiled,
@@ -167,6 +170,7 @@ func (j *job) amend(o *order) bool {
 		return false
 	}
 	j.order, j.label, j.polledAt = o, o.Label, time.Now()
+	j.permit.Store(o.Permit)
 	return true
 }
 

@@ -15,7 +15,7 @@ func (s *Service) Admit(v *view.View, span int64) error {
 	if s.load.Behind(v.ProofLag) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: LagWarning(v.ProofLag)}
 	}
-	network := s.Settings
+	network := s.CurrentSettings()
 	if after := v.Holdings.With(network.Code, span); !forecast.Admits(network, after) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
 			forecast.HealTime(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
@@ -48,7 +48,7 @@ func (s *Service) admitTicket(v *view.View, t *ticket) error {
 		}
 	}
 	// The view may lack the latest commits. A store is committed before it leaves the table, so one of the two shows it.
-	network, held, keepers := s.Settings, v.Holdings, float64(max(1, len(v.Working)))
+	network, held, keepers := s.CurrentSettings(), v.Holdings, float64(max(1, len(v.Working)))
 	held.Stored = s.Catalog.Totals().Stored
 	if !forecast.Admits(network, own.onTopOf(held, network.Code, keepers/operatorShare)) ||
 		!forecast.HealsWithin(forecast.UnderWayShare, network, all.onTopOf(held, network.Code, keepers)) {

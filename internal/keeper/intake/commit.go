@@ -131,7 +131,7 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 	}
 
 	var chosenBy *identity.ID
-	w, host := constraints{room: t.places.Span()}, s.View().Host(rec.Seats[req.Index].Host)
+	w, host := constraints{code: rec.Code, room: t.places.Span()}, s.View().Host(rec.Seats[req.Index].Host)
 	if s.gradeOf(host, w) == goodHost && !s.checkHost(ctx, g, rec, req.Index) {
 		if !req.Insist {
 			return rpc.Peer{}, api.ErrHostSound

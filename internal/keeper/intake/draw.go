@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -111,6 +112,7 @@ const (
 
 // constraints are what a store asks of its hosts.
 type constraints struct {
+	code  erasure.Code
 	room  int64
 	avoid []identity.ID
 	// insist means that the operator would rather have a copy that nobody else
@@ -123,7 +125,7 @@ type constraints struct {
 func (w constraints) avoids(h *view.Host) bool { return slices.Contains(w.avoid, h.Record.Peer.ID) }
 
 // withoutAvoid returns the constraints without what rests on the operator's word.
-func (w constraints) withoutAvoid() constraints { return constraints{room: w.room} }
+func (w constraints) withoutAvoid() constraints { return constraints{code: w.code, room: w.room} }
 
 // gradeOf returns how well a host meets some constraints.
 func (s *Service) gradeOf(h *view.Host, w constraints) grade {
@@ -159,7 +161,7 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 		}
 		return nil
 	}
-	code := s.Settings.Code
+	code := w.code
 	for worst := range failingHost {
 		if hosts := fill(worst, v.Limits.StrictFirst(code)...); hosts != nil {
 			return hosts, worst
@@ -181,12 +183,12 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 
 // draw is [Service.choose] for a whole group.
 func (s *Service) draw(v *view.View, key placement.Key, w constraints) ([]placement.Host, grade) {
-	return s.choose(v, key, w, nil, s.Settings.Code.N, nil)
+	return s.choose(v, key, w, nil, w.code.N, nil)
 }
 
 // EnoughHosts reports whether a group could be opened now.
 func (s *Service) EnoughHosts(v *view.View) bool {
-	_, worst := s.draw(v, placement.Key{}, constraints{room: slot.Align})
+	_, worst := s.draw(v, placement.Key{}, constraints{code: s.Code(), room: slot.Align})
 	return worst != unusableHost
 }
 

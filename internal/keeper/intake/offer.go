@@ -45,6 +45,7 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 			return api.OfferReply{}, err
 		}
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
+		s.askToRecode(from.ID, req, files, &reply)
 		t, otherSender, err := s.claim(v, from, files, req.Following)
 		if t != nil {
 			err = s.issue(ctx, t, req, &reply)
@@ -77,8 +78,8 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 			return rpc.Errorf(rpc.Usage, "%v", err)
 		} else if err := s.checkKind(entry); err != nil {
 			return err
-		} else if code := s.Settings.Code; entry.Code != code {
-			return rpc.Errorf(rpc.Conflict, "this network stores files as %v; encode the file again", code)
+		} else if set := s.Self.Trust().Set(); !set.HasHadCode(entry.Code) {
+			return rpc.Errorf(rpc.Conflict, "this network stores files as %v; encode the file again", set.Code)
 		}
 	}
 	if v.Session == 0 || !slices.Contains(v.Working, s.ID()) {
@@ -118,7 +119,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 	defer d.mu.Unlock()
 	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease())}
 	for _, f := range files {
-		if f.outcome == api.Stored || !s.mayShare(v, t, f.entry) {
+		if f.outcome != api.OfferAgain || !s.mayShare(v, t, f.entry) {
 			continue
 		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
 			err = full // Hosts would keep the slots of every try.

@@ -34,8 +34,8 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 	// An operator that hangs up must not make the hosts seem to fail.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())
 	defer cancel()
-	code, v := s.Settings.Code, s.View()
-	w := constraints{room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
+	code, v := t.places[0].Entry.Code, s.View()
+	w := constraints{code: code, room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
 	if v.Pool.HasEnough(code) { // else that is the better thing to say
 		if err := s.admitTicket(v, t); err != nil {
 			return nil, err
@@ -152,7 +152,7 @@ func (s *Service) ShelfSize(v *view.View) int64 {
 	if size := s.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	return placement.ShelfSize(v.HeldByEach(), v.Link, s.Settings.Code.RepairCost(), s.Deadline.Move())
+	return placement.ShelfSize(v.HeldByEach(), v.Link, s.Code().RepairCost(), s.Deadline.Move())
 }
 
 // placeInOpenGroup places t in the best open group whose hosts are no worse than given, if
@@ -185,7 +185,7 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 		return nil
 	}
 	rec, ok := s.Catalog.Group(g.id)
-	if !ok || rec.Stage != group.Open || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
+	if !ok || rec.Stage != group.Open || rec.Code != w.code || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
 		rec.ChosenBy != nil && !w.insist || s.worstSeat(v, rec, w) > worst || v.HasStandIn(rec) {
 		return nil
 	}
@@ -199,7 +199,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if hosts == nil {
 		return nil, s.TooFewHosts(v, w.room)
 	}
-	rec := &group.Record{ID: g.id, Code: s.Settings.Code, Owner: g.session, Checked: true}
+	rec := &group.Record{ID: g.id, Code: w.code, Owner: g.session, Checked: true}
 	for _, h := range hosts {
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
 	}
@@ -231,7 +231,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 // draw, and has their shelves made. chosenBy is the operator on whose word alone
 // that is done, if any.
 func (s *Service) replaceHosts(ctx context.Context, g *openGroup, w constraints, seats []int, chosenBy *identity.ID) (*group.Record, error) {
-	for ctx.Err() == nil && len(g.refused)+len(seats) <= refusalsPerSeat*s.Settings.Code.N {
+	for ctx.Err() == nil && len(g.refused)+len(seats) <= refusalsPerSeat*w.code.N {
 		rec, err := s.Catalog.UpdateGroup(ctx, g.id, func(rec *group.Record) error {
 			rec.ChosenBy = cmp.Or(rec.ChosenBy, chosenBy)
 			return s.drawReplacements(rec, g, w, seats)

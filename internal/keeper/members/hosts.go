@@ -157,9 +157,9 @@ func (s *Service) Count(v *view.View) {
 	v.Recount(now.Real)
 	// Newcomers come of age without any record changing.
 	changed := s.shareOut(v)
-	v.Guarded = v.HasOlderHolders(s.Settings.Code.K)
+	v.Guarded = v.HasOlderHolders(s.Code().K)
 	if changed || v.Guarded != last.Guarded || v.SetNumber != last.SetNumber || now.Real-v.Limited > s.Deadline.Grace() {
-		v.Limits, v.Limited = v.Tightest(s.Settings.Code), now.Real
+		v.Limits, v.Limited = v.Tightest(s.Code()), now.Real
 		if v.Limits.PerMachine != last.Limits.PerMachine {
 			v.Shaped = now.Real
 		}
@@ -172,16 +172,16 @@ func (s *Service) Count(v *view.View) {
 		s.Catalog.SetProved(time.Now().Add(through - now.Real))
 	}
 	s.countUnfilled(v)
-	v.Room = v.MeasureRoom(s.Settings.Code)
+	v.Room = v.MeasureRoom(s.Code())
 	v.Room.Largest = s.Catalog.LargestShelf()
 	v.Weigh()
 	v.Reach = reachInSwarm(v)
-	if v.Heard = v.HeardSince(s.Settings.Code.K); blind {
+	if v.Heard = v.HeardSince(s.Code().K); blind {
 		v.Heard = time.Time{}
 	}
 	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
 	v.TimeRival(s.Deadline, s.generation.Restoring())
-	v.Capacity = v.Measure(s.Settings.Code)
+	v.Capacity = v.Measure(s.Code())
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
 	v.Refilling = v.Session != 0 && s.refill.Update(s.Catalog.Totals(), now.Real, s.Settings)

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -21,6 +23,17 @@ func (c *Config) CheckSet() error {
 		return fmt.Errorf("this keeper's members are not those of the network's set %d: copy its keeper.toml from the network's folder again, and restart it", set.Number)
 	}
 	return nil
+}
+
+// Code returns the code for new files. The newest set decides it, whatever the keeper's settings say, so it can
+// change between two calls. Each group has a code of its own.
+func (n *Node) Code() erasure.Code { return n.Self.Trust().Set().Code }
+
+// CurrentSettings returns the keeper's settings, with [Node.Code] for their code.
+func (n *Node) CurrentSettings() settings.Network {
+	current := n.Settings
+	current.Code = n.Code()
+	return current
 }
 
 // isCurrent reports whether hosts have lately taken this keeper's pings, and shown no set that

@@ -60,7 +60,7 @@ func (s *Service) Run(ctx context.Context) {
 // plan returns the needs of this keeper's groups, the most urgent first.
 func (s *Service) plan(v *view.View) []seats.Need {
 	needs, backlog := s.ownNeeds(v)
-	early := planner.Early(s.Deadline, planner.Floor(s.Settings.Code, backlog, v.Capacity.Links))
+	early := planner.Early(s.Deadline, planner.Floor(s.Code(), backlog, v.Capacity.Links))
 	if early {
 		s.load.NoteStorm()
 	}

@@ -53,7 +53,7 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 	m := &s.misplaced
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v, s.Settings.Code)) {
+	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v, s.Code())) {
 		if wrong := m.rules.check(v, rec); wrong != (misplacement{rec: rec}) {
 			m.found[rec.ID] = wrong
 		} else {

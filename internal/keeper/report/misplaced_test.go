@@ -123,7 +123,7 @@ func TestAReportChecksOnlyTheGroupsThatHaveChanged(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newShiftingSwarm(t)
 		want := func(when string, groups int) {
-			if got := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view(), s.Settings.Code))); got != groups {
+			if got := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view(), s.Code()))); got != groups {
 				t.Errorf("%s, %d groups are checked, want %d", when, got, groups)
 			}
 		}

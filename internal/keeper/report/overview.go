@@ -116,13 +116,13 @@ func (s *Service) renewOverview() (made <-chan struct{}) {
 }
 
 func (s *Service) makeOverview(v *view.View, now time.Time) api.SwarmOverview {
-	o := api.SwarmOverview{Report: s.reportOn(v), Settings: s.Settings, Keepers: s.keeperReports(v)}
+	o := api.SwarmOverview{Report: s.reportOn(v), Settings: s.CurrentSettings(), Keepers: s.keeperReports(v)}
 	r, totals := &o.Report, s.Catalog.Totals()
 	r.Hosts, r.Complete, r.Files, r.Bytes, r.Groups = nil, v.Phase == view.Complete && v.Session != 0, totals.Files, totals.Bytes, totals.Groups
 
 	backlog := overview.CountFiles(v, now, s.Catalog.Groups(), s.ContentsOf, &o)
 	o.Now.Lost, o.Now.Oldest = max(o.Now.Lost, r.SlotsLost), max(o.Now.Oldest, time.Duration(r.OldestLoss*float64(time.Second)))
-	o.Now.Floor = planner.Floor(s.Settings.Code, backlog, v.Capacity.Links)
+	o.Now.Floor = planner.Floor(s.Code(), backlog, v.Capacity.Links)
 	overview.CountHosts(v, s.hasDeparted, &o)
 	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), s.overviews.meter.Rate(now, s.proofTotals(v), s.sampleEvery())
 	o.History = s.overviews.history.Record(o.Now, s.sampleEvery())

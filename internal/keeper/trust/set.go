@@ -47,8 +47,8 @@ func openSetStore(cfg node.Config) (*setStore, error) {
 	switch set := trust.Set(); {
 	case set.Number == 0:
 		return nil, errors.New("a keeper needs the network's signed set")
-	case set.Code != cfg.Settings.Code || set.Deadline != cfg.Settings.Deadline:
-		return nil, fmt.Errorf("this keeper's code or deadline is not that of the network's set %d: copy its keeper.toml from the network's folder again", set.Number)
+	case set.Deadline != cfg.Settings.Deadline:
+		return nil, fmt.Errorf("this keeper's deadline is not that of the network's set %d: copy its keeper.toml from the network's folder again", set.Number)
 	}
 	return s, cfg.CheckSet()
 }
