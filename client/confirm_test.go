@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -67,7 +68,13 @@ var falseAcknowledgements = map[string]func(*swarm, *rpctest.Node){
 		})
 	},
 	"it gives an outcome of a later version": func(s *swarm, keeper *rpctest.Node) {
-		s.editOffers(keeper, func(reply *api.OfferReply) { reply.Outcomes = []api.Outcome{api.Ticketed + 1, api.Stored} })
+		s.editOffers(keeper, func(reply *api.OfferReply) { reply.Outcomes = []api.Outcome{api.Recode + 1, api.Stored} })
+	},
+	"it asks for a code that the network never had": func(s *swarm, keeper *rpctest.Node) {
+		weak, _ := erasure.NewCode(erasure.ReedSolomon, 1, 2)
+		s.editOffers(keeper, func(reply *api.OfferReply) {
+			reply.Outcomes, reply.Codes = []api.Outcome{api.Recode}, []erasure.Code{weak}
+		})
 	},
 	"it says already stored, and names no host": func(s *swarm, keeper *rpctest.Node) {
 		s.editOffers(keeper, func(reply *api.OfferReply) { *reply = api.OfferReply{Outcomes: []api.Outcome{api.Stored}} })

@@ -239,9 +239,11 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	}
 	err = rpc.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.keepersInOrder() {
-		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
+		if keeper, reply, err = s.offerTo(ctx, keeper, req); err == nil {
+			err = s.noteRecodings(keeper, reply)
+		}
+		if CodeOf(err) != Unavailable {
 			s.heard = true
-			s.noteRecodings(reply)
 			s.client.offered.Store(time.Now().UnixNano())
 			return keeper, reply, err
 		}

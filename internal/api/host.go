@@ -267,8 +267,6 @@ type Challenge struct {
 	Strict bool `cbor:"6,keyasint,omitempty"`
 	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. Only a keeper is given that.
 	Fingerprint slot.Seed `cbor:"7,keyasint,omitzero"`
-	// ForHandover asks for [slot.Stored.ProveForHandover]. A successor sets it for itself.
-	ForHandover bool `cbor:"-"`
 }
 
 // MaxChallenge is the most slots in a challenge.

@@ -21,7 +21,7 @@ type Reply struct {
 	// Failed is told of each slot that could not be served in full, and why.
 	Failed func(offset int64, err error)
 	Load   api.Load
-	// Permitted means that the request has a good [api.Permit].
+	// Permitted means that the request has a good [api.SharePermit].
 	Permitted bool
 
 	w       io.Writer

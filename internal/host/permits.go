@@ -12,7 +12,7 @@ import (
 )
 
 // permitExpiry holds the highest mark that the host had seen one to two deadlines ago.
-// An [api.Permit] with a lower one has expired. For a deadline after a start none has.
+// An [api.SharePermit] with a lower one has expired. For a deadline after a start none has.
 type permitExpiry struct{ before atomic.Pointer[group.Mark] }
 
 func (h *Host) expirePermits(ctx context.Context) {
@@ -35,7 +35,7 @@ func (h *Host) isPermitted(from rpc.Caller, req api.ReadRequest) bool {
 }
 
 // hasExpired also goes by the mark that the host has now. That is lower if a stolen key gave the earlier one, and has been removed.
-func (h *Host) hasExpired(permit api.Permit) bool {
+func (h *Host) hasExpired(permit api.SharePermit) bool {
 	before := h.permits.before.Load()
 	return before != nil && permit.Mark.Compare(*before) < 0 && permit.Mark.Compare(h.state.highestMark()) < 0
 }

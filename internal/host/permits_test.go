@@ -32,7 +32,7 @@ func TestASingleLaneGoesOnlyToTheHolderOfAFreshPermit(t *testing.T) {
 			defer reply.Close()
 			return len(must(io.ReadAll(reply))) > 1000
 		}
-		twin, good := (s.ID.Index+2)%4, api.Permit{Mark: s.Label(1).Mark, Group: s.ID.Group, Holder: reader.ID()}
+		twin, good := (s.ID.Index+2)%4, api.SharePermit{Mark: s.Label(1).Mark, Group: s.ID.Group, Holder: reader.ID()}
 		signed := new(identity.Sign(r.keeper, good))
 		if !served(twin, signed) || !served(s.ID.Index, nil) {
 			t.Fatal("the holder of a permit, or one who copies, was not served")
@@ -40,8 +40,8 @@ func TestASingleLaneGoesOnlyToTheHolderOfAFreshPermit(t *testing.T) {
 		for name, permit := range map[string]*api.SignedPermit{
 			"none":            nil,
 			"its own":         new(identity.Sign(reader, good)),
-			"another key's":   new(identity.Sign(r.keeper, api.Permit{Mark: good.Mark, Group: good.Group, Holder: r.peer.ID})),
-			"another group's": new(identity.Sign(r.keeper, api.Permit{Mark: good.Mark, Group: group.NewID(), Holder: good.Holder})),
+			"another key's":   new(identity.Sign(r.keeper, api.SharePermit{Mark: good.Mark, Group: good.Group, Holder: r.peer.ID})),
+			"another group's": new(identity.Sign(r.keeper, api.SharePermit{Mark: good.Mark, Group: group.NewID(), Holder: good.Holder})),
 		} {
 			if served(twin, permit) {
 				t.Errorf("served with a permit that is %s", name)

@@ -17,6 +17,13 @@ import (
 // been checked before it is sent, so rot is admitted and never taken for a lie.
 // A passing problem fails the whole call, which admits nothing.
 func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+	return h.proveBy(ctx, from, c, (*slot.Stored).Prove)
+}
+
+// A prover is [slot.Stored.Prove], or another kind of proof.
+type prover func(_ *slot.Stored, _ slot.Seed, offset int64) ([]byte, error)
+
+func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, prove prover) (api.Answer, error) {
 	if from.Role == identity.Keeper {
 		h.handovers.noteChallenge(c.Shelf)
 	}
@@ -56,7 +63,7 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	proved := make([]*slot.Stored, len(c.Offsets))
 	for i, offset := range c.Offsets {
 		var stored *slot.Stored
-		stored, answer.Proofs[i], err = proveSlot(sh, c, offset)
+		stored, answer.Proofs[i], err = proveSlot(sh, c, offset, prove)
 		if refused := admit(offset, err); refused != nil {
 			return api.Answer{}, refused
 		} else if strict && err != nil && !sh.Lacks(offset) {
@@ -97,16 +104,12 @@ func farApart(offsets []int64) bool {
 	return n > 0 && offsets[n-1]-offsets[0] >= int64(n-1)*readAhead
 }
 
-func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64) (*slot.Stored, []byte, error) {
+func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64, prove prover) (*slot.Stored, []byte, error) {
 	stored, err := sh.Keep(offset)
 	if err != nil {
 		return nil, nil, err
 	}
-	prove := stored.Prove
-	if c.ForHandover {
-		prove = stored.ProveForHandover
-	}
-	proof, err := prove(c.Seed, offset)
+	proof, err := prove(stored, c.Seed, offset)
 	if err == nil && c.Abridged {
 		proof = slot.Abridge(stored.Entry, stored.Index, proof)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -56,11 +57,11 @@ func (h *Host) askSuccessor(ctx context.Context, _ rpc.Caller, req api.Successor
 // older than that. The other copy should stay until this one has been written again.
 func (h *Host) proveSuccessor(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (answer api.Answer, err error) {
 	err = h.asSuccessor(ctx, req, func(sh *shelf.Shelf) (err error) {
-		c := api.Challenge{Shelf: sh.ID, Seed: req.Seed, ForHandover: true}
+		c := api.Challenge{Shelf: sh.ID, Seed: req.Seed}
 		for _, p := range req.Places {
 			c.Offsets = append(c.Offsets, p.Offset)
 		}
-		if answer, err = h.prove(ctx, from, c); err != nil {
+		if answer, err = h.proveBy(ctx, from, c, (*slot.Stored).ProveForHandover); err != nil {
 			return err
 		}
 		return sh.Sync()

@@ -2,14 +2,19 @@ package keeper_test
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"io"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -75,5 +80,41 @@ func TestAFalseCopyUnderAnEarlierCodeKeepsNoFileOut(t *testing.T) {
 		s.put(1)
 		s.putTogether(f, s.newFile(1000), s.newFile(1000))
 		s.wantWholeWith(6, f)
+	})
+}
+
+// Without its permit a rebuilder would still succeed, from k whole blocks, and no prober would find a host serving.
+func TestRebuildersAndProbersAreGivenPermits(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var mu sync.Mutex
+		permitted := map[bool]int{}
+		for _, h := range s.hosts[1:] {
+			front := s.putFrontOn(h)
+			api.ReadShelf.Handle(front.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				if req.Form == api.Shares {
+					permit, _ := cmp.Or(req.Permit, new(api.SignedPermit)).Open(s.afresh(h.self).Trust())
+					mu.Lock()
+					permitted[permit.Holder == from.ID && permit.Group == req.Shelf.Group]++
+					mu.Unlock()
+					permit.Holder = s.keeper.self.ID() // in whose name the front reads
+					req.Permit = new(identity.Sign(s.keeper.self, permit))
+				}
+				return front.read(ctx, from, req, w)
+			})
+		}
+		s.changeToLanes()
+		var files []file
+		for len(s.shelvesOn(s.hosts[0])) == 0 {
+			files = append(files, s.put(ownGroup))
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		s.wantWholeWith(6, files...)
+		mu.Lock()
+		defer mu.Unlock()
+		if permitted[true] == 0 || permitted[false] > 0 {
+			t.Errorf("%d requests for shares had a permit, and %d had none", permitted[true], permitted[false])
+		}
 	})
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -36,6 +38,7 @@ func (h *Host) download(ctx context.Context, from rpc.Caller, req api.ReadReques
 }
 
 func (h *Host) read(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+	req.Permit = h.passOn(req.Permit, h.as(from))
 	reply, err := api.ReadShelf.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
 	if err != nil {
 		return err
@@ -54,6 +57,17 @@ func (h *Host) read(ctx context.Context, from rpc.Caller, req api.ReadRequest, w
 	}
 	_, err = io.Copy(w, reply)
 	return err
+}
+
+// passOn returns a caller's permit, if it has one, signed anew for the client that stands in for it.
+func (h *Host) passOn(signed *api.SignedPermit, as *rpc.Client) *api.SignedPermit {
+	keeper := slices.IndexFunc(h.config.Callers, func(key *identity.Self) bool { return key.Role() == identity.Keeper })
+	if signed == nil || keeper < 0 {
+		return signed
+	}
+	permit, _ := signed.Peek() // The real host refuses one that is malformed.
+	permit.Holder = as.Self().ID()
+	return new(identity.Sign(h.config.Callers[keeper], permit))
 }
 
 // garble keeps the framing of a reply, and spoils every piece in it.

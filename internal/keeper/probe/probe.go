@@ -104,6 +104,6 @@ func readOver(ctx context.Context, n *node.Node, dial rpc.Dial, req api.ReadProb
 }
 
 func withPermit(n *node.Node, prober identity.ID, req api.ReadProbeRequest) api.ReadProbeRequest {
-	req.Permit = n.Permit(prober, req.Group, req.Place.Entry.Code)
+	req.Permit = n.SharePermit(prober, req.Group, req.Place.Entry.Code)
 	return req
 }
