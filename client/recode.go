@@ -23,6 +23,9 @@ func (s *store) runUnderAnyCode(ctx context.Context, code erasure.Code, r io.Rea
 		cid, err := s.runUnder(ctx, code, r, size)
 		if !errors.Is(err, errRecode) {
 			return cid, err
+		} else if s.options.version != nil && s.copiesLeft > 0 {
+			// Its commit may have succeeded unheard, and under another root it would seem to have lost its number.
+			return cid, rpc.Errorf(Unavailable, "the network changed its code while the version was being committed, which may have succeeded")
 		}
 		code, s.lastErr = s.recodings[s.files[0].entry], nil
 		s.triedEarlierCode = s.triedEarlierCode || code != s.client.trust().Set().Code
