@@ -20,7 +20,14 @@ func First(key []byte, ids []ID) ID {
 	if len(ids) == 0 {
 		return ID{}
 	}
-	return slices.MinFunc(ids, rankingOf(key).compare)
+	r := rankingOf(key)
+	first, least := 0, r.score(ids[0])
+	for i := 1; i < len(ids); i++ { // Each is scored once: a keeper does this for a million groups.
+		if score := r.score(ids[i]); score < least || score == least && r.compare(ids[i], ids[first]) < 0 {
+			first, least = i, score
+		}
+	}
+	return ids[first]
 }
 
 // ranking is a key's digest. It spreads load and guards no secret, so a fast

@@ -97,6 +97,11 @@ func (c *Catalog) Host(num group.HostNum) (Host, bool) {
 	return h, h.Num != group.Vacant
 }
 
+// HasHost reports whether a key has a number. It is much cheaper than reading the record.
+func (c *Catalog) HasHost(num group.HostNum, id identity.ID) bool {
+	return read(c, func(s *state) bool { return s.hostNums[id] == num })
+}
+
 // HostByID returns the host with a key.
 func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
 	h := read(c, func(s *state) Host { return s.hosts[s.hostNums[id]] })

@@ -1,7 +1,7 @@
 package members
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -201,8 +201,9 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	defer t.mu.Unlock()
 	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
 	changed, t.changed, t.working, t.monitors = t.changed, false, v.Working, nil
-	for num, h := range t.hosts {
-		if record, ok := s.Catalog.Host(num); !ok || record.Peer.ID != h.record.Peer.ID {
+	for _, num := range slices.Sorted(maps.Keys(t.hosts)) { // The view's tables are filled faster in order.
+		h := t.hosts[num]
+		if !s.Catalog.HasHost(num, h.record.Peer.ID) {
 			delete(t.hosts, num) // the catalog has gone back to before it joined
 			continue
 		}
@@ -229,7 +230,6 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		}
 		v.Add(s.stateOf(h, set, wall))
 	}
-	slices.SortFunc(t.monitors, func(a, b *Monitor) int { return cmp.Compare(a.num, b.num) })
 	return changed
 }
 

@@ -17,13 +17,13 @@ type Key [32]byte
 func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
 	for try := range fillTries {
 		all, order := slices.Clone(seated), p.rank(key, try, ok)
-		if len(order) < count {
+		if len(order.hosts) < count {
 			break
 		}
 		// Invited seats are filled first, so that no guest uses up a region or a machine that they need.
 		fill := func(seats int, guests bool) bool {
-			for i := 0; i < len(order) && len(all) < seats; i++ {
-				if h := p.hosts[order[i].at]; (guests || !h.Guest) && l.Admits(all, h) {
+			for i := 0; i < len(order.hosts) && len(all) < seats; i++ {
+				if h := p.hosts[order.at(i)]; (guests || !h.Guest) && l.Admits(all, h) {
 					all = append(all, h)
 				}
 			}
@@ -41,22 +41,51 @@ type ranked struct {
 	score float64
 }
 
+// ranking is some hosts in the order of their scores. A group seldom needs more than the first few dozen
+// of 40,000, so the others are sorted only if it does.
+type ranking struct {
+	hosts  []ranked
+	sorted int // those from here on are in any order, but score no lower than those before
+}
+
+// sortedAtFirst is about how many hosts a ranking puts in order before it is asked for any.
+const sortedAtFirst = 256
+
+// at returns where in the pool the i-th host is.
+func (r *ranking) at(i int) int {
+	if i >= r.sorted {
+		r.sortUpTo(math.Inf(1))
+	}
+	return r.hosts[i].at
+}
+
+func (r *ranking) sortUpTo(score float64) {
+	from := r.sorted
+	for i := from; i < len(r.hosts); i++ {
+		if r.hosts[i].score <= score {
+			r.hosts[i], r.hosts[r.sorted] = r.hosts[r.sorted], r.hosts[i]
+			r.sorted++
+		}
+	}
+	slices.SortFunc(r.hosts[from:r.sorted], func(a, b ranked) int { return cmp.Compare(a.score, b.score) })
+}
+
 // rank orders the hosts that are ok by weighted rendezvous hashing, which makes
 // each first as often as a draw by weight would.
-func (p *Pool) rank(key Key, try int, ok func(Host) bool) []ranked {
+func (p *Pool) rank(key Key, try int, ok func(Host) bool) *ranking {
 	prf, _ := aes.NewCipher(key[:]) // The length is valid.
 	var in, out [aes.BlockSize]byte
 	in[0] = byte(try)
-	order := make([]ranked, 0, len(p.hosts))
+	order := &ranking{hosts: make([]ranked, 0, len(p.hosts))}
 	for i, h := range p.hosts {
 		if ok(h) {
 			binary.LittleEndian.PutUint32(in[1:], uint32(h.Num))
 			prf.Encrypt(out[:], in[:])
 			uniform := float64(binary.LittleEndian.Uint64(out[:])>>11+1) / (1 << 53) // in (0, 1]
-			order = append(order, ranked{i, -math.Log(uniform) / rounded(h.Weight)})
+			order.hosts = append(order.hosts, ranked{i, -math.Log(uniform) / p.rounded[i]})
 		}
 	}
-	slices.SortFunc(order, func(a, b ranked) int { return cmp.Compare(a.score, b.score) })
+	order.sortUpTo(sortedAtFirst / p.Weight()) // A host scores under x with a chance of about x times its weight.
 	return order
 }
 

@@ -9,9 +9,10 @@ import (
 
 // Pool is a set of hosts to draw from. It never changes, so it can be shared.
 type Pool struct {
-	hosts  []Host
-	upTo   []float64 // running total of their weights
-	guests int
+	hosts   []Host
+	upTo    []float64 // running total of their weights
+	rounded []float64 // their weights, for [Pool.Choose]
+	guests  int
 }
 
 // NewPool returns a pool of those hosts that have any weight.
@@ -21,6 +22,7 @@ func NewPool(hosts []Host) *Pool {
 		if h.Weight > 0 {
 			total += h.Weight
 			p.hosts, p.upTo = append(p.hosts, h), append(p.upTo, total)
+			p.rounded = append(p.rounded, rounded(h.Weight))
 			if h.Guest {
 				p.guests++
 			}

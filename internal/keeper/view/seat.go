@@ -14,8 +14,10 @@ func (v *View) Holder(num group.HostNum) seats.Holder {
 	switch {
 	case num == group.Vacant:
 		return HolderOf(catalog.Host{})
-	case int(num) >= len(v.holders):
-		return seats.Holder{} // it joined since the last count
+	case int(num) >= len(v.holders): // it joined since the last count
+		return seats.Holder{}
+	case !v.unusual[num]:
+		return seats.Holder{}
 	}
 	return v.holders[num]
 }

@@ -45,6 +45,7 @@ type View struct {
 	Counted   time.Duration
 	Hosts     []Host          // by number
 	holders   []seats.Holder  // by number; a storm reads them by the million
+	unusual   []bool          // which of those are not zero; this fits the processor's cache
 	sources   []api.Source    // by number; so do look-ups
 	Own       []group.HostNum // the hosts that this keeper looks after
 	Limits    placement.Limits
@@ -71,7 +72,7 @@ type View struct {
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
 func (v *View) Recount(now time.Duration) {
-	v.Counted, v.Hosts, v.holders, v.Own, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, 0
+	v.Counted, v.Hosts, v.holders, v.unusual, v.Own, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, nil, 0
 }
 
 // Add counts a host.
@@ -79,8 +80,10 @@ func (v *View) Add(h Host) {
 	if missing := int(h.Num) + 1 - len(v.Hosts); missing > 0 {
 		v.Hosts = append(v.Hosts, make([]Host, missing)...)
 		v.holders = append(v.holders, make([]seats.Holder, missing)...)
+		v.unusual = append(v.unusual, make([]bool, missing)...)
 	}
 	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
+	v.unusual[h.Num] = v.holders[h.Num] != seats.Holder{}
 	if h.Guest && h.Shelves > 0 {
 		v.Guests++
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
@@ -17,9 +16,12 @@ func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
 	if rec.Stage != group.Indexed || len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, absent) {
 		return seats.Need{}, false
 	}
-	surplus, limits := -1, placement.Limits{PerMachine: s.Limits.PerMachine, PerRegion: rec.Code.N, Newcomers: rec.Code.N}
+	surplus, onMachine := -1, make(map[string]int, len(rec.Seats))
+	for _, seat := range rec.Seats {
+		onMachine[s.host(seat.Host).Machine]++
+	}
 	for i, seat := range rec.Seats {
-		if !limits.Admits(s.Seated(rec, i), s.host(seat.Host).Host) && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
+		if onMachine[s.host(seat.Host).Machine] > s.Limits.PerMachine && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
 			surplus = i
 		}
 	}

@@ -19,8 +19,16 @@ import (
 // bytes it returns.
 func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *api.SwarmOverview) (backlog int64) {
 	here := make([]bool, len(v.Hosts)) // so that a whole group costs next to nothing
-	for h := range v.All() {
-		here[h.Num] = v.ApparentHolder(h.Num).Presence == seats.Here
+	holders := make([]seats.Holder, len(v.Hosts))
+	for num := range holders {
+		holders[num] = v.ApparentHolder(group.HostNum(num))
+		here[num] = holders[num].Presence == seats.Here
+	}
+	holder := func(num group.HostNum) seats.Holder {
+		if int(num) >= len(holders) {
+			return v.ApparentHolder(num)
+		}
+		return holders[num]
 	}
 	away := func(s group.Seat) bool { return int(s.Host) >= len(here) || !here[s.Host] }
 
@@ -28,7 +36,7 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 	for rec := range groups {
 		var needs []seats.Need
 		if len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, away) {
-			needs = seats.Needs(rec, v.ApparentHolder)
+			needs = seats.Needs(rec, holder)
 		}
 		held := contents(rec)
 		countGroup(o, rec, int64(held.Files), needs)
