@@ -44,6 +44,10 @@ func (p Catalog) storm(ctx context.Context, r *rig) ([]Figure, error) {
 	if err := awaitScan(ctx, r); err != nil {
 		return nil, err
 	}
+	calmStatus, err := timeStatus(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	calm, peak := keeper.Memory(), watchMemory(ctx, keeper)
 	m := newStormKeeper(r, p.truth)
 	lost, err := m.strike(ctx, "region-0")
@@ -52,6 +56,10 @@ func (p Catalog) storm(ctx context.Context, r *rig) ([]Figure, error) {
 	}
 	r.Log.Printf("moving %d shelves", lost)
 	if _, err := r.awaitStatus(ctx, "the loss to show", func(s api.SwarmReport) bool { return s.SlotsLost == int64(lost)*filesPerGroup }); err != nil {
+		return nil, err
+	}
+	stormStatus, err := timeStatus(ctx, r)
+	if err != nil {
 		return nil, err
 	}
 	asking, stop := context.WithCancel(ctx)
@@ -67,9 +75,25 @@ func (p Catalog) storm(ctx context.Context, r *rig) ([]Figure, error) {
 	took := time.Since(began)
 	_, err = r.awaitStatus(ctx, "the healing to show", func(s api.SwarmReport) bool { return s.SlotsLost == 0 })
 	return []Figure{
+		seconds("slowest status", calmStatus), seconds("in a storm: slowest status", stormStatus),
 		{"in a storm: moves", float64(lost) / took.Seconds(), "a second"},
 		mebibytes("in a storm: memory before", calm), mebibytes("in a storm: most memory", peak()),
 	}, err
+}
+
+// timeStatus returns the longest of a few calls, which are too far apart to share a report.
+func timeStatus(ctx context.Context, r *rig) (slowest time.Duration, _ error) {
+	for range 3 {
+		if err := load.Sleep(ctx, r.settings.Deadline.Beat()+10*slowest); err != nil {
+			return 0, err
+		}
+		began := time.Now()
+		if _, err := api.Status.Do(ctx, r.client, r.peer(0), rpc.None{}); err != nil {
+			return 0, err
+		}
+		slowest = max(slowest, time.Since(began))
+	}
+	return slowest, nil
 }
 
 func awaitScan(ctx context.Context, r *rig) error {
