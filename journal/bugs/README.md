@@ -336,3 +336,9 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | **open** |
 | [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | **open** |
 | [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | **open** |
+| [B885](b885-calls-keep-views-alive.md) | calls to frozen hosts kept whole views alive | fixed |
+| [B886](b886-trash-questions-cut-operators-off.md) | hosts' questions about their trash cut operators off | fixed |
+| [B887](b887-long-polls-fill-the-budget.md) | in a storm, moves' long polls ended the pings of slow hosts | fixed |
+| [B888](b888-status-reads-every-seat.md) | each status read every seat | fixed |
+| [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
+| [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
