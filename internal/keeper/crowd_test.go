@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -62,5 +61,9 @@ func TestACrowdsFileIsKeptOnceIfItsGroupOpensSoon(t *testing.T) {
 }
 
 func TestACrowdsFileIsKeptOnceThoughItsGroupOpensSlowly(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B735", storeInACrowd(t, 1)) })
+	simtest.Run(t, func(t *testing.T) {
+		if err := storeInACrowd(t, 1); err != nil {
+			t.Error(err)
+		}
+	})
 }

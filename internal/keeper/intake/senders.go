@@ -40,7 +40,8 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 // file. More tickets, or newer ones, buy another operator no time. Its own each have
 // a turn, since many clients may share one key.
 //
-// A turn is longer by proofTime once its commit has begun. It is then a host that is
+// The keeper's own wait for a group does not use up a turn, as nothing can be sent meanwhile.
+// A turn is also longer by proofTime once its commit has begun. It is then a host that is
 // slow, and each sender that was let in would leave a copy that the others must keep.
 func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTime time.Duration) *ticket {
 	for _, t := range s.tickets[senderKey(entry)] {
@@ -51,11 +52,19 @@ func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTim
 			}
 			began = s.turns.Get(key)
 		}
-		if took := time.Since(began); took < length || t.proving && took < length+proofTime {
+		if took := time.Since(began) - t.waitForGroup(); took < length || t.proving && took < length+proofTime {
 			return t
 		}
 	}
 	return nil
+}
+
+// waitForGroup returns for how long a ticket has had to wait for its place. [Service.place] bounds that.
+func (t *ticket) waitForGroup() time.Duration {
+	if t.placed.IsZero() {
+		return time.Since(t.claimed)
+	}
+	return t.placed.Sub(t.claimed)
 }
 
 // sendingTime is how long a store of a file should take over an ordinary link.

@@ -53,6 +53,7 @@ type ticket struct {
 	places   group.List
 	group    *openGroup // nil until it has a place
 	claimed  time.Time
+	placed   time.Time // zero until it has a place
 	expires  time.Time
 	admitted int64 // the span of its files, once they count against what the swarm can take
 	yields   bool  // it has one file, of which the swarm had no copy, so it ends if another store makes one
@@ -99,7 +100,7 @@ func (tt *ticketTable) assignPlaces(t *ticket, g *openGroup, lease time.Duration
 		return false
 	}
 	now := time.Now()
-	t.group, t.expires, g.tickets, g.lastUsed = g, now.Add(lease), g.tickets+1, now
+	t.group, t.placed, t.expires, g.tickets, g.lastUsed = g, now, now.Add(lease), g.tickets+1, now
 	if g.alone { // at the same place each time
 		g.next = max(g.next, t.places[0].End())
 	} else {

@@ -43,16 +43,19 @@ func TestEachOperatorHasOneTurnAtAFile(t *testing.T) {
 		s, entry := senders{tickets: map[slot.Entry][]*ticket{}}, slot.Entry{Size: 1}
 		stranger, first, second := identity.ID{1}, identity.ID{2}, identity.ID{3}
 		waits := func(operator identity.ID) bool { return s.ahead(entry, operator, turn, 0) != nil }
-		s.add(entry, &ticket{operator: stranger})
+		placedNow := func(operator identity.ID) *ticket {
+			return &ticket{operator: operator, claimed: time.Now(), placed: time.Now()}
+		}
+		s.add(entry, placedNow(stranger))
 		if !waits(first) || !waits(second) {
 			t.Fatal("a file that is being sent may be sent again at once")
 		}
 		time.Sleep(turn)
-		if s.add(entry, &ticket{operator: stranger, claimed: time.Now()}); waits(first) {
+		if s.add(entry, placedNow(stranger)); waits(first) {
 			t.Fatal("another ticket has bought the stranger more time")
 		}
 		time.Sleep(5 * turn) // However long they have waited, a new sender has its turn.
-		if s.add(entry, &ticket{operator: first, claimed: time.Now()}); !waits(second) || !waits(first) {
+		if s.add(entry, placedNow(first)); !waits(second) || !waits(first) {
 			t.Fatal("all who waited may send at once")
 		}
 	})
