@@ -25,6 +25,7 @@ type delivery struct {
 	keeper rpc.Peer
 	offer  api.OfferReply
 	watch  *stallWatch
+	tried  []rpc.Peer // the hosts of the latest attempt, some of which may since have been replaced in the offer
 
 	challenged bool // its hosts have been asked for proofs, and keep what they proved
 	spoiled    bool // the latest attempt failed at our own challenge, and was not committed
@@ -47,7 +48,7 @@ func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferRep
 	if err != nil {
 		return err
 	} else if d.spoiled {
-		return d.unconfirmed(keeper, d.offer.Hosts, failed)
+		return d.unconfirmed(keeper, d.tried, failed)
 	}
 	return d.blame(failed, blamed)
 }
@@ -67,7 +68,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 		indexes[i] = i
 	}
 	for attempts := 1; ; attempts++ {
-		d.spoiled = false
+		d.tried, d.spoiled = slices.Clone(d.offer.Hosts), false
 		failed, err = d.send(ticket, indexes)
 		if ticket.Err() != nil {
 			return nil, context.Cause(ticket)
@@ -224,14 +225,14 @@ func (s *store) mostAtFault() int {
 // blame makes the store's next offer wiser, and names a host that failed.
 func (d *delivery) blame(failed map[int]error, blamed []int) error {
 	for _, i := range blamed {
-		d.avoid(d.offer.Hosts[i].ID)
+		d.avoid(d.tried[i].ID)
 	}
 	var example error = rpc.Errorf(Busy, "the slots were cut short") // Never nil, which is the acknowledgement.
 	stalled, busy := false, true
 	for i, err := range failed {
 		stalled, busy = stalled || errors.Is(err, errStalled), busy && rpc.CodeOf(err) == Busy
 		if !errors.Is(err, errCutShort) {
-			example = because(err, Busy, "host %s did not take its slot", d.offer.Hosts[i].Addr)
+			example = because(err, Busy, "host %s did not take its slot", d.tried[i].Addr)
 		}
 	}
 	if stalled {
@@ -246,6 +247,8 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 // abandon frees the ticket's place and those who wait on it, even when the
 // caller has gone. If it fails, the ticket lapses by itself.
 func (d *delivery) abandon(ctx context.Context, reason error, blamed []int) {
+	// The keeper blames whoever has a seat now, so those whose hosts have been replaced are left out.
+	blamed = slices.DeleteFunc(slices.Clone(blamed), func(i int) bool { return d.tried[i].ID != d.offer.Hosts[i].ID })
 	within := d.timing.silence
 	if ctx.Err() != nil || CodeOf(reason) == Unavailable {
 		within = flushTime // The caller is leaving, or the keeper is not likely to hear.

@@ -270,7 +270,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | **open** |
-| [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores is kept twice if its group is slow to open | **open** |
+| [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores was kept twice if its group was slow to open | fixed |
 | [B740](b740-a-handover-through-a-chain-of-strays.md) | a handover through a chain of strays could put a file on one host fewer | fixed |
 | [B741](b741-a-called-off-rebuild-was-not-read.md) | readers were not told of a rebuilt shelf whose move had been called off | fixed |
 | [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
@@ -342,3 +342,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B888](b888-status-reads-every-seat.md) | each status read every seat | fixed |
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
+| [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
