@@ -128,6 +128,10 @@ var Kinds = []Kind{
 	{Name: "operator-squat", Text: "an operator holds a file's ticket for ever, while another stores that file", inject: operatorSquat, lasts: 0.5, extra: true},
 	{Name: "operator-redraw", Text: "files are offered again and again, among requests that make no sense", inject: operatorRedraw, lasts: 0.3, extra: true},
 
+	{Name: "name-writers", Text: "two writers race on a name, and are killed in mid-write", inject: useName(1, nothingMore), lasts: 0.5, needs: simulator, added: true},
+	{Name: "name-keepers", Text: "and so is one keeper, or all, three times", inject: useName(3, killSomeKeepers), wide: true, needs: simulator, added: true},
+	{Name: "name-catalog-lost", Text: "or every keeper loses its disk in mid-write, and the name is resumed", inject: useName(5, keeperEmptyDisk(all)), wide: true, needs: simulator, added: true},
+
 	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
 	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},
 

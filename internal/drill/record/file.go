@@ -94,6 +94,8 @@ func (r *Record) read(from io.Reader) (torn int, err error) {
 
 func (r *Record) add(e Record) {
 	r.Runs = append(r.Runs, e.Runs...)
+	r.NameWrites = append(r.NameWrites, e.NameWrites...)
+	r.NameReads = append(r.NameReads, e.NameReads...)
 	r.Nodes = append(r.Nodes, e.Nodes...)
 	r.Faults = append(r.Faults, e.Faults...)
 	r.Stores = append(r.Stores, e.Stores...)

@@ -28,6 +28,9 @@ type Record struct {
 	Memory  []Memory `json:",omitempty"`
 	Delays  []Delay  `json:",omitempty"`
 
+	NameWrites []NameWrite `json:",omitempty"`
+	NameReads  []NameRead  `json:",omitempty"`
+
 	Storms      []Storm      `json:",omitempty"`
 	Readings    []Reading    `json:",omitempty"`
 	Inspections []Inspection `json:",omitempty"`

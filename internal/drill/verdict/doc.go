@@ -202,6 +202,17 @@
 //     the catalog has been lost since.
 //   - None warns of overdue proofs, verdicts or repairs after a deadline with no fault and nothing lost.
 //
+// # Rule: names
+//
+//   - A read of a name's latest version has every key that was acknowledged before it began, with that value,
+//     and is of no lower a version than an earlier read. It never ends in not_found after an acknowledgement.
+//   - Two reads of one number agree, no value is one that nobody wrote, and one writer at most creates a key.
+//   - After a lost catalog a key may have the value of the writer that lost the race for it (B901).
+//   - None of this but the values is owed once the catalog has been lost and over n-k hosts have been at
+//     fault, since a resume may then pass over versions.
+//   - Once the swarm has settled the name can be read, after a resume if it asks for one, unless over n-k hosts
+//     have been at fault.
+//
 // # Rule: settled
 //
 //   - 1.3 deadlines after the last fault, or at most four, status says that the catalog is complete, and

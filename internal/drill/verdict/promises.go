@@ -39,6 +39,7 @@ var Promises = []Promise{
 	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},
 	{"counted", "Status counts every lost slot that there has been time to notice, or warns that it is behind.", checkCounted},
 	{"warned", "Status warns of a loss before it outlasts the deadline, and of no stall in a calm swarm.", checkWarned},
+	{"names", "A name keeps every acknowledged path, no reader of it goes back, and a conditional write has one winner.", checkNames},
 	{"settled", "Once faults stop, repairs end, stray shelves are counted, and every file with k slots is fetched.", checkSettled},
 	{"progress", "The swarm does its work, and takes stores again once the faults are over.", checkProgress},
 }

@@ -21,6 +21,29 @@ var cases = []struct {
 }{
 	{"nothing goes wrong", "", func(*story) {}},
 
+	{"a name has what was written", "", func(s *story) { s.nameRead(2, withKey) }},
+	{"or lacks it", "names", func(s *story) { s.nameRead(3, nil) }},
+	{"as an older version may", "", func(s *story) { s.nameRead(1, nil).Pinned = true }},
+	{"a name has a key that nobody wrote", "names", func(s *story) { s.readName(30, 1, withKey) }},
+	{"a name is not found", "names", func(s *story) { s.nameRead(0, nil).Code = record.NotFound }},
+	{"a name is unavailable", "", func(s *story) { s.nameRead(0, nil).Code = record.Unavailable }},
+	{"even at the end", "names", func(s *story) {
+		r := s.nameRead(0, nil)
+		r.Code, r.Last = record.Unavailable, true
+	}},
+	{"a name goes back", "names", func(s *story) {
+		s.nameRead(3, withKey)
+		s.readName(40, 2, withKey)
+	}},
+	{"a version changes", "names", func(s *story) {
+		s.nameRead(2, withKey)
+		s.readName(40, 2, nil).Pinned = true
+	}},
+	{"two writers create one key", "names", func(s *story) {
+		s.writeName(20, 1, "key", "first")
+		s.writeName(20, 2, "key", "second")
+	}},
+
 	{"acknowledged with a slot missing", "placed repaired", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "")
 		s.store("new", "", 20, ok)
