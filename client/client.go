@@ -19,6 +19,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -113,7 +114,8 @@ type options struct {
 // WithSource makes every connection from the given local address.
 func WithSource(addr netip.Addr) Option { return func(o *options) { o.source = addr } }
 
-// WithDialer makes every connection with dial, such as through a proxy.
+// WithDialer makes every connection with dial. Without it, a client obeys HTTPS_PROXY and
+// NO_PROXY as [http.ProxyFromEnvironment] describes.
 func WithDialer(dial func(ctx context.Context, network, addr string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
 }
@@ -163,7 +165,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		uplink:   newUplink(),
 		timingOf: timingOf,
 	}
-	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, MaxConns: c.maxConns})
+	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
 	c.byKeepers = &keeperLocator{client: c}

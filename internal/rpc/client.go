@@ -28,8 +28,10 @@ type ClientOptions struct {
 	MaxIdle int // connections kept between calls
 	// MaxConns bounds the connections in all. A call that needs one more waits for another call to end.
 	MaxConns int
-	// Dial stands in for TCP. Source and Prepare then have no effect.
+	// Dial stands in for TCP. Source, Proxy and Prepare then have no effect.
 	Dial Dial
+	// Proxy says which peers are called through a proxy.
+	Proxy ProxyRule
 	// Prepare sets the options of each socket before it connects.
 	Prepare func(syscall.RawConn)
 	// Watch stands in for each connection once it is made.
@@ -62,7 +64,9 @@ func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, relays: opts.Relays, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
 	c.open, c.setClosed = context.WithCancel(context.Background())
 	if c.connect = opts.Dial; c.connect == nil {
-		c.connect = dialTCP(opts)
+		if c.connect = dialTCP(opts); opts.Proxy != nil {
+			c.connect = dialByRule(opts.Proxy, c.connect)
+		}
 	}
 	if opts.MaxConns > 0 {
 		c.connect = c.idle.limit(c.connect, opts.MaxConns)

@@ -24,13 +24,22 @@ var errTooPrivate = errors.New("that address is more private than the one that t
 
 type minScopeKey struct{}
 
+func withMinScope(ctx context.Context, least Scope) context.Context {
+	return context.WithValue(ctx, minScopeKey{}, least)
+}
+
+func minScopeIn(ctx context.Context) Scope {
+	least, _ := ctx.Value(minScopeKey{}).(Scope)
+	return least
+}
+
 // dialTCP returns the real dialer. It checks [Peer.MinScope] on each socket before that connects,
 // so a name cannot resolve its way past the check.
 func dialTCP(opts ClientOptions) Dial {
 	unbound := net.Dialer{KeepAlive: keepAliveAfter}
 	unbound.ControlContext = func(ctx context.Context, _, address string, socket syscall.RawConn) error {
 		to, _ := netip.ParseAddrPort(address)
-		if least, _ := ctx.Value(minScopeKey{}).(Scope); ScopeOf(to.Addr()) < least {
+		if ScopeOf(to.Addr()) < minScopeIn(ctx) {
 			return errTooPrivate
 		}
 		if opts.Prepare != nil {
@@ -60,7 +69,7 @@ func reach[T any](ctx context.Context, connect Dial, to Peer, finish func(contex
 	if to.Alt != "" {
 		addrs = append(addrs, to.Alt)
 	}
-	ctx = context.WithValue(ctx, minScopeKey{}, to.MinScope)
+	ctx = withMinScope(ctx, to.MinScope)
 	try := func(ctx context.Context, addr string, connected func()) (T, error) {
 		tcp, err := connect(ctx, "tcp"+string(family), addr)
 		if err != nil {
