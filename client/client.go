@@ -11,6 +11,9 @@
 // keep each other from the swarm, as many do on a slow uplink, go on one at a time. A fetch
 // waits for keepers that are down or unsure until that deadline, or for three seconds.
 // It also gives a grace to a slow host that it cannot do without.
+//
+// If no keeper can say where a file is, a fetch asks the hosts themselves. That takes
+// seconds in a large swarm, so see [Client.Expect]. It never ends in [NotFound].
 package client
 
 import (
@@ -82,6 +85,8 @@ type Client struct {
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	maxConns   int
 	byKeepers  *keeperLocator
+	byHosts    *hostLocator
+	seeds      *seeds
 	locators   []locator // in the order in which they are asked
 	batcher    batcher
 	names      nameCaches
@@ -106,6 +111,7 @@ type options struct {
 	source netip.Addr
 	rate   int64
 	dial   rpc.Dial
+	hosts  []string
 
 	maxReadAhead int
 	descriptors  int // that the process may have; zero if that is not known
@@ -120,6 +126,12 @@ func WithDialer(dial func(ctx context.Context, network, addr string) (net.Conn, 
 	return func(o *options) { o.dial = dial }
 }
 
+// WithHosts gives the addresses of some hosts, for when every keeper is gone and so are the hosts that the client
+// knows of. One that still runs is enough, and it need not be trusted. An address without a port has the usual one.
+func WithHosts(addrs ...string) Option {
+	return func(o *options) { o.hosts = append(o.hosts, addrs...) }
+}
+
 // WithRate limits the bytes a second that all stores together send (slots, so
 // three times the files' size by default), and that all fetches together
 // deliver. Zero is no limit.
@@ -132,9 +144,10 @@ func WithMaxReadAhead(fetches int) Option {
 }
 
 // Open returns a client for the swarm that a config file describes. It makes
-// no connection yet. A config without an operator's key can only read.
+// no connection yet. A config without an operator's key can only read, and so
+// can a file that holds an invitation.
 //
-// Keepers that join later, and the newest set that the network's key has signed,
+// Keepers that join later, some hosts, and the newest set that the network's key has signed,
 // are remembered beside the config, in a file of the same name
 // with ".keepers" added, if that can be written. The roots that [Client.Stat]
 // need not read again go in one with ".roots" added.
@@ -144,10 +157,17 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 		return nil, rpc.Errorf(Usage, "%v", err)
 	}
 	c := newClient(cfg.Self, cfg.Keepers, opts...)
-	var working []rpc.Peer
-	c.directory, working = openDirectory(configPath, cfg.Invitation)
+	for i, addr := range c.seeds.given {
+		if c.seeds.given[i], err = config.HostAddr(addr); err != nil {
+			c.Close()
+			return nil, rpc.Errorf(Usage, "%v", err)
+		}
+	}
+	var learned config.Invitation
+	c.directory, learned = openDirectory(configPath, cfg.Invitation)
+	c.seeds.configured, c.seeds.learned = cfg.Hosts, learned.Hosts
 	c.roots.path = config.RootsFile(configPath)
-	c.keepers.Learn(working)
+	c.keepers.Learn(learned.Keepers)
 	return c, nil
 }
 
@@ -168,8 +188,8 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
-	c.byKeepers = &keeperLocator{client: c}
-	c.locators = []locator{c.byKeepers}
+	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c}, newHostLocator(c), newSeeds(c, o.hosts, keepers)
+	c.locators = []locator{c.byKeepers, c.byHosts}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -231,6 +251,7 @@ func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Repl
 // welcome returns the newest signed set, having lately asked a keeper for it.
 func (c *Client) welcome(ctx context.Context) (identity.Set, error) {
 	c.compareSets()
+	c.seeds.refresh()
 	ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
 	defer cancel()
 	w, err := c.keepers.Welcome(ctx)

@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// directory remembers the newest set and the working keepers in a file beside the
+// directory remembers the newest set, the working keepers and some hosts in a file beside the
 // config, so that a config outlives all the keepers that it names, and a removed
 // one stays removed. There is no file until there is something to add to the
 // config, and a client can do without.
@@ -20,13 +20,13 @@ type directory struct {
 	known config.Invitation // from the file, or else the config
 }
 
-// openDirectory also returns the keepers that were working when last heard of.
-func openDirectory(configPath string, cfg config.Invitation) (*directory, []rpc.Peer) {
+// openDirectory also returns what the file has, if there is one.
+func openDirectory(configPath string, cfg config.Invitation) (*directory, config.Invitation) {
 	learned, ok := config.LoadLearned(configPath, cfg.Network)
 	if !ok {
-		return &directory{configPath: configPath, known: cfg}, nil
+		return &directory{configPath: configPath, known: cfg}, config.Invitation{}
 	}
-	return &directory{configPath: configPath, known: learned}, learned.Keepers
+	return &directory{configPath: configPath, known: learned}, learned
 }
 
 // note writes down a set and the working keepers, if the set or any of them is new.
@@ -48,5 +48,20 @@ func (d *directory) note(set identity.SignedSet, working []rpc.Peer) {
 		return
 	}
 	d.known.Set = set
+	d.save()
+}
+
+// noteHosts writes down the client's [seeds].
+func (d *directory) noteHosts(hosts []rpc.Peer) {
+	if d == nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.known.Hosts = hosts
+	d.save()
+}
+
+func (d *directory) save() {
 	_ = config.SaveLearned(d.configPath, d.known) // The config's folder may well be read-only.
 }

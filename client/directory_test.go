@@ -48,7 +48,7 @@ func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
 		d, _ := openDirectory(path, s.invitation())
 		d.note(s.set, keepers[1:])
 		d.note(s.set, keepers[:1])
-		if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved, keepers[:3]) {
+		if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved.Keepers, keepers[:3]) {
 			t.Errorf("the file has %v", saved)
 		}
 	})

@@ -21,4 +21,5 @@ type roundResult struct {
 	heard      bool // a keeper answered
 	anyNew     bool // with a location that had not failed before
 	incomplete bool // or said that more sources may come
+	knowsAll   bool // enough keepers said that they know all that the hosts do
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -13,20 +14,38 @@ import (
 type keeperLocator struct {
 	client *Client
 	lookups
+	outage outage
 }
 
+// outageWait is how long a fetch waits for keepers that were down at the last look-up, before it asks the hosts.
+const outageWait = time.Second
+
 func (k *keeperLocator) tryFirst(ctx context.Context, p *pass) (served bool) {
-	served, _ = k.try(ctx, p, k.lookUp(ctx, p.cid).unconfirmed()) // One keeper's word may not be enough; see askSeveral.
+	asking := ctx
+	if k.outage.isOn() && k.client.seeds.any() {
+		if k.client.byHosts.hasAsked(p.cid) {
+			p.lookErr = ErrNoKeeper
+			return false
+		}
+		var cancel context.CancelFunc
+		asking, cancel = context.WithTimeout(ctx, outageWait)
+		defer cancel()
+	}
+	served, _ = k.try(ctx, p, k.lookUp(asking, p.cid).unconfirmed()) // One keeper's word may not be enough; see askSeveral.
 	return served
 }
 
 func (k *keeperLocator) tryAgain(ctx context.Context, p *pass, r *roundResult) (served bool) {
+	end := k.outage.watch(k.client)
 	for a := range k.askSeveral(ctx, p.cid) {
 		served, r.anyNew = k.try(ctx, p, a)
-		r.heard, r.incomplete = r.heard || a.err == nil, r.incomplete || a.Incomplete
+		r.heard, r.incomplete, r.knowsAll = r.heard || a.err == nil, r.incomplete || a.Incomplete, r.knowsAll || a.KnowsAll
 		if served || r.anyNew || p.miss != nil {
 			break // The other answers are stale by now.
 		}
+	}
+	if r.heard || ctx.Err() == nil { // or it was the caller that gave up
+		end(r.heard)
 	}
 	return served
 }

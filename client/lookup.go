@@ -31,15 +31,16 @@ type answer struct {
 // isFinalMiss reports whether a keeper knows of no such file, and says that asking again will not change that.
 func isFinalMiss(w api.Whereabouts) bool { return len(w.Locations) == 0 && (w.Never || w.Loss != "") }
 
-// unconfirmed returns the answer without its claim that a miss is final.
+// unconfirmed returns the answer without its claims that a miss is final, and that there is no more to know.
 func (a answer) unconfirmed() answer {
-	a.Never, a.Loss = false, ""
+	a.Never, a.Loss, a.KnowsAll = false, "", false
 	return a
 }
 
 type question struct {
 	cid   ContentID
 	reply chan answer
+	asker context.Context
 }
 
 // lookups is the queue of questions. It is as long as the callers are many.
@@ -71,7 +72,7 @@ func (k *keeperLocator) lookUp(ctx context.Context, cid ContentID) answer {
 	if ctx.Err() != nil {
 		return answer{err: ctx.Err()}
 	}
-	q := question{cid, make(chan answer, 1)}
+	q := question{cid, make(chan answer, 1), ctx}
 	if k.add(q) {
 		go k.sendBatches()
 	}
@@ -102,6 +103,7 @@ func (l *lookups) add(q question) bool {
 func (l *lookups) next() []question {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.queue = slices.DeleteFunc(l.queue, func(q question) bool { return q.asker.Err() != nil }) // or they would pile up in an outage
 	n := min(len(l.queue), api.MaxLookup)
 	if n == 0 {
 		l.batches--
@@ -134,8 +136,10 @@ func (k *keeperLocator) sendBatches() {
 			req.CIDs[i] = q.cid
 		}
 		ctx, cancel := context.WithTimeout(c.life, c.lookupTime())
+		end := k.outage.watch(c)
 		found, err := api.Ask(ctx, c.keepers, api.Lookup, req)
 		cancel()
+		end(err == nil)
 		if err == nil {
 			k.noteAnswer()
 		}
@@ -272,7 +276,7 @@ func (k *keeperLocator) askSeveral(ctx context.Context, cid ContentID) iter.Seq[
 				replies <- reply{answerAt(found, 0, fromKeeper(keeper, err)), keeper.ID}
 			}()
 		}
-		needed, denied := c.keepers.DenialsNeeded(), map[identity.ID]bool{}
+		needed, denied, knowing := c.keepers.DenialsNeeded(), map[identity.ID]bool{}, map[identity.ID]bool{}
 		loss := ""
 		for range keepers {
 			r := <-replies
@@ -282,7 +286,10 @@ func (k *keeperLocator) askSeveral(ctx context.Context, cid ContentID) iter.Seq[
 					a.Never, a.Loss = loss == "", loss
 				}
 			}
-			if !yield(a) {
+			if r.KnowsAll {
+				knowing[r.from] = true
+			}
+			if a.KnowsAll = len(knowing) >= needed; !yield(a) {
 				return
 			}
 		}

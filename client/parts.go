@@ -66,6 +66,7 @@ func (c *Client) partSize() int64 { return slot.PartSizeOf(c.trust().Set()) }
 // prove reads the file's last stripe, which gives its size. See [slot.Entry.HasPart].
 func (l *partList) prove(ctx context.Context) error {
 	last := l.entry.Parts() - 1
+	defer l.expect(0, l.start(min(last, api.MaxLookup)))() // which are likely to be read next
 	return l.failure(last, l.search(last).read(ctx, func(ctx context.Context, loc api.Location, size int64) (bool, error) {
 		err := l.client.readLastByte(ctx, loc)
 		if err == nil {
@@ -77,6 +78,15 @@ func (l *partList) prove(ctx context.Context) error {
 
 func (l *partList) id(i int64) ContentID { return ContentID(l.ids[i*merkle.HashSize:]) }
 func (l *partList) start(i int64) int64  { return i * l.entry.PartSize() }
+
+// expect is [Client.Expect] for the parts that have a range of the file.
+func (l *partList) expect(from, to int64) (done func()) {
+	var ids []ContentID
+	for i := from / l.entry.PartSize(); l.start(i) < to; i++ {
+		ids = append(ids, l.id(i))
+	}
+	return l.client.Expect(ids)
+}
 
 // sizeOf returns the size of part i. That of the last is zero while the list is unproved.
 func (l *partList) sizeOf(i int64) int64 {
@@ -97,6 +107,7 @@ func (l *partList) search(i int64) *search {
 
 // copy writes a range of the file to out, and returns how many bytes it wrote. The list must be proved.
 func (l *partList) copy(ctx context.Context, out *sink, from, to int64) (written int64, _ error) {
+	defer l.expect(from, to)()
 	for i := from / l.entry.PartSize(); from+written < to; i++ {
 		start, size := l.start(i), l.sizeOf(i)
 		n, err := l.search(i).copy(ctx, out, from+written-start, min(to-start, size), size)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // maxFailedRounds is how many rounds of look-ups may be crowded out, or show new
@@ -34,6 +35,8 @@ type pass struct {
 	answered bool
 	miss     error // see [finalMiss]
 	lookErr  error // the latest from a keeper, unless one has answered
+
+	hostsHeard int // how many answered, if they were all asked
 
 	// How the locations have failed.
 	readErr  error // the latest
@@ -197,9 +200,19 @@ func (p *pass) failure() error {
 		return because(p.readErr, Unavailable, "%v cannot be read now; try again when hosts are back", p.cid)
 	case p.answered:
 		return unsureMiss(p.cid)
+	case CodeOf(p.lookErr) == Denied:
+		return p.lookErr
+	case p.hostsHeard > 0: // This is no ErrNoKeeper, since other files may well be found.
+		return rpc.Errorf(Unavailable, "no keeper could answer, and the %d hosts that did have too few slots of %v; try again when keepers or hosts are back", p.hostsHeard, p.cid)
+	}
+	return fmt.Errorf("%w; to read without keepers, give the address of any running host with --host", p.keepersFailure())
+}
+
+func (p *pass) keepersFailure() error {
+	switch {
 	case errors.Is(p.lookErr, context.DeadlineExceeded):
 		return errNoAnswer
-	case CodeOf(p.lookErr) == Denied || errors.Is(p.lookErr, ErrNoKeeper):
+	case errors.Is(p.lookErr, ErrNoKeeper):
 		return p.lookErr
 	}
 	return fmt.Errorf("%w: %w", ErrNoKeeper, p.lookErr)

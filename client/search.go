@@ -77,6 +77,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 // patience decides whether a failed pass is followed by another.
 type patience struct {
 	client  *Client
+	began   time.Time
 	hurried bool // see [WithoutRetries]
 
 	mayWaitForLate bool          // no pass has waited for a late host yet, and one may
@@ -88,7 +89,7 @@ type patience struct {
 func newPatience(ctx context.Context, c *Client) *patience {
 	_, hasDeadline := ctx.Deadline()
 	hurried := ctx.Value(noRetriesKey{}) != nil
-	return &patience{client: c, hurried: hurried, mayWaitForLate: hasDeadline || !hurried}
+	return &patience{client: c, began: time.Now(), hurried: hurried, mayWaitForLate: hasDeadline || !hurried}
 }
 
 // allowsAnother may pause before it reports true. With no host to spare, one dropped connection fails a location,

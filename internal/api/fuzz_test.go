@@ -31,6 +31,7 @@ var calls = []any{
 	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
+	ListSeeds, SaveRoster, ShowRoster, Locate,
 	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Lookup, Complain,
 	ReadName, ListNames,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
@@ -52,7 +53,7 @@ func TestNoCallIsLeftOut(t *testing.T) {
 
 // messageTypes returns all that a peer can make us decode.
 func messageTypes() []reflect.Type {
-	types := []reflect.Type{reflect.TypeFor[rpc.Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[Drop](), reflect.TypeFor[Purge](), reflect.TypeFor[UntrashOrder]()}
+	types := []reflect.Type{reflect.TypeFor[rpc.Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[RosterPage](), reflect.TypeFor[Drop](), reflect.TypeFor[Purge](), reflect.TypeFor[UntrashOrder]()}
 	for _, call := range calls {
 		types = append(types, typesOf(call)...)
 	}

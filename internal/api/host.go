@@ -194,7 +194,8 @@ type PingReply struct {
 	Trashed   int    `cbor:"12,keyasint,omitempty"` // shelves that it has dropped within a day
 	Untrashed uint64 `cbor:"13,keyasint,omitempty"` // the number of the last RestoreTrash that it obeyed
 
-	Version Version `cbor:"50,keyasint,omitzero"`
+	Version Version    `cbor:"50,keyasint,omitzero"`
+	Roster  PageDigest `cbor:"70,keyasint,omitempty"` // of its latest page
 
 	Padding []byte `cbor:"14,keyasint,omitempty"` // the request's
 

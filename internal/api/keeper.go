@@ -229,6 +229,9 @@ type Whereabouts struct {
 	Genuine    []slot.Hash `cbor:"5,keyasint,omitempty"` // roots to try first, one for each code: a keeper has read a copy under each
 	// Loss takes the place of Never once the catalog has been lost, and says how it was. See [UnknownAfterLoss].
 	Loss string `cbor:"6,keyasint,omitempty"`
+	// KnowsAll means that the keeper has just caught up with a catalog that waits for no host, so asking the hosts would add nothing.
+	// It is set only in answer to a Fresh look-up.
+	KnowsAll bool `cbor:"70,keyasint,omitempty"`
 }
 
 // Location is one stored copy of a file.

@@ -22,6 +22,15 @@ func WithPort(addr string, port int) string {
 	return net.JoinHostPort(addr, strconv.Itoa(port))
 }
 
+// HostAddr checks the address of a host that a user has given, and adds the usual port if it has none.
+func HostAddr(text string) (string, error) {
+	addr := WithPort(text, HostPort)
+	if name, port, err := SplitAddr(addr); err != nil || IsWildcard(name) || port == 0 || strings.ContainsAny(name, " ,/") {
+		return "", fmt.Errorf("%.100q is not a host's address, like example.org or 192.0.2.1:%d", text, HostPort)
+	}
+	return addr, nil
+}
+
 // IsWildcard reports whether the host part of an address means all of a
 // machine's addresses, and so is no use to another machine.
 func IsWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

@@ -24,11 +24,11 @@ type pemText string
 
 func (p pemText) MarshalTOML() ([]byte, error) { return []byte("'''\n" + p + "'''"), nil }
 
-// LoadClient reads a client's config. Its key trusts the config's set, or a newer
-// one that the client has saved since.
+// LoadClient reads a client's config, or a file with an invitation, which makes a reader. Its key trusts
+// the config's set, or a newer one that the client has saved since.
 func LoadClient(path string) (Client, error) {
-	var file clientFile
-	if err := Load(path, &file); err != nil {
+	file, err := loadClientFile(path)
+	if err != nil {
 		return Client{}, err
 	}
 	client, err := file.client()
@@ -42,6 +42,22 @@ func LoadClient(path string) (Client, error) {
 		_, err = client.Self.Trust().Adopt(learned.Set)
 	}
 	return client, err
+}
+
+func loadClientFile(path string) (file clientFile, _ error) {
+	text, err := readFile(path)
+	if err != nil {
+		return file, err
+	}
+	if _, isInvitation := cutInvitationPrefix(string(text)); isInvitation {
+		file.Invitation, _, err = decodeInvitation(string(text))
+	} else {
+		err = decode(text, &file)
+	}
+	if err != nil {
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
 }
 
 // learnedFile holds what a client has learned since its config was made.
@@ -73,7 +89,7 @@ func LoadLearned(configPath string, network identity.Network) (learned Invitatio
 	return learned, ok
 }
 
-// SaveLearned saves a set and a list of keepers beside a client's config. It keeps
+// SaveLearned saves a set, a list of keepers and some hosts beside a client's config. It keeps
 // a newer set that another process has saved there.
 func SaveLearned(configPath string, learned Invitation) error {
 	newest := identity.NewTrust(learned.Network)
@@ -83,7 +99,7 @@ func SaveLearned(configPath string, learned Invitation) error {
 		return err
 	}
 	learned.Set = newest.SignedSet()
-	return Save(learnedFile(configPath), "The keepers and the signed set that a Holdfast client last heard of.", learned)
+	return Save(learnedFile(configPath), "The keepers, the signed set and some hosts that a Holdfast client last heard of.", learned)
 }
 
 func (f clientFile) client() (Client, error) {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -21,6 +22,8 @@ type Invitation struct {
 	Keepers []rpc.Peer       `toml:"keepers" cbor:"2,keyasint"` // any one can name the rest
 	// Set is the newest when the invitation was made. Nodes save the later ones.
 	Set identity.SignedSet `toml:"set" cbor:"3,keyasint"`
+	// Hosts are where a reader begins its search if no keeper answers. Any one of them can name the rest.
+	Hosts []rpc.Peer `toml:"hosts,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 const invitationPrefix = "holdfast1:"
@@ -34,13 +37,21 @@ type encodedInvitation struct {
 	Keepers []rpc.Peer                `cbor:"2,keyasint"`
 	Set     identity.SignedSet        `cbor:"3,keyasint"`
 	Secret  identity.InvitationSecret `cbor:"4,keyasint,omitempty"` // of a private invitation
+	Hosts   []rpc.Peer                `cbor:"5,keyasint,omitempty"`
 }
+
+// maxEncodedHosts keeps an invitation short enough to paste: each host adds about 75 characters.
+const maxEncodedHosts = 24
 
 // Encode returns a guest's invitation as one word, with a checksum, fit to be pasted.
 func (v Invitation) Encode() string { return v.encodeWith(nil) }
 
 func (v Invitation) encodeWith(secret identity.InvitationSecret) string {
-	body := base64.RawURLEncoding.EncodeToString(codec.MustMarshal(encodedInvitation{v.Network, v.Keepers, v.Set, secret}))
+	e := encodedInvitation{Network: v.Network, Keepers: v.Keepers, Set: v.Set, Secret: secret}
+	if secret == nil { // A private invitation is for hosts, which need no others.
+		e.Hosts = v.Hosts[:min(len(v.Hosts), maxEncodedHosts)]
+	}
+	body := base64.RawURLEncoding.EncodeToString(codec.MustMarshal(e))
 	return invitationPrefix + body + checksum(body)
 }
 
@@ -75,8 +86,13 @@ var (
 	commentLines = regexp.MustCompile(`(?m)^#.*\n`)
 )
 
+// cutInvitationPrefix returns what follows the comments and the prefix, and whether the prefix is there.
+func cutInvitationPrefix(text string) (rest string, found bool) {
+	return strings.CutPrefix(strings.TrimSpace(commentLines.ReplaceAllString(text, "")), invitationPrefix)
+}
+
 func decodeInvitation(text string) (Invitation, identity.InvitationSecret, error) {
-	text, ok := strings.CutPrefix(strings.TrimSpace(commentLines.ReplaceAllString(text, "")), invitationPrefix)
+	text, ok := cutInvitationPrefix(text)
 	body, _, _ := strings.Cut(text, ".")
 	encoded, err := base64.RawURLEncoding.DecodeString(body)
 	var e encodedInvitation
@@ -87,7 +103,7 @@ func decodeInvitation(text string) (Invitation, identity.InvitationSecret, error
 	} else if codec.Unmarshal(encoded, &e) != nil { // The checksum shows that it is as it was written.
 		return Invitation{}, nil, errors.New("the invitation is whole, but was made by a version of holdfast that this one cannot work with: ask the network's admin which version to run")
 	}
-	v := Invitation{Network: e.Network, Keepers: e.Keepers, Set: e.Set}
+	v := Invitation{Network: e.Network, Keepers: e.Keepers, Set: e.Set, Hosts: e.Hosts}
 	if err = v.validate(); err == nil && e.Secret != nil {
 		_, err = e.Secret.Open(v.Network)
 	}
@@ -98,8 +114,8 @@ func (v Invitation) validate() error {
 	if v.Network == (identity.Network{}) || len(v.Keepers) == 0 {
 		return errors.New("a network and at least one keeper must be named")
 	}
-	for _, keeper := range v.Keepers {
-		if _, _, err := SplitAddr(keeper.Addr); err != nil {
+	for _, node := range slices.Concat(v.Keepers, v.Hosts) {
+		if _, _, err := SplitAddr(node.Addr); err != nil {
 			return err
 		}
 	}

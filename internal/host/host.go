@@ -7,7 +7,7 @@
 //
 //	store     upload.go, confirm.go, fingerprint.go, orders.go
 //	prove     prove.go, prooflimit.go, verify.go, check.go, scrub.go
-//	read      read.go
+//	read      read.go, and for readers who reach no keeper locate.go, roster.go
 //	repair    rebuild.go
 //	handover  handover.go, successor.go, trash.go
 //	memory    limits.go
@@ -79,6 +79,7 @@ type Host struct {
 
 	store   *shelf.Store
 	state   *savedState
+	roster  *savedRoster
 	link    *link.Link
 	traffic traffic.Meter
 	client  *rpc.Client
@@ -99,6 +100,7 @@ type Host struct {
 	besideMu sync.Mutex // held from the note of a shelf in state.Beside until it exists
 
 	uploads    *uploadLimiter
+	locates    *locateLimiter
 	proving    proofLimiter
 	verifies   verifyQueue
 	confirms   *confirmQueue
@@ -131,6 +133,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
 		state:     loadState(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
+		roster:    loadRoster(fsys, cfg.Self.Trust()),
+		locates:   newLocateLimiter(),
 		uploads:   newUploadLimiter(),
 		proving:   newProofLimiter(),
 		verifies:  newVerifyQueue(),
@@ -193,6 +197,9 @@ func (h *Host) route() {
 	api.Describe.Handle(h.server, h.describe)
 	api.DescribeTrashed.Handle(h.server, h.describeTrashed)
 	api.ReadShelf.Handle(h.server, h.readShelf)
+	api.Locate.Handle(h.server, h.locateFiles)
+	api.SaveRoster.Handle(h.server, h.saveRoster)
+	api.ShowRoster.Handle(h.server, h.showRoster)
 	api.AskLoad.Handle(h.server, h.askLoad)
 	api.Rebuild.Handle(h.server, h.startRebuild)
 	api.AwaitRebuild.Handle(h.server, h.awaitRebuild)
@@ -211,6 +218,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
 		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints, h.expirePermits,
+		h.indexShelves,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}

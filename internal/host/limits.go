@@ -12,6 +12,7 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	answers to keepers         2 × maxProving × 10 KiB   20
 //	rebuilds                   see package rebuild       18
 //	connections to others      2 × maxIdle × 50 KiB      25
+//	the index of files         see package shelf          8
 //	operators' large messages  largeBudget               32
 //
 // A stranger who stalls a request can make its connection cost about three times as much. See journal/a-hosts-memory.md.

@@ -9,6 +9,7 @@
 //	intake     a store: offer, ticket, commit
 //	lookup     where a file is, and how it is
 //	names      which version of a name is the latest, and which may follow it
+//	roster     tells hosts of each other, for readers who reach no keeper
 //	audit      challenges, complaints and bans
 //	repair     replaces lost shelves
 //	handover   gets rid of strays, which are shelves that have no seat

@@ -31,6 +31,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/relay"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/report"
+	"github.com/ferrowood/holdfast/internal/keeper/roster"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/trash"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
@@ -75,6 +76,7 @@ type Keeper struct {
 	recovery   *recovery.Service
 	trash      *trash.Service
 	lookup     *lookup.Service
+	roster     *roster.Service
 	report     *report.Service
 }
 
@@ -112,6 +114,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.recovery = recovery.New(n, recovery.Deps{Load: k.load, Groups: k.groups, Members: k.members, Audit: k.audit, Handover: k.handover})
 	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
+	k.roster = roster.New(n)
 	k.report = report.New(n, report.Deps{Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
 
 	k.handover.RecordShelves = k.recovery.RecordShelves
@@ -123,6 +126,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 func (k *Keeper) onHeartbeat(beat members.Heartbeat) {
 	k.repair.OnHeartbeat(beat)
 	k.trash.OnHeartbeat(beat)
+	k.roster.NotePage(beat.Host.Record.Num, beat.Roster)
 }
 
 func (k *Keeper) countStrays() members.StrayCounts {
@@ -201,7 +205,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 func (k *Keeper) register(server *rpc.Server) {
 	api.Clock.Handle(server, func(context.Context, rpc.Caller, rpc.None) (int64, error) { return time.Now().UnixNano(), nil })
 	for _, service := range []interface{ Register(*rpc.Server) }{
-		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.report,
+		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.roster, k.report,
 	} {
 		service.Register(server)
 	}
@@ -235,6 +239,7 @@ func (k *Keeper) tick() *view.View {
 	guard.Run(func() { k.names.Tick(v) })
 	guard.Run(func() { k.audit.Tick(v) })
 	guard.Run(func() { k.repair.Tick(v) })
+	guard.Run(func() { k.roster.Tick(v) })
 	return v
 }
 

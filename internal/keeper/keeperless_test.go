@@ -2,35 +2,16 @@ package keeper_test
 
 import (
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 // These tests are of what stops with the keepers. That costs time, and must never give a wrong answer.
-
-func TestAFileCanBeReadWhileEveryKeeperIsDown(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		f := s.put(1000)
-		s.keeper.stop()
-
-		err := s.clientOf(s.operator).Get(t.Context(), f.cid, io.Discard)
-		if err != nil && client.CodeOf(err) != client.Unavailable {
-			t.Fatalf("get gives a wrong answer: %v", err)
-		}
-		knownbug.Shows(t, "B51", err)
-
-		s.start(s.keeper)
-		s.awaitFile(f)
-	})
-}
 
 func TestALostSlotIsRebuiltWithoutAQuorum(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

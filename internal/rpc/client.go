@@ -216,6 +216,21 @@ func pin(want identity.ID) func(tls.ConnectionState) error {
 	}
 }
 
+// WhoIsAt returns whichever node is at an address. It is for an address that a user gave without a key.
+func (c *Client) WhoIsAt(ctx context.Context, addr string) (Peer, error) {
+	tcp, err := c.connect(ctx, "tcp", addr)
+	if err != nil {
+		return Peer{}, err
+	}
+	defer tcp.Close()
+	peer := Peer{Addr: addr}
+	err = tls.Client(tcp, tlsConfig(c.self, func(state tls.ConnectionState) (err error) {
+		peer.ID, err = identity.KeyOf(state.PeerCertificates[0])
+		return err
+	})).HandshakeContext(ctx)
+	return peer, err
+}
+
 // ConnectError is a failure to get as far as a peer's port.
 type ConnectError struct{ error }
 

@@ -196,8 +196,11 @@ func (g *connLimiter) called(accepted *inbound, role identity.Role) {
 }
 
 // origin is the caller's address or, since one IPv6 machine has many, its network.
-func (c *inbound) origin() netip.Prefix {
-	origin, _ := c.ip.Prefix(min(c.ip.BitLen(), 64))
+func (c *inbound) origin() netip.Prefix { return Caller{IP: c.ip}.Origin() }
+
+// Origin returns what a limit on strangers counts a caller as: its IPv4 address, or its IPv6 /64.
+func (c Caller) Origin() netip.Prefix {
+	origin, _ := c.IP.Prefix(min(c.IP.BitLen(), 64))
 	return origin
 }
 

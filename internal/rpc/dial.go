@@ -71,6 +71,9 @@ func reach[T any](ctx context.Context, connect Dial, to Peer, finish func(contex
 	}
 	ctx = withMinScope(ctx, to.MinScope)
 	try := func(ctx context.Context, addr string, connected func()) (T, error) {
+		if at, err := netip.ParseAddrPort(addr); err == nil && ScopeOf(at.Addr()) < to.MinScope {
+			return none, errTooPrivate // A caller's own dialer would not check.
+		}
 		tcp, err := connect(ctx, "tcp"+string(family), addr)
 		if err != nil {
 			return none, err

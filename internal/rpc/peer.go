@@ -13,10 +13,10 @@ type Peer struct {
 	ID   identity.ID `toml:"id" cbor:"1,keyasint"`
 	Addr string      `toml:"addr" cbor:"2,keyasint"`
 	// Alt, if set, is a second address of a host, which is tried when Addr fails or is slow.
-	Alt string `toml:"-" json:",omitempty" cbor:"3,keyasint,omitempty"`
+	Alt string `toml:"alt,omitempty" json:",omitempty" cbor:"3,keyasint,omitempty"`
 	// MinScope, if set, is the most private kind of address that may be dialled for the peer. A host that
 	// goes by a name has one, since it could point the name at its callers' own networks.
-	MinScope Scope `toml:"-" json:",omitempty" cbor:"4,keyasint,omitempty"`
+	MinScope Scope `toml:"min_scope,omitzero" json:",omitempty" cbor:"4,keyasint,omitempty"`
 }
 
 // String names the peer in a log.

@@ -37,6 +37,7 @@ type record struct {
 	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set
 	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
 	Pending   *pending             `toml:"pending,omitempty"`
+	Seeds     []rpc.Peer           `toml:"seeds,omitempty"` // see [WriteSeeds]
 
 	// A record that has none of these is of an open network.
 	Closed             bool                    `toml:"closed,omitempty"`
@@ -149,7 +150,7 @@ func (n *Network) writeInvitations() error {
 
 // Invitation returns what guests and readers need.
 func (n *Network) Invitation() config.Invitation {
-	invitation := config.Invitation{Network: n.self.Network(), Set: n.signedSet()}
+	invitation := config.Invitation{Network: n.self.Network(), Set: n.signedSet(), Hosts: n.record.Seeds}
 	for _, k := range n.record.Keepers {
 		invitation.Keepers = append(invitation.Keepers, k.Peer)
 	}

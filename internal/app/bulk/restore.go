@@ -28,7 +28,9 @@ type Restore struct {
 	// Received returns the bytes that the source has had from hosts so far. Without it, the link is taken to be idle.
 	Received func() int64
 	// Echo waits for a keeper's answer. Without it, slow hosts are taken for a slow link.
-	Echo     func(context.Context) error
+	Echo func(context.Context) error
+	// Expect is told which files are about to be fetched, as [client.Client.Expect] is. It is optional.
+	Expect   func([]client.ContentID) (done func())
 	Report   func(Result) // is told of each file, one at a time
 	Progress Progress
 	// Latest accepts that a path's last line replaces its earlier ones. The last
@@ -119,9 +121,13 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 // round tries each file, and returns those that settle did not take as done. One that gives way goes to the end of the queue.
 func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, settle func(*download) (done bool)) (later []*download) {
 	queue := make(chan *download, len(files))
-	for _, d := range files {
-		d.gaveWay = false
+	cids := make([]client.ContentID, len(files))
+	for i, d := range files {
+		d.gaveWay, cids[i] = false, d.CID
 		queue <- d
+	}
+	if r.Expect != nil {
+		defer r.Expect(cids)()
 	}
 	r.window.waiting.Store(int64(len(files)))
 	var mu sync.Mutex

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -38,9 +40,27 @@ func addTransferFlags(cmd *cobra.Command) *transferFlags {
 	return f
 }
 
+// hostAddrs is the value of --host.
+type hostAddrs []string
+
+func addHostFlag(cmd *cobra.Command) *hostAddrs {
+	hosts := new(hostAddrs)
+	cmd.Flags().Var(hosts, "host", "the `address` of any running host, to read through if every keeper is gone; may be repeated")
+	return hosts
+}
+
+func (h *hostAddrs) String() string { return strings.Join(*h, ",") }
+func (h *hostAddrs) Type() string   { return "address" }
+
+func (h *hostAddrs) Set(text string) error {
+	addr, err := config.HostAddr(text)
+	*h = append(*h, addr)
+	return err
+}
+
 // run calls transfer with a client, and a context that ends with the timeout.
-func (f *transferFlags) run(cmd *cobra.Command, transfer func(context.Context, *client.Client) error) error {
-	c, err := openClient(f.config, client.WithRate(f.rate.BytesPerSecond()))
+func (f *transferFlags) run(cmd *cobra.Command, transfer func(context.Context, *client.Client) error, opts ...client.Option) error {
+	c, err := openClient(f.config, append(opts, client.WithRate(f.rate.BytesPerSecond()))...)
 	if err != nil {
 		return err
 	}

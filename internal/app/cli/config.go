@@ -14,7 +14,7 @@ type configFlag struct{ given string }
 
 func addConfigFlag(cmd *cobra.Command) *configFlag {
 	c := new(configFlag)
-	cmd.Flags().StringVar(&c.given, "config", "", "the client's config `file` (default $"+configVariable+")")
+	cmd.Flags().StringVar(&c.given, "config", "", "the client's config `file`, or an invitation to read with (default $"+configVariable+")")
 	return c
 }
 

@@ -16,7 +16,7 @@ func newEndWait() *cobra.Command {
 		Use:   "end-wait --dir DIR [--yes]",
 		Short: "Found a new network's catalog, or go on without the hosts that are away",
 		Long: `Run this once in a new network. It founds the catalog, and from then on an unknown
-content ID is not_found.
+content ID is not_found. It also does what "holdfast invitation refresh" does.
 
 Later it has the keepers go on without the hosts that they are waiting for: after their
 catalog was lost or restored, after all have restarted while hosts with over a tenth of
@@ -45,6 +45,9 @@ not lost already, this command says what it would give up, and does that only wi
 		case err != nil:
 			return err
 		case ended.Founded:
+			if _, err := refreshSeeds(ctx, cmd, network); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The readers' config names no hosts yet, so run `holdfast invitation refresh`: %v\n", err)
+			}
 			return printResult(cmd, ended, "The network's catalog is founded, and an unknown file is now not_found.\n")
 		case ended.Resuming:
 			return printResult(cmd, ended, "The keepers have heard enough hosts, and will end their wait by themselves within a sixth of the deadline.\n")

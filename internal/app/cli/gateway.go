@@ -37,6 +37,7 @@ put a proxy in front.`,
 	}
 	var (
 		config   = addConfigFlag(cmd)
+		hosts    = addHostFlag(cmd)
 		settings gateway.Config
 		source   netip.Addr
 		watching watchFlags
@@ -67,11 +68,12 @@ put a proxy in front.`,
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
 		}
-		c, err := openClient(config, client.WithSource(source), client.WithMaxReadAhead(gateway.MaxReadAhead))
+		c, err := openClient(config, client.WithSource(source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead))
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		c.FollowHosts()
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(settings.Memory() + int64(cache)) // or garbage would double it
 		}

@@ -31,13 +31,17 @@ is left alone and reported as failed, unless --replace is given.
 
 Of several files that a list gives one path, the last is restored. The others are
 reported as failed, unless --latest is given. So is a line that was cut short, or
-that records a failure.`,
+that records a failure.
+
+If no keeper can say where a file is, the hosts themselves are asked. If all those
+that the config knows of have gone too, give the address of any other with --host.`,
 		Example: `  holdfast get bafkr4if... -o block.dat
   holdfast get --list old-blocks.list --into old-blocks/
   holdfast get --name mainnet-era --into era/`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addTransferFlags(cmd)
+	hosts := addHostFlag(cmd)
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
 	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
@@ -58,14 +62,14 @@ that records a failure.`,
 			return usagef("give either a content ID, or --list and --into, or --name and --into; see `holdfast get --help`")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Latest: *latest, Replace: *replace}
+			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Expect: c.Expect, Latest: *latest, Replace: *replace}
 			if *name != "" {
 				return getName(ctx, cmd, c, job, *name, *into, flags.quiet)
 			} else if *list != "" {
 				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
-		})
+		}, client.WithHosts(*hosts...))
 	}
 	return cmd
 }

@@ -110,6 +110,7 @@ func takeInvitation(settings *config.Host, invitation string) (identity.Invitati
 	if len(settings.Keepers) > 0 && invited.Network != settings.Network {
 		return nil, fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
 	}
+	invited.Hosts = nil // Only readers need them.
 	settings.Invitation = invited
 	return secret, nil
 }

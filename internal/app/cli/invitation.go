@@ -28,7 +28,7 @@ So no number of guests can take a file with them when they leave.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newInvitationAdd(), newInvitationList(), newInvitationRevoke(), newInvitationHosts())
+	cmd.AddCommand(newInvitationAdd(), newInvitationList(), newInvitationRevoke(), newInvitationHosts(), newInvitationRefresh())
 	return cmd
 }
 

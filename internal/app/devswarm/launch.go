@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -37,7 +38,10 @@ func (s *swarm) launch(ctx context.Context, nodes *fleet.Fleet) error {
 	w := &watch{swarm: s, up: map[*Node]bool{}}
 	w.client = rpc.NewClient(identity.NewAnyone(s.network.Invitation().Network), rpc.ClientOptions{Source: s.gateway.Addr.Addr()})
 	defer w.client.Close()
-	if err := w.await(ctx); err != nil || !w.mayFound() {
+	if err := w.await(ctx); err != nil {
+		return err
+	}
+	if err := admin.WriteSeeds(networkDir(s.dir), w.answeringHosts()); err != nil || !w.mayFound() {
 		return err
 	}
 	if _, err := s.network.EndWait(ctx, false); !errors.Is(err, api.ErrWouldLoseCatalog) {
@@ -91,6 +95,15 @@ func (w *watch) await(ctx context.Context) error {
 		case <-time.After(pollEvery):
 		}
 	}
+}
+
+func (w *watch) answeringHosts() (hosts []rpc.Peer) {
+	for _, n := range w.hosts {
+		if w.up[n] {
+			hosts = append(hosts, n.peer())
+		}
+	}
+	return hosts
 }
 
 // hopeless returns an error if so many nodes have died that the swarm cannot

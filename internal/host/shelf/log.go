@@ -229,6 +229,7 @@ func (s *Shelf) logPlaces(l *placeLog, places group.List) error {
 			return err
 		}
 		l.add(added)
+		s.store.index.forget(s.ID)
 		places = places[len(added):]
 	}
 	return nil

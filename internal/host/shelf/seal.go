@@ -17,6 +17,7 @@ import (
 func (s *Shelf) Seal(signed identity.Signed[group.Seal], list []byte) error {
 	s.order.Lock()
 	defer s.order.Unlock()
+	defer s.store.index.forget(s.ID)
 	return explain(s.ID, s.seal(signed, list))
 }
 

@@ -101,6 +101,7 @@ type Store struct {
 	trust  *identity.Trust
 	secret [32]byte
 
+	index  index
 	nonces purgeNonces
 	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
 	transit pause.Mutex
@@ -390,6 +391,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	sh.forgetLog()
 	s.space.remove(id)
 	s.nonces.forget(id)
+	s.index.forget(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)

@@ -61,8 +61,9 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		locations += len(found[i])
 	}
 	rebuilds := sync.OnceValue(func() map[group.ID][]catalog.Spare { return rebuildsIn(v) })
+	knowsAll := req.Fresh && judged().KnowsAll
 	for i := range reply {
-		reply[i].Incomplete = v.Phase != view.Complete
+		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
 		for _, c := range s.healthiestFirst(v, found[i]) {
 			sources := s.sourcesOf(v, c, req.Fresh)
 			if req.Fresh {
@@ -87,7 +88,7 @@ func (s *Service) judgeMiss(ctx context.Context) func() node.Miss {
 		case miss.Loss != "" && s.Catalog.HasListsBut(s.View().Abandoned):
 			return miss
 		}
-		return node.Miss{}
+		return node.Miss{KnowsAll: miss.KnowsAll && indexed()}
 	}
 }
 

@@ -78,6 +78,7 @@ type Heartbeat struct {
 	Sent      time.Time
 	Damaged   []group.ShelfID // by the host's own word
 	Untrashed uint64          // the number of the last order to untrash that the host has obeyed
+	Roster    api.PageDigest  // of its latest page
 }
 
 // Hooks are how this service calls the services that are built on it. None may block.
@@ -243,7 +244,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		})
 		if h, ok := w.Snapshot(); ok && latest {
 			damaged := reply.Damaged[:min(len(reply.Damaged), MaxClaims)]
-			s.Hooks.Heartbeat(Heartbeat{Host: h, Sent: sent, Damaged: damaged, Untrashed: reply.Untrashed})
+			s.Hooks.Heartbeat(Heartbeat{Host: h, Sent: sent, Damaged: damaged, Untrashed: reply.Untrashed, Roster: reply.Roster})
 		}
 		if req.AskMark && s.generation.CheckMark(ctx, record, reply) == nil {
 			w.locked(func(*host, judge.Time) {

@@ -49,6 +49,8 @@ func (n *Node) catchUp(ctx context.Context, v *view.View) bool {
 type Miss struct {
 	Never bool   // the file was not acknowledged before the call
 	Loss  string // waiting will not tell; this is the catalog's [catalog.History.Loss]
+
+	KnowsAll bool // see [api.Whereabouts.KnowsAll]
 }
 
 // JudgeMiss catches up with the catalog. Its result holds for a search, of the lists and the unlisted files, that follows it.
@@ -59,7 +61,7 @@ func (n *Node) JudgeMiss(ctx context.Context) Miss {
 		return Miss{}
 	}
 	g := n.Catalog.Generation()
-	return Miss{Never: witnessed && g.History == catalog.NeverLost && n.hasStoppedWaiting(g), Loss: g.History.Loss()}
+	return Miss{Never: witnessed && g.History == catalog.NeverLost && n.hasStoppedWaiting(g), Loss: g.History.Loss(), KnowsAll: true}
 }
 
 // IsSettled reports whether the catalog, as this keeper has it now, waits for nothing more, and no other keepers can have taken over.

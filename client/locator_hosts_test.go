@@ -1,0 +1,271 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+type locateFunc = func(context.Context, rpc.Caller, api.LocateRequest) (api.LocateReply, error)
+
+// rosterSwarm is a swarm whose hosts have a page of the roster, and say what they hold.
+type rosterSwarm struct {
+	*swarm
+	page      api.RosterPage
+	questions atomic.Int32 // that its first host has been asked
+}
+
+func startRosterSwarm(t *testing.T, hosts int, others ...rpc.Peer) *rosterSwarm {
+	s := &rosterSwarm{swarm: startSwarm(t, 1, hosts)}
+	s.page.Hosts = append(peers(s.hosts), others...)
+	for _, host := range s.hosts {
+		api.Locate.Handle(host.Server, s.locate(host))
+		s.showPage(host, s.signer)
+	}
+	return s
+}
+
+func (s *rosterSwarm) showPage(host *rpctest.Node, signer *identity.Self) {
+	api.ShowRoster.Handle(host.Server, func(context.Context, rpc.Caller, api.RosterRequest) (api.RosterReply, error) {
+		return api.RosterReply{Page: identity.Sign(signer, s.page)}, nil
+	})
+}
+
+func (s *rosterSwarm) locate(host *rpctest.Node) locateFunc {
+	return func(ctx context.Context, _ rpc.Caller, req api.LocateRequest) (api.LocateReply, error) {
+		if host == s.hosts[0] {
+			s.questions.Add(1)
+		}
+		reply, err := api.LocateReply{Pages: []api.PageDigest{s.page.Digest()}}, sleep(ctx, 200*time.Millisecond)
+		defer s.lock()()
+		for cid, copies := range s.stored {
+			for _, loc := range copies {
+				for _, source := range loc.Sources {
+					if source.Peer.ID == host.Peer.ID && slices.Contains(req.Files, slot.PrefixOf(cid)) {
+						reply.Slots = append(reply.Slots, api.HeldSlot{Shelf: source.ShelfOf(loc.Group), Place: loc.Place})
+					}
+				}
+			}
+		}
+		return reply, err
+	}
+}
+
+// reader returns a client with the usual timers that knows the first host's address.
+func (s *rosterSwarm) reader() *Client {
+	c := s.clientAs(s.network.Anyone(), patient, WithHosts(s.hosts[0].Peer.Addr))
+	c.timingOf = timingOf
+	return c
+}
+
+func wantFileWithin(t *testing.T, limit time.Duration, c *Client, cid ContentID, want []byte) {
+	t.Helper()
+	var got bytes.Buffer
+	began := time.Now()
+	if err := c.Get(t.Context(), cid, &got); err != nil || !bytes.Equal(got.Bytes(), want) || time.Since(began) > limit {
+		t.Errorf("read %d of %d bytes in %v: %v", got.Len(), len(want), time.Since(began), err)
+	}
+}
+
+func TestExpectedFilesShareOneSweepAndOneWaitForSilentKeepers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startRosterSwarm(t, testN)
+		operator, files := s.client(patient), map[ContentID][]byte{}
+		for i := range 10 {
+			data := randomFile(100 + i)
+			files[s.mustPut(operator, data)] = data
+		}
+		api.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, _ rpc.Caller, _ api.LookupRequest) ([]api.Whereabouts, error) {
+			return nil, sleep(ctx, time.Hour)
+		})
+		c, unknown := s.reader(), ContentID{1}
+		done, limit := c.Expect(append(slices.Collect(maps.Keys(files)), unknown)), c.timing().answer+time.Second
+		for cid, data := range files {
+			wantFileWithin(t, limit, c, cid, data)
+			limit = 100 * time.Millisecond
+			time.Sleep(claimsLife)
+		}
+		// Other files of a list are given up after an ErrNoKeeper.
+		if err := c.Get(WithoutRetries(t.Context()), unknown, io.Discard); CodeOf(err) != Unavailable || errors.Is(err, ErrNoKeeper) {
+			t.Errorf("a file that no host has: %v", err)
+		}
+		if done(); s.questions.Load() != 1 || c.byHosts.hasAsked(unknown) {
+			t.Errorf("%d sweeps; findings are still held: %v", s.questions.Load(), c.byHosts.hasAsked(unknown))
+		}
+	})
+}
+
+func TestAFloodOfMissesCostsEachHostAQuestionASecond(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startRosterSwarm(t, 2)
+		s.keepers[0].Stop()
+		c, began := s.reader(), time.Now()
+		var callers sync.WaitGroup
+		for i := range 200 {
+			callers.Go(func() {
+				if err := c.Get(t.Context(), ContentID{byte(i)}, io.Discard); CodeOf(err) != Unavailable {
+					t.Error(err)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		callers.Wait()
+		if asked := s.questions.Load(); asked == 0 || asked > sweepBurst+int32(time.Since(began)/sweepInterval) {
+			t.Errorf("%d questions in %v", asked, time.Since(began))
+		}
+	})
+}
+
+func TestHostsAreAskedOnlyIfTheKeepersMayNotKnowAll(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := startRosterSwarm(t, testN), randomFile(100)
+		cid := s.mustPut(s.client(patient), data)
+		stale := s.location(cid)
+		stale.Sources = stale.Sources[:testK-1]
+		for _, said := range []api.Whereabouts{{Never: true}, {Loss: "lost"}, {KnowsAll: true}, {Locations: []api.Location{stale}, KnowsAll: true}} {
+			s.answerWith(func(int, bool) api.Whereabouts { return said })
+			if err := s.reader().Get(t.Context(), cid, io.Discard); err == nil || s.questions.Load() > 0 {
+				t.Fatalf("%+v: %d questions, and %v", said, s.questions.Load(), err)
+			}
+		}
+		for _, said := range []api.Whereabouts{{}, {Incomplete: true}, at(stale)} {
+			s.answerWith(func(int, bool) api.Whereabouts { return said })
+			wantFileWithin(t, time.Second, s.reader(), cid, data)
+		}
+	})
+}
+
+func TestLyingHostsNeitherHideAFileNorHoldAReaderForEver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		silent := rpc.Peer{ID: identity.ID{1}, Addr: rpctest.Listen(t).Addr().String()}
+		s, data := startRosterSwarm(t, 2*testN+1, silent), randomFile(100)
+		genuine := s.location(s.mustPut(s.client(patient), data))
+		cid, forged := genuine.Place.Entry.CID, genuine.Place
+		forged.Entry.Root[0]++
+		// They outnumber the file's hosts, answer first, always have more to tell, and never serve.
+		for i, liar := range s.hosts[testN:] {
+			api.Locate.Handle(liar.Server, func(ctx context.Context, _ rpc.Caller, req api.LocateRequest) (_ api.LocateReply, err error) {
+				if req.From != nil {
+					err = sleep(ctx, 5*time.Second)
+				}
+				held := api.HeldSlot{Shelf: group.ShelfID{Index: i % testN}, Place: forged}
+				return api.LocateReply{Slots: []api.HeldSlot{held}, Next: &api.LocateCursor{}}, err
+			})
+			api.ReadShelf.Handle(liar.Server, func(ctx context.Context, _ rpc.Caller, _ api.ReadRequest, _ io.Writer) error {
+				return sleep(ctx, time.Hour)
+			})
+		}
+		s.keepers[0].Stop()
+		wantFileWithin(t, 10*time.Second, s.reader(), cid, data)
+		began := time.Now()
+		if wantCode(t, s.reader().Get(t.Context(), ContentID{1}, io.Discard), Unavailable); time.Since(began) > time.Minute {
+			t.Errorf("a miss took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAHostThatClaimsTooMuchDisplacesNoOther(t *testing.T) {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	held := api.HeldSlot{Place: group.Place{Entry: slot.Entry{CID: ContentID{1}, Size: 1, Code: code}}}
+	forged := held
+	forged.Place.Entry.Root[0]++
+	c, liar := newClaims([]ContentID{{1}}), &rpc.Peer{}
+	if !c.add(liar, slices.Repeat([]api.HeldSlot{forged}, c.room)) {
+		t.Fatal("there was room for those")
+	}
+	for i := range code.K {
+		held.Shelf.Index = i
+		c.add(&rpc.Peer{ID: identity.ID{byte(i + 1)}}, []api.HeldSlot{held})
+	}
+	if found := c.locations(ContentID{1}, code.K); len(found) != 1 || found[0].Place != held.Place || len(c.byFile[ContentID{1}]) != code.K {
+		t.Errorf("%d locations from %d claims", len(found), len(c.byFile[ContentID{1}]))
+	}
+}
+
+func TestAPageThatNoKeeperSignedIsNotFollowed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startRosterSwarm(t, testN)
+		cid := s.mustPut(s.client(patient), randomFile(100))
+		s.keepers[0].Stop()
+		s.showPage(s.hosts[0], s.network.Operator())
+		if err := s.reader().Get(t.Context(), cid, io.Discard); !strings.Contains(fmt.Sprint(err), "the 1 hosts") {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAHostOnTheInternetLeadsAReaderToNoPrivateAddress(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const first, second, keeper = "192.0.2.1:7500", "192.0.2.2:7500", "192.0.2.3:7400"
+		s := startRosterSwarm(t, 2, rpc.Peer{Addr: "10.0.0.1:7500"}, rpc.Peer{Addr: second, Alt: "[fd00::1]:7500"})
+		dialled := map[string]bool{}
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			unlock := s.lock()
+			dialled[addr] = true
+			if unlock(); addr != first {
+				return nil, errors.New("no route")
+			}
+			conn, err := rpctest.Dial(t)(ctx, network, s.hosts[0].Peer.Addr)
+			return connTo{conn, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(first))}, err
+		}
+		self := s.network.Anyone()
+		if _, err := self.Trust().Adopt(s.set); err != nil {
+			t.Fatal(err)
+		}
+		c := newClient(self, []rpc.Peer{{ID: s.keepers[0].Peer.ID, Addr: keeper}}, WithDialer(dial), WithHosts(first))
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+		c.Close()
+		defer s.lock()()
+		if got := slices.Sorted(maps.Keys(dialled)); !slices.Equal(got, []string{first, second, keeper}) {
+			t.Errorf("it dialled %v", got)
+		}
+	})
+}
+
+type connTo struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (c connTo) RemoteAddr() net.Addr { return c.remote }
+
+func TestAFetchWithADeadlineSweepsAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startRosterSwarm(t, testN)
+		cid, back := s.mustPut(s.client(patient), randomFile(100)), time.Now().Add(time.Minute)
+		s.keepers[0].Stop()
+		for _, host := range s.hosts[1:] {
+			api.Locate.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.LocateRequest) (api.LocateReply, error) {
+				if time.Now().Before(back) {
+					return api.LocateReply{}, rpc.Errorf(Unavailable, "not yet")
+				}
+				return s.locate(host)(ctx, from, req)
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		if wantCode(t, s.reader().Get(ctx, cid, io.Discard), ""); s.questions.Load() > 12 {
+			t.Errorf("that took %d sweeps", s.questions.Load())
+		}
+	})
+}
