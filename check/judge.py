@@ -393,7 +393,7 @@ class Judge:
         fresh = not covers(w.readable[cid], when) or call["via"] == "gateway" and not covers(w.long_up["g1"], when)
         if call.get("timeout") and not informed and not fresh and covers(w.informed(cid, w.grace / 2), span(call["t1"], call["t1"])):
             self.hold([18], ok, f"{call['op']} made no use of a keeper that was back for half a grace", lambda: self.tell(call, cid))
-        excuse = "no-keeper" if not informed else "just-back" if fresh else None
+        excuse = "just-back" if fresh else "no-keeper" if not informed and when & w.may["any", "slow"] else None
         promises = [3] + [6] * bool(when & w.may["any", "storm"]) + [29] * (informed and not covers(w.quorum, when))
         self.hold(promises, ok, f"{call['via']} {call['op']} failed with k sound slots" + (f" ({excuse})" if excuse else ""),
                   lambda: self.tell(call, cid) + f" acknowledged at {w.acked[cid]:.1f}; {self.census(cid, call['t1'])}", excuse)

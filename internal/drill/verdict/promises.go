@@ -27,6 +27,7 @@ var Promises = []Promise{
 
 	{"remembered", "An acknowledged content ID is never said to be not_found.", checkRemembered},
 	{"no-quorum", "A keeper without a quorum still serves the files that it knows.", checkNoQuorum},
+	{"no-keeper", "A file stays readable when no keeper runs, or none that knows it.", checkNoKeeper},
 	{"kept", "The system itself never takes an acknowledged file nearer to loss.", checkKept},
 	{"trash", "What a host drops lies in its trash for a week, or for a day if its disk is full.", checkTrash},
 	{"not-banned", "No honest host is banned, however slow, silent or unlucky.", checkNotBanned},

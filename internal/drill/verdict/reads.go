@@ -53,13 +53,29 @@ func (h *history) erasedUnseen(a ack, t record.Time) bool {
 	})
 }
 
-func checkReadable(h *history, f *Finding) {
-	h.wantRead(f, func(_ []ack, r record.Fetch) bool { return !h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, nil) })
+func checkReadable(h *history, f *Finding) { h.wantRead(f, h.hadQuorum) }
+func checkNoQuorum(h *history, f *Finding) { h.wantRead(f, h.hadLoneKeeper) }
+
+func checkNoKeeper(h *history, f *Finding) {
+	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
+		return !h.hadQuorum(acks, r) && !h.hadLoneKeeper(acks, r) &&
+			h.soundSlotsOn(acks, r.Span, func(host string) bool { return h.findable(host, r.Span) }) >= h.run.K
+	})
 }
 
-func checkNoQuorum(h *history, f *Finding) {
-	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
-		return h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, &acks[len(acks)-1])
+func (h *history) hadQuorum(_ []ack, r record.Fetch) bool {
+	return !h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, nil)
+}
+
+func (h *history) hadLoneKeeper(acks []ack, r record.Fetch) bool {
+	return h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, &acks[len(acks)-1])
+}
+
+// findable reports whether a reader with no keeper must hear from a host that runs: it answers promptly,
+// and it joined before the run, or keepers have since had a grace in which to put it on the roster.
+func (h *history) findable(host string, fetch record.Span) bool {
+	return !h.under(host, record.Slow).Touches(fetch) && !slices.ContainsFunc(h.Nodes, func(n record.Node) bool {
+		return n.Name == host && n.Joined > h.run.From && record.Span{From: n.Joined, To: fetch.From}.Minus(h.unwatched).Length() < h.grace
 	})
 }
 
@@ -118,14 +134,19 @@ func (h *history) someKeeper(fetch record.Span, known *ack) bool {
 
 // soundSlots returns the most slots of one acknowledged placing that a reader
 // could count on throughout s.
-func (h *history) soundSlots(acks []ack, s record.Span) (most int) {
+func (h *history) soundSlots(acks []ack, s record.Span) int {
+	return h.soundSlotsOn(acks, s, func(string) bool { return true })
+}
+
+// soundSlotsOn is [history.soundSlots] among some hosts.
+func (h *history) soundSlotsOn(acks []ack, s record.Span, among func(host string) bool) (most int) {
 	for i, a := range acks {
 		if a.placing == nil || i > 0 && a.placing == acks[i-1].placing {
 			continue
 		}
 		sound := 0
 		for _, holdings := range a.placing.holdings {
-			if h.sound(a.placing, holdings, s) {
+			if slices.ContainsFunc(holdings, func(c *holding) bool { return h.sound(a.placing, []*holding{c}, s) && among(c.shelf.host) }) {
 				sound++
 			}
 		}

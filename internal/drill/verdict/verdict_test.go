@@ -147,11 +147,17 @@ var cases = []struct {
 		s.fault("b", 19, 22, record.NoReads)
 		s.fetch(20, failed(record.Unavailable))
 	}},
-	{"unreadable with no keeper", "", func(s *story) {
+	{"unreadable with no keeper, and a slow host that cannot be spared", "", func(s *story) {
+		s.fault("k", 19, 22, down)
+		s.fault("a", 19, 22, down)
+		s.fault("b", 19, 22, record.Slow)
+		s.fetch(20, failed(record.Unavailable))
+	}},
+	{"unreadable with no keeper", "no-keeper", func(s *story) {
 		s.fault("k", 19, 22, down)
 		s.fetch(20, failed(record.Unavailable))
 	}},
-	{"not found with no keeper", "remembered", func(s *story) {
+	{"not found with no keeper", "remembered no-keeper", func(s *story) {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
 	}},
@@ -198,7 +204,7 @@ var cases = []struct {
 		s.fault("m", 16, 40, down)
 		s.fetch(20, failed(record.Unavailable))
 	}},
-	{"or one that it may not know", "", func(s *story) {
+	{"or one that it may not know", "no-keeper", func(s *story) {
 		s.moreKeepers()
 		s.fault("l", 14, 40, down)
 		s.fault("m", 14, 40, down)
