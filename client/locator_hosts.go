@@ -118,7 +118,7 @@ func (l *hostLocator) try(ctx context.Context, p *pass, mayWait bool) (served bo
 	if s != nil && l.follow(ctx, p, s, mayWait) {
 		return true
 	}
-	return !recent && mayWait && ctx.Err() == nil && l.follow(ctx, p, l.join(p.cid), true)
+	return !recent && mayWait && ctx.Err() == nil && l.follow(ctx, p, l.join(p), true)
 }
 
 // lastSweep returns the latest sweep for a pass's file, if any. It is recent if it began after the file was first wanted, and has
@@ -142,15 +142,17 @@ func (l *hostLocator) lastSweep(p *pass) (_ *sweep, recent bool) {
 	return s, time.Since(p.patience.began) < searched+rest
 }
 
-// join returns the next sweep, which is to ask about a file.
-func (l *hostLocator) join(cid ContentID) *sweep {
+// join returns the next sweep, which is to ask about a pass's file. Hosts get more time the longer
+// that search has lasted, so a fetch with a deadline hears even slow ones, or through a slow link of its own.
+func (l *hostLocator) join(p *pass) *sweep {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil {
 		l.next = newSweep(l.client)
 		go l.runNext()
 	}
-	l.latest[cid] = l.next
+	l.next.wait = max(l.next.wait, l.client.lookupTime(), min(time.Since(p.patience.began)/2, maxSweepTime))
+	l.latest[p.cid] = l.next
 	return l.next
 }
 

@@ -249,7 +249,7 @@ type connTo struct {
 
 func (c connTo) RemoteAddr() net.Addr { return c.remote }
 
-func TestAFetchWithADeadlineSweepsAgain(t *testing.T) {
+func TestAFetchWithADeadlineSweepsAgainAndHearsSlowHosts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startRosterSwarm(t, testN)
 		cid, back := s.mustPut(s.client(patient), randomFile(100)), time.Now().Add(time.Minute)
@@ -259,10 +259,13 @@ func TestAFetchWithADeadlineSweepsAgain(t *testing.T) {
 				if time.Now().Before(back) {
 					return api.LocateReply{}, rpc.Errorf(Unavailable, "not yet")
 				}
+				if err := sleep(ctx, 25*time.Second); err != nil {
+					return api.LocateReply{}, err
+				}
 				return s.locate(host)(ctx, from, req)
 			})
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
 		if wantCode(t, s.reader().Get(ctx, cid, io.Discard), ""); s.questions.Load() > 12 {
 			t.Errorf("that took %d sweeps", s.questions.Load())

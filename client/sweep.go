@@ -35,6 +35,7 @@ const (
 type sweep struct {
 	client *Client
 	done   chan struct{} // closed at its end
+	wait   time.Duration // for each reply; fixed once the sweep has begun
 
 	mu sync.Mutex
 	sweepState
@@ -122,7 +123,7 @@ func (s *sweep) finish() {
 
 // whoIsAt returns the host at an address, if any answers.
 func (s *sweep) whoIsAt(ctx context.Context, addr string) []rpc.Peer {
-	ctx, cancel := context.WithTimeout(ctx, s.client.lookupTime())
+	ctx, cancel := context.WithTimeout(ctx, s.wait)
 	defer cancel()
 	if host, err := s.client.rpc.WhoIsAt(ctx, addr); err == nil {
 		return []rpc.Peer{host}
@@ -132,7 +133,7 @@ func (s *sweep) whoIsAt(ctx context.Context, addr string) []rpc.Peer {
 
 // ask puts all of the sweep's questions to one host, and gives name the hosts on its pages.
 func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
-	ctx, cancel := context.WithTimeout(ctx, min(3*s.client.lookupTime()+time.Duration(len(s.files))*hostTimePerFile, maxSweepTime))
+	ctx, cancel := context.WithTimeout(ctx, min(3*s.wait+time.Duration(len(s.files))*hostTimePerFile, maxSweepTime))
 	defer cancel()
 	heard, claimed := false, false
 	defer func() {
@@ -162,7 +163,7 @@ func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
 
 // locate asks one question, and again while the host is busy.
 func (s *sweep) locate(ctx context.Context, host rpc.Peer, req api.LocateRequest) (api.LocateReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.client.lookupTime())
+	ctx, cancel := context.WithTimeout(ctx, s.wait)
 	defer cancel()
 	for tries := 0; ; tries++ {
 		reply, err := api.Locate.Do(ctx, s.client.rpc, host, req)
@@ -179,7 +180,7 @@ func (s *sweep) readPage(ctx context.Context, host rpc.Peer, digest api.PageDige
 		return nil
 	}
 	c := s.client
-	ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
+	ctx, cancel := context.WithTimeout(ctx, s.wait)
 	defer cancel()
 	var reached netip.AddrPort
 	reply, err := api.ShowRoster.Do(rpc.WithReached(ctx, &reached), c.rpc, host, api.RosterRequest{Page: digest, SetNumber: c.trust().Set().Number})
