@@ -188,7 +188,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
-	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c}, newHostLocator(c), newSeeds(c, o.hosts, keepers)
+	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o.hosts, keepers)
 	c.locators = []locator{c.byKeepers, c.byHosts}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c

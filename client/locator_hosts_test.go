@@ -100,10 +100,17 @@ func TestExpectedFilesShareOneSweepAndOneWaitForSilentKeepers(t *testing.T) {
 		})
 		c, unknown := s.reader(), ContentID{1}
 		done, limit := c.Expect(append(slices.Collect(maps.Keys(files)), unknown)), c.timing().answer+time.Second
+		var fetches sync.WaitGroup
 		for cid, data := range files {
-			wantFileWithin(t, limit, c, cid, data)
-			limit = 100 * time.Millisecond
-			time.Sleep(claimsLife)
+			left := limit
+			fetches.Go(func() { wantFileWithin(t, left, c, cid, data) })
+			time.Sleep(time.Second)
+			limit -= time.Second
+		}
+		fetches.Wait()
+		time.Sleep(2 * claimsLife)
+		for cid, data := range files {
+			wantFileWithin(t, 100*time.Millisecond, c, cid, data)
 		}
 		// Other files of a list are given up after an ErrNoKeeper.
 		if err := c.Get(WithoutRetries(t.Context()), unknown, io.Discard); CodeOf(err) != Unavailable || errors.Is(err, ErrNoKeeper) {

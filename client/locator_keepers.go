@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -14,24 +14,24 @@ import (
 type keeperLocator struct {
 	client *Client
 	lookups
-	outage outage
+	outage *outage
 }
 
-// outageWait is how long a fetch waits for keepers that were down at the last look-up, before it asks the hosts.
-const outageWait = time.Second
-
+// tryFirst asks one keeper. While they are down, it leaves the file to the hosts as soon as it can.
 func (k *keeperLocator) tryFirst(ctx context.Context, p *pass) (served bool) {
-	asking := ctx
-	if k.outage.isOn() && k.client.seeds.any() {
-		if k.client.byHosts.hasAsked(p.cid) {
-			p.lookErr = ErrNoKeeper
-			return false
-		}
-		var cancel context.CancelFunc
-		asking, cancel = context.WithTimeout(ctx, outageWait)
-		defer cancel()
+	if k.outage.isOn() && k.client.byHosts.hasAsked(p.cid) {
+		p.lookErr = ErrNoKeeper
+		return false
 	}
-	served, _ = k.try(ctx, p, k.lookUp(asking, p.cid).unconfirmed()) // One keeper's word may not be enough; see askSeveral.
+	asking, cancel := ctx, func() {}
+	if k.client.seeds.any() {
+		asking, cancel = k.outage.limit(ctx)
+	}
+	a := k.lookUp(asking, p.cid).unconfirmed() // One keeper's word may not be enough; see askSeveral.
+	if cancel(); errors.Is(a.err, context.Canceled) && ctx.Err() == nil {
+		a.err = ErrNoKeeper
+	}
+	served, _ = k.try(ctx, p, a)
 	return served
 }
 
