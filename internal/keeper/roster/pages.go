@@ -41,8 +41,8 @@ func listed(v *view.View) (hosts []*view.Host) {
 			hosts = append(hosts, h)
 		}
 	}
-	slices.SortStableFunc(hosts, func(a, b *view.Host) int {
-		return cmp.Or(cmp.Compare(rankOf(a), rankOf(b)), cmp.Compare(a.Record.JoinedMS, b.Record.JoinedMS))
+	slices.SortFunc(hosts, func(a, b *view.Host) int {
+		return cmp.Or(cmp.Compare(rankOf(a), rankOf(b)), cmp.Compare(a.Record.JoinedMS, b.Record.JoinedMS), cmp.Compare(a.Num, b.Num))
 	})
 	return hosts
 }
