@@ -113,6 +113,7 @@ type options struct {
 	dial   rpc.Dial
 	hosts  []string
 
+	keepersOnly  bool
 	maxReadAhead int
 	descriptors  int // that the process may have; zero if that is not known
 }
@@ -131,6 +132,11 @@ func WithDialer(dial func(ctx context.Context, network, addr string) (net.Conn, 
 func WithHosts(addrs ...string) Option {
 	return func(o *options) { o.hosts = append(o.hosts, addrs...) }
 }
+
+// WithKeepersOnly makes a fetch fail if no keeper can say where its file is, which spares it a connection to every host:
+// about 70 MB among 40,000. It is off because the file is then unavailable though its hosts have it. Turn it on in a program
+// that checks the keepers, whose faults would otherwise be hidden. See journal/reads-without-keepers.md.
+func WithKeepersOnly() Option { return func(o *options) { o.keepersOnly = true } }
 
 // WithRate limits the bytes a second that all stores together send (slots, so
 // three times the files' size by default), and that all fetches together
@@ -188,7 +194,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
-	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o.hosts, keepers)
+	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o, keepers)
 	c.locators = []locator{c.byKeepers, c.byHosts}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c

@@ -17,6 +17,7 @@ import (
 // seeds are the hosts from which a [sweep] begins. Any one of them that still runs leads to all the others.
 type seeds struct {
 	client     *Client
+	off        bool       // see [WithKeepersOnly]
 	given      []string   // addresses from the user, without keys
 	configured []rpc.Peer // from the config
 	// keeperScope is the most private kind of IP address that the config has for a keeper.
@@ -27,8 +28,8 @@ type seeds struct {
 	askedAt time.Time  // when a keeper was last asked for some
 }
 
-func newSeeds(c *Client, given []string, keepers []rpc.Peer) *seeds {
-	s := &seeds{client: c, given: given, keeperScope: rpc.Internet}
+func newSeeds(c *Client, o options, keepers []rpc.Peer) *seeds {
+	s := &seeds{client: c, off: o.keepersOnly, given: o.hosts, keeperScope: rpc.Internet}
 	for _, keeper := range keepers {
 		if at, err := netip.ParseAddrPort(keeper.Addr); err == nil {
 			s.keeperScope = min(s.keeperScope, rpc.ScopeOf(at.Addr()))
@@ -44,10 +45,11 @@ func (s *seeds) known() []rpc.Peer {
 	return slices.Concat(s.learned, s.configured)
 }
 
+// any reports whether a sweep could begin.
 func (s *seeds) any() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.given)+len(s.configured)+len(s.learned) > 0
+	return !s.off && len(s.given)+len(s.configured)+len(s.learned) > 0
 }
 
 // minScope returns the most private kind of address to which a host may send us, given where it was reached: its own
@@ -85,7 +87,7 @@ func (s *seeds) learn(hosts []rpc.Peer) {
 func (s *seeds) refresh() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.askedAt) < time.Duration(1+len(s.learned))*time.Second {
+	if s.off || time.Since(s.askedAt) < time.Duration(1+len(s.learned))*time.Second {
 		return
 	}
 	s.askedAt = time.Now()

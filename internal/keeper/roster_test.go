@@ -42,8 +42,9 @@ func (s *swarm) wantReadAtOnce(c *client.Client, f file) {
 func TestAFileCanBeReadWhileEveryKeeperIsDown(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		time.Sleep(10 * time.Second) // so that the store asks for seeds again
-		f := s.put(1000)
+		f, regular := s.put(1000), s.newReader()
+		s.wantReadAtOnce(regular, f)
+		time.Sleep(s.deadline.Beat())
 		holders := s.holders(f)
 		s.keeper.stop()
 		for _, h := range s.hosts {
@@ -51,7 +52,7 @@ func TestAFileCanBeReadWhileEveryKeeperIsDown(t *testing.T) {
 		}
 		stop(holders[:s.code.N-s.code.K]...)
 
-		s.wantReadAtOnce(s.client, f)
+		s.wantReadAtOnce(regular, f)
 		reader := s.newReader(s.hostsBut(holders...)[0])
 		s.wantReadAtOnce(reader, f)
 		if err := reader.Get(t.Context(), client.ContentID{1}, io.Discard); client.CodeOf(err) != client.Unavailable {

@@ -280,10 +280,11 @@ func (s *swarm) start(n *node) *node {
 }
 
 // clientOf returns a client whose config names the first keeper, and any others that are given.
+// It asks no host where a file is, so a read shows that a keeper knows.
 func (s *swarm) clientOf(self *identity.Self, others ...rpc.Peer) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
 	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: append(others, s.keeper.peer()), Set: s.set}}.Save(path))
-	c, err := client.Open(path, client.WithDialer(rpctest.Dial(s.T)))
+	c, err := client.Open(path, client.WithDialer(rpctest.Dial(s.T)), client.WithKeepersOnly())
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	return c
