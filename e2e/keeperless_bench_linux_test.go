@@ -35,6 +35,8 @@ type crowd struct {
 	keeper  *os.Process
 	hosts   map[identity.ID]crowdHost
 	traffic struct{ conns, bytes atomic.Int64 } // that hosts have accepted
+
+	roundTrip atomic.Int64 // in nanoseconds
 }
 
 type crowdHost struct {
@@ -43,7 +45,7 @@ type crowdHost struct {
 }
 
 // BenchmarkReadsWithoutKeepers times fresh commands, which have the guests' invitation and one host's address, among 2,000 hosts.
-// The keeper is silent, or dead, and n−k hosts of the first file are silent. Run it with -benchtime 1x, and 20,000 open files.
+// Hosts are 60 ms away. The keeper is silent, or dead, and n−k hosts of the first file are silent. Run it with -benchtime 1x, and 20,000 open files.
 func BenchmarkReadsWithoutKeepers(b *testing.B) {
 	const hosts, files = 2000, 1000
 	c := startCrowd(b, hosts)
@@ -68,6 +70,7 @@ func BenchmarkReadsWithoutKeepers(b *testing.B) {
 		c.must(err)
 		defer silent.Close()
 	}
+	c.roundTrip.Store(int64(60 * time.Millisecond))
 	through := c.hosts[report.Slots[report.N-1].Host].addr
 	for _, keeper := range []string{"silent", "dead"} {
 		into := b.TempDir()
@@ -166,18 +169,30 @@ func (l countingListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	l.crowd.traffic.conns.Add(1)
-	return countingConn{conn, &l.crowd.traffic.bytes}, nil
+	return &countingConn{Conn: conn, crowd: l.crowd, roundTrips: 1}, nil
 }
 
+// countingConn also stands for a distant reader. It costs a round trip to connect, and one for each reply.
 type countingConn struct {
 	net.Conn
-	bytes *atomic.Int64
+	crowd      *crowd
+	asked      atomic.Bool // bytes have come since the last write
+	roundTrips time.Duration
 }
 
-func (c countingConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
-func (c countingConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
-
-func (c countingConn) count(n int, err error) (int, error) {
-	c.bytes.Add(int64(n))
+func (c *countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.crowd.traffic.bytes.Add(int64(n)); n > 0 {
+		c.asked.Store(true)
+	}
 	return n, err
+}
+
+func (c *countingConn) Write(p []byte) (int, error) {
+	if c.asked.Swap(false) {
+		time.Sleep((c.roundTrips + 1) * time.Duration(c.crowd.roundTrip.Load()))
+		c.roundTrips = 0
+	}
+	c.crowd.traffic.bytes.Add(int64(len(p)))
+	return c.Conn.Write(p)
 }

@@ -88,6 +88,11 @@
 //   - As "readable", with no quorum, if some keeper has run for a grace, spent a grace in a quorum after the
 //     store, and has kept its disk since.
 //
+// # Rule: no-keeper
+//
+//   - As "readable", for every fetch to which neither that rule nor "no-quorum" applies. A slot does not count
+//     if its host is slow, or joined during the run and keepers have not worked for a grace since (B895).
+//
 // # Rule: kept
 //
 //   - A slot leaves a shelf that the drill has not touched only if another host has it, and the file is then
