@@ -173,10 +173,15 @@ func numbersAbove(found uint32) (numbers []uint32) {
 // highestAmong returns the highest of some numbers that a signed version has, or zero.
 func (n *Name) highestAmong(ctx context.Context, numbers []uint32) uint32 {
 	c, found := n.client, make([]uint32, len(numbers)+1)
+	ids := make([]ContentID, len(numbers))
+	for i, number := range numbers {
+		ids[i] = n.id.Version(number).ID()
+	}
+	defer c.Expect(ids)()
 	var searches sync.WaitGroup
 	for i, number := range numbers {
 		searches.Go(func() {
-			err := c.newSearch(n.id.Version(number).ID()).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+			err := c.newSearch(ids[i]).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
 				_, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
 				return false, err
 			})

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"path/filepath"
@@ -116,5 +117,38 @@ func TestOnlyAKeeperWithAQuorumSaysThatItKnowsAll(t *testing.T) {
 				t.Errorf("quorum %v: %+v, %v", quorum, found, err)
 			}
 		}
+	})
+}
+
+func TestANameIsReadWhileEveryKeeperIsDown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, texts := newSwarm(t), []string{"first", "second", "third"}
+		name, err := s.client.OpenName("blocks")
+		s.must(err)
+		for _, text := range texts {
+			content, err := s.client.Upload(t.Context(), bytes.NewBufferString(text))
+			s.must(err)
+			_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "tip", Content: content}})
+			s.must(err)
+		}
+		time.Sleep(s.deadline.Beat())
+		s.keeper.stop()
+
+		wantTip := func(suffix string, open func(*client.Name, context.Context) (*client.Snapshot, error), want string) {
+			t.Helper()
+			reader := s.newReader(s.hosts[0])
+			theirs, err := reader.OpenName(name.String() + suffix)
+			s.must(err)
+			snapshot, err := open(theirs, t.Context())
+			s.must(err)
+			tip, err := snapshot.Stat(t.Context(), "tip")
+			s.must(err)
+			var got bytes.Buffer
+			if s.must(reader.CopyContent(t.Context(), tip.Content, &got, 0, tip.Content.Size())); got.String() != want {
+				t.Errorf("read %q, want %q", &got, want)
+			}
+		}
+		wantTip("", (*client.Name).Highest, texts[2])
+		wantTip("@2", (*client.Name).Snapshot, texts[1])
 	})
 }
