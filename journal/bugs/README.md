@@ -58,7 +58,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | fixed |
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
-| [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
+| [B51](b51-nothing-without-keepers.md) | with no quorum of keepers nothing is repaired | **partly fixed** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
@@ -320,6 +320,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B809](b809-nginx-cut-off-a-slow-download.md) | a slow download through nginx was cut off | fixed |
 | [B810](b810-ipfs-formats-and-upnp-error-729.md) | the gateway ignored IPFS's formats, and a host gave up at UPnP's error 729 | fixed |
 | [B811](b811-dev-waited-on-a-full-swarm.md) | `dev` never became ready on a swarm that was full | fixed |
+| [B812](b812-https-proxy-was-ignored.md) | a client ignored HTTPS_PROXY | fixed |
 | [B813](b813-finished-shelves-were-thrown-away.md) | a finished shelf was thrown away if the catalog could not be written just then | fixed |
 | [B814](b814-many-hosts-rebuilt-one-large-shelf.md) | seventeen hosts rebuilt one large shelf, though the first was on time | fixed |
 | [B815](b815-a-repair-short-of-processor-fed-itself.md) | short of processor, a small repair fed itself | fixed |
@@ -342,4 +343,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B888](b888-status-reads-every-seat.md) | each status read every seat | fixed |
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
+| [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **limit** |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |

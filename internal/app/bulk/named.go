@@ -43,6 +43,17 @@ func (i Item) fetchedBy() client.ContentID {
 	return i.CID
 }
 
+// storedIn returns the stored files that have the item's bytes.
+func (i Item) storedIn() (cids []client.ContentID) {
+	if i.named == nil {
+		return []client.ContentID{i.CID}
+	}
+	for _, piece := range i.pieces() {
+		cids = append(cids, piece.In.CID)
+	}
+	return cids
+}
+
 // pieces returns what [holds] needs besides the item's CID.
 func (i Item) pieces() []client.Piece {
 	if i.named == nil {

@@ -121,9 +121,9 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 // round tries each file, and returns those that settle did not take as done. One that gives way goes to the end of the queue.
 func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, settle func(*download) (done bool)) (later []*download) {
 	queue := make(chan *download, len(files))
-	cids := make([]client.ContentID, len(files))
-	for i, d := range files {
-		d.gaveWay, cids[i] = false, d.CID
+	var cids []client.ContentID
+	for _, d := range files {
+		d.gaveWay, cids = false, append(cids, d.storedIn()...)
 		queue <- d
 	}
 	if r.Expect != nil {

@@ -32,14 +32,14 @@ If no keeper answers, the highest version that hosts have is listed, with a warn
   holdfast ls mainnet-era@12/mainnet-018`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags := addClientFlags(cmd)
+	flags, hosts := addClientFlags(cmd), addHostFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if len(args) == 0 {
 				return listNames(ctx, cmd, c)
 			}
 			return listFiles(ctx, cmd, c, args[0])
-		})
+		}, client.WithHosts(*hosts...))
 	}
 	return cmd
 }
