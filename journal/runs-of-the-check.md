@@ -796,3 +796,22 @@ These were the first runs in which only a catalog that was never lost says `not_
 
 `catalog-twice` 91304 refused 18 stores while paused hosts had 19 of the 36 seats. That is the wait of [B21](bugs/b21-second-catalog.md), which P28 now states as its scope.
 The judge was then given the excuse `half-away`, under which the same record is kept.
+
+## From ec349f8 to 46c8f81, during the attempt to [break the four rules](breaking-the-four-rules.md)
+Each run had two cores of a busy machine. From f4f7e4b on the network is closed, but all its hosts are invited, so these runs say nothing of guests.
+
+| scenario | seed | commit | verdict | excused |
+|---|---|---|---|---|
+| denial | 865001 | ec349f8 | kept | P3: 1 no-keeper |
+| catalog-away | 865002 | d38be55 | kept | nothing |
+| restore | 865003 | f4f7e4b | kept | P3: 10 no-keeper |
+| bad-keeper | 865004 | 1182b05 | kept | nothing |
+| replace-member | 865005 | 9894bd2 | kept | nothing |
+| keepers | 865006 | 9894bd2 | kept | P3: 4 no-keeper |
+| rollback | 865007 | 1439161 | kept | P3: 8 no-keeper |
+| catalog-twice | 865008 | 46c8f81 | kept | P3: 10 no-keeper; P28: 13 half-away |
+| leave | 865009 | 46c8f81 | kept | nothing |
+| tight | 865010 | 46c8f81 | kept | nothing |
+| tight | 865021 | 46c8f81 | kept | nothing |
+| catalog-flood | 865022 | 46c8f81 | kept | P3: 8 no-keeper |
+| mixed | 865023 | 46c8f81 | kept | P3: 65 no-keeper |
