@@ -31,7 +31,7 @@ const (
 
 // direction paces one way of a link.
 type direction struct {
-	fixed    bool         // the owner gave its limit
+	given    int64        // the owner's limit, which is never exceeded; zero for none
 	limit    atomic.Int64 // paced under; zero for none
 	capacity atomic.Int64 // the limit, but for any passing cut or probe
 	moved    atomic.Int64 // bytes on the wire, ever
@@ -55,7 +55,7 @@ type waiter struct {
 }
 
 func newDirection(limit int64) *direction {
-	d := &direction{fixed: limit > 0}
+	d := &direction{given: limit}
 	d.limit.Store(limit)
 	d.capacity.Store(limit)
 	return d

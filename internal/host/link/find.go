@@ -23,20 +23,20 @@ type Gauges struct {
 	Totals func() (up, down int64)
 }
 
-// FindLimits finds and follows the limits that were not given, until ctx ends.
-// A direction that never has a queue is never paced.
+// FindLimits finds and follows the link's limits, until ctx ends. A direction that never has a queue keeps the limit
+// that it was given, or is not paced. A given limit is only a ceiling: if the link is slower, the queue would form in the
+// modem, where proofs cannot go first.
 func (l *Link) FindLimits(ctx context.Context, g Gauges) {
-	if l.up.fixed && l.down.fixed {
-		return
-	}
 	up, down := &search{way: l.up, queueAhead: true}, &search{way: l.down}
+	up.ceiling.given, down.ceiling.given = float64(l.up.given), float64(l.down.given)
 	tuned := l.window(dialWindow)
 	var due time.Time
 	for {
 		now, next := time.Now(), time.After(sampleEvery)
 		up.readPacer(now)
 		down.readPacer(now)
-		if max(up.rate, down.rate) >= leastLimit || now.After(due) {
+		mayWait := up.ceiling.trusted() && down.ceiling.trusted() && now.Sub(up.sampledAt) < trustedEvery
+		if max(up.rate, down.rate) >= leastLimit && !mayWait || now.After(due) {
 			due = now.Add(sampleRetry)
 			sent, received := g.Totals()
 			if upQueue, downQueue, err := g.Queues(ctx); err == nil {
@@ -62,6 +62,7 @@ func (l *Link) FindLimits(ctx context.Context, g Gauges) {
 // search feeds one direction's measurements to its finder, and applies the limit that results.
 type search struct {
 	finder
+	ceiling    ceiling
 	way        *direction
 	queueAhead bool // its bytes are counted before they queue
 
@@ -93,7 +94,9 @@ func (s *search) noteSample(total int64, queue time.Duration) {
 	if s.queueAhead { // The bytes took longer to leave, by as much as the queue grew.
 		span = max(span+queue-s.queue, span/2)
 	}
-	s.note(s.at, sample{carried: float64(total-s.total) / span.Seconds(), queue: queue, limited: s.limited})
+	latest := sample{carried: float64(total-s.total) / span.Seconds(), queue: queue, limited: s.limited}
+	s.note(s.at, latest)
+	s.ceiling.note(s.at, latest)
 	s.sampledAt, s.total = s.at, total
 }
 
@@ -101,8 +104,7 @@ func (s *search) apply() {
 	if s.sampledAt != s.at {
 		s.unwatched()
 	}
-	if !s.way.fixed {
-		s.way.limit.Store(int64(s.limit))
-		s.way.capacity.Store(int64(s.capacity))
-	}
+	limit, capacity := s.ceiling.bound(s.limit, s.capacity)
+	s.way.limit.Store(int64(limit))
+	s.way.capacity.Store(int64(capacity))
 }

@@ -19,11 +19,11 @@ const maxUnqueued = 600
 // Link is a [rpc.Shaper]. It is safe for concurrent use.
 type Link struct {
 	up, down *direction
-	sockets  sockets // only while a limit may change
+	sockets  sockets
 }
 
 // New returns a link with limits in bytes a second. A direction whose limit is
-// zero has none until [Link.FindLimits] finds one.
+// zero has none until [Link.FindLimits] finds one. That may also lower a limit that was given.
 func New(up, down int64) *Link { return &Link{up: newDirection(up), down: newDirection(down)} }
 
 // Rates returns the limits, in bytes a second, or zero where none is known.

@@ -38,7 +38,7 @@ func (l *Link) PrepareDial(raw syscall.RawConn) { l.adopt(socket{raw, dialWindow
 // Listen returns a listener that does the same for the sockets that it accepts.
 func (l *Link) Listen(inner net.Listener) net.Listener {
 	// The first window is offered in the handshake, so it must be inherited.
-	if raw, ok := rawOf(inner); ok && l.down.fixed {
+	if raw, ok := rawOf(inner); ok && l.down.given > 0 {
 		l.tune(socket{raw, acceptWindow}, false)
 	}
 	return listener{inner, l}
@@ -75,9 +75,7 @@ func (l *Link) adopt(s socket) {
 	l.up.charge(control, handshake)
 	l.down.charge(control, handshake)
 	l.tune(s, false)
-	if !l.down.fixed {
-		l.sockets.add(s)
-	}
+	l.sockets.add(s)
 }
 
 // tune fits a socket's buffers to the limits. It also bounds the unsent bytes that the kernel holds for a
