@@ -92,6 +92,8 @@ type Host struct {
 	proofs     atomic.Int32 // challenges being answered
 	reads      atomic.Int32 // reads being served to readers
 	helps      atomic.Int32 // reads being served to rebuilders
+	readers    servedMeter
+	rebuilders servedMeter
 	complaints chan api.Complaint
 
 	vouchers vouchers

@@ -53,6 +53,10 @@ func TestACrowdOfReadersIsServedAFewAtATimeAndDelaysNoProof(t *testing.T) {
 			t.Errorf("a heartbeat and a challenge took %v", time.Since(began))
 		}
 		crowd.Wait()
+		blocks, status := int64(readers*each*2*len(s.Slots[0].Body)), r.host.Status()
+		if got := status.Readers; got.Sent < blocks || got.Sent > blocks*101/100 || got.Read < blocks || status.Rebuilders != (Served{}) {
+			t.Errorf("for %d bytes of blocks it counts %+v, and %+v for rebuilders", blocks, got, status.Rebuilders)
+		}
 	})
 }
 

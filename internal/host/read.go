@@ -22,8 +22,13 @@ const (
 // the keepers before any challenge would find it.
 func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 	reply := gather.Reply{Self: h.cfg.Self, Permitted: h.isPermitted(from, req)}
+	serving, meter := &h.reads, &h.readers
+	if isRepair(from.Class) {
+		serving, meter = &h.helps, &h.rebuilders
+	}
 	if sh, err := h.store.Get(req.Shelf); err == nil {
 		defer sh.Close()
+		sh.CountReads(&meter.read)
 		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {
 			if shelf.IsLoss(err) {
 				h.suspect(req.Shelf, offset)
@@ -38,13 +43,9 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 		return refusal(err)
 	}
 	reply.Load = h.load(from.Class)
-	serving := &h.reads
-	if isRepair(from.Class) {
-		serving = &h.helps
-	}
 	serving.Add(1)
 	defer serving.Add(-1)
-	return reply.Send(w, req)
+	return reply.Send(countingWriter{w, &meter.sent}, req)
 }
 
 func isRepair(class rpc.Class) bool { return class == rpc.Repair || class == rpc.ExtraRepair }

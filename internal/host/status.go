@@ -30,6 +30,9 @@ type Status struct {
 	Overstayed int `json:"shelves_needed_in_trash"`
 	// Estimated means that the totals are not the system's count, and err on the high side.
 	Estimated bool `json:"totals_estimated,omitempty"`
+
+	Readers    Served `json:"readers"`
+	Rebuilders Served `json:"rebuilders"`
 }
 
 // Flow is one direction of the host's link. Its figures include packets' headers
@@ -44,6 +47,7 @@ type Flow struct {
 func (h *Host) Status() Status {
 	reply := h.pingReply()
 	s := Status{StartedAt: h.started, Free: reply.Free, Damaged: len(h.store.Damaged()), Building: len(reply.Building)}
+	s.Readers, s.Rebuilders = h.readers.totals(), h.rebuilders.totals()
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()

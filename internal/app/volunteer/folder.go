@@ -80,8 +80,8 @@ func (f Folder) Serve(ctx context.Context, status func() host.Status) error {
 	}
 }
 
-// running returns the host's own status, or nil if it does not answer.
-func (f Folder) running() *host.Status {
+// Running returns the host's own status, or nil if it does not answer.
+func (f Folder) Running() *host.Status {
 	conn, err := atSocket(f, net.Dial)
 	if err != nil {
 		return nil

@@ -56,7 +56,7 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	// In this order: once it is leaving, no shelf can come that the list lacks.
-	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Leaving: f.Leaving(), Running: f.running()}
+	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Leaving: f.Leaving(), Running: f.Running()}
 	usage, err := shelf.Measure(config.DataDir(string(f)))
 	if err != nil {
 		return Report{}, err

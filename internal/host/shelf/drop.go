@@ -110,7 +110,11 @@ func (f servedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.shelf.handovers.underWay(f.shelf.opened) {
 		return 0, ErrBusy
 	}
-	return f.shelf.file.ReadAt(p, offset)
+	n, err := f.shelf.file.ReadAt(p, offset)
+	if total := f.shelf.bytesRead; total != nil {
+		total.Add(int64(n))
+	}
+	return n, err
 }
 
 type fate bool

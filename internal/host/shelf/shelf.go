@@ -23,6 +23,7 @@ type Shelf struct {
 	file         disk.File
 	opened       uint64 // the handover count when the shelf was opened
 	copiesAtOpen uint64
+	bytesRead    *atomic.Int64 // nil unless [Shelf.CountReads] was called
 	*shared
 }
 
@@ -112,6 +113,9 @@ func settled[T any](s *Shelf, read func() (T, error)) (T, error) {
 func (s *Shelf) Slot(offset int64) (*slot.Stored, error) {
 	return s.slotsIn(servedFile{s}).at(offset)
 }
+
+// CountReads has the bytes that are read for slots added to total. Call it before any other use of s.
+func (s *Shelf) CountReads(total *atomic.Int64) { s.bytesRead = total }
 
 // Lacks reports whether the disk shows, with no error of its own, that no whole slot begins at an offset.
 func (s *Shelf) Lacks(offset int64) bool {
