@@ -11,7 +11,7 @@ import (
 
 func newStorm(c *common) *cobra.Command {
 	p := promises.QuickStorm()
-	var trueWeight, simulated bool
+	var trueWeight, target, simulated bool
 	cmd := &cobra.Command{
 		Use:   "storm",
 		Short: "Time the healing of a lost region, under load, on links that the kernel caps",
@@ -24,10 +24,12 @@ With --dir the filled swarm is kept, and the next storm there reuses it.
 The commands below are the same storm in pieces, for a swarm on many machines.`,
 		Example: `  drill storm
   drill storm --true-weight --dir full
-  drill storm --true-weight --dir full --random 0.05 --over 0`,
+  drill storm --target --random 0.05 --over 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if trueWeight {
+			if target {
+				rebase(cmd.Flags(), func() { p = promises.TargetStorm() })
+			} else if trueWeight {
 				rebase(cmd.Flags(), func() { p = promises.TrueWeightStorm() })
 			}
 			p.Holdfast, p.Dir, p.Seed = c.holdfast, c.dir, c.seed
@@ -50,6 +52,8 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	// --true-weight loads the links as the target's storm would. It is off because it takes several deadlines and over 20 GB of
 	// disk. Turn it on to measure heal time after a change to repair. See journal/healing-a-region.md. That has its figures.
 	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
+	// --target is the storm of record. It is off for the same reasons. See journal/the-targets-storm.md.
+	f.BoolVar(&target, "target", false, "like --true-weight with 1m, 4mbit, --large-share 0.95, --scaled, --slow-untold and --liar (26 GB of disk)")
 	// --sim gives the same figures for a seed however busy the machine is, in about a minute of one core and 2.4 GB. It is off
 	// because it is no guide to hosts that must find their own limits. Turn it on to compare two rules. See
 	// journal/one-drill.md.
@@ -63,9 +67,13 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.IntVar(&p.K, "k", p.K, "slots that give a file back")
 	f.IntVar(&p.N, "n", p.N, "slots of a file")
 	f.IntVar(&p.Helpers, "helpers", p.Helpers, "slots that one is rebuilt from (default: the code's)")
-	f.Float64Var(&p.Weight, "weight", p.Weight, "each host holds what its link could send in this many `deadlines`")
+	f.Float64Var(&p.Weight, "weight", p.Weight, "n/k of all files is what all links could send in this many `deadlines`")
 	f.Var(&p.MinSize, "min-size", "of a file")
 	f.Var(&p.MeanSize, "mean-size", "of a file")
+	f.Float64Var(&p.LargeShare, "large-share", p.LargeShare, "`share` of the bytes that lies in further files, of 8 to 16 MiB")
+	// --scaled keeps audits from taking many times their share of slow links. It is off so that a storm runs under the
+	// default settings. Turn it on to learn what the target would do. See journal/the-targets-storm.md.
+	f.BoolVar(&p.Scaled, "scaled", p.Scaled, "give proofs and probes the target's share of a link, and round trips its share of the deadline")
 	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
 
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
@@ -77,6 +85,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.BoolVar(&p.Unconfigured, "unconfigured", p.Unconfigured, "do not tell the hosts their limits")
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
 	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")
+	f.BoolVar(&p.SlowUntold, "slow-untold", p.SlowUntold, "tell them that they have the usual link")
 
 	// --liar shows that a storm heals though a helper lies. It is off because it leaves a banned host, so that the swarm cannot
 	// be used again. Turn it on for the figures of record. The gain was not measured. See journal/one-drill.md.

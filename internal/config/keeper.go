@@ -41,6 +41,8 @@ type Settings struct {
 	Period    unit.Duration `toml:"period,omitzero"`
 	ShelfSize unit.Size     `toml:"shelf_size,omitzero"`
 	PartSize  unit.Size     `toml:"part_size,omitzero"`
+
+	ProbePeriod unit.Duration `toml:"probe_period,omitzero"`
 }
 
 // DefaultSettings are those of the chain's network.
@@ -73,8 +75,12 @@ func (s Settings) Network() (settings.Network, error) {
 	if s.Deadline < minDeadline {
 		return settings.Network{}, fmt.Errorf("a deadline of %v cannot be kept: choose %v or more", s.Deadline, minDeadline)
 	}
+	if s.ProbePeriod != 0 && s.ProbePeriod < minDeadline {
+		return settings.Network{}, fmt.Errorf("a probe period of %v is too short: choose %v or more", s.ProbePeriod, minDeadline)
+	}
 	return settings.Network{
 		Code: code, Deadline: settings.Deadline(s.Deadline), Period: time.Duration(s.Period), ShelfSize: int64(s.ShelfSize),
+		ProbePeriod: time.Duration(s.ProbePeriod),
 	}, nil
 }
 

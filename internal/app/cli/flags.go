@@ -27,6 +27,10 @@ func addSettingsFlags(flags *pflag.FlagSet, s *config.Settings) {
 	// catalog's entries, and the odds of losing a large file. Give it only in tests. See journal/files-in-parts.md.
 	flags.Var(&s.PartSize, "part-size", "size of the parts of a large file, which can never be changed (default 256MiB)")
 	_ = flags.MarkHidden("part-size") // It fails only for an unknown flag.
+	// --probe-period lets a scaled-down swarm spend the same share of its links on probes as a large one. It is hidden because a longer
+	// period lets a host withhold unread shelves for longer. Give it only in tests. See journal/the-targets-storm.md.
+	flags.Var(&s.ProbePeriod, "probe-period", "time between two routine reads of a host (default 1/3 of the deadline)")
+	_ = flags.MarkHidden("probe-period")
 }
 
 // applySavedFlags puts saved values beneath a command's flags: restore overwrites the

@@ -47,8 +47,8 @@ type processes struct {
 	adminKey  *identity.Self
 	all       []*node
 
-	betweenHosts netns.Counter // in a storm
-	statsAtOnce  int
+	counters    map[record.Meter]netns.Counter // in a storm
+	statsAtOnce int
 }
 
 func (p *processes) start(ctx context.Context, o swarm.Options) (err error) {

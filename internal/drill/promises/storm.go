@@ -44,8 +44,8 @@ type stormbed interface {
 	// capLinks gives a filled swarm the storm's links. It returns an endpoint with no cap,
 	// and one for each restore.
 	capLinks(ctx context.Context, p Storm, slow []*node) (everyone operator.Endpoint, restores []operator.Endpoint, _ error)
-	// meters returns the running totals that it has.
-	meters() (map[record.Meter]int64, error)
+	// meters returns the running totals that it has. Those that hosts keep are summed over the ones given.
+	meters(hosts []*node) (map[record.Meter]int64, error)
 	// stat returns the reports that it got, even beside an error. Like status, it
 	// takes nothing from the hosts' links.
 	stat(ctx context.Context, cids []string) ([]api.FileReport, error)
@@ -130,12 +130,15 @@ func (s *storm) measure(ctx context.Context) (wrong, err error) {
 
 	calm := s.p.deadlines(s.p.Calm)
 	s.log.Printf("warming up, then calm for %v", calm.Round(time.Second))
-	terms := record.Storm{Title: s.p.String(), Deadline: s.p.Deadline, Link: s.p.Link}
+	terms := record.Storm{Title: s.p.String(), Deadline: s.p.Deadline, Link: s.p.Link, SlotScale: s.p.slotScale()}
 	// At first connections are being made, and a restore reads megabytes ahead.
 	if terms.Calm, err = s.pass(ctx, calm/2); err != nil {
 		return nil, err
 	} else if _, err := s.pass(ctx, calm); err != nil {
 		return nil, err
+	}
+	if status, err := s.bed.status(ctx); err == nil {
+		terms.Forecast, terms.Full = time.Duration(status.StormHeal*float64(time.Second)), status.Full
 	}
 	if wrong, err = s.strikeAndHeal(ctx); err != nil {
 		return nil, err

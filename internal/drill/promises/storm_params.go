@@ -19,8 +19,10 @@ type StormShape struct {
 	Deadline                time.Duration
 	Code                    string // empty for the product's default
 	K, N                    int
-	Helpers                 int // zero for the code's default
-	MinSize, MeanSize       unit.Size
+	Helpers                 int       // zero for the code's default
+	MinSize, MeanSize       unit.Size // of the files that are not in LargeShare
+	LargeShare              float64   // of the bytes, which lie in files of 8 to 16 MiB
+	Scaled                  bool      // proofs, probes and round trips weigh as much as at the target
 }
 
 // Storm describes a storm. Times are in deadlines and traffic is in shares of
@@ -30,7 +32,7 @@ type Storm struct {
 	Holdfast, Dir string
 	Seed          uint64
 
-	Weight    float64   // a host holds what its link could send in this many deadlines
+	Weight    float64   // n/k of all files is what all links could send in this many deadlines, under any code
 	ShelfSize unit.Size // zero for the target's proportion
 
 	Link         unit.Rate
@@ -39,6 +41,7 @@ type Storm struct {
 	Unconfigured bool          // hosts are not told their limits
 	SlowShare    float64       // of the hosts
 	SlowSpeed    float64       // of Link
+	SlowUntold   bool          // slow hosts are told that they have Link
 
 	Calm   float64 // before the first loss
 	Random float64 // the share of hosts that leaves; zero for one region
@@ -86,6 +89,8 @@ func (p Storm) validate() error {
 		return errors.New("--k must be above zero and below --n")
 	case min(p.Random, p.Over, p.SlowShare, p.FetchShare, p.StoreShare) < 0 || p.SlowShare > 1 || p.slowLink() <= 0:
 		return errors.New("shares lie between 0 and 1, and --slow-speed above zero")
+	case !(p.LargeShare >= 0 && p.LargeShare <= 1):
+		return errors.New("--large-share lies between 0 and 1")
 	case p.Restores < 0 || p.Restores > 250:
 		return errors.New("--restores lies between 0 and 250")
 	case p.MinSize <= 0 || min(p.MeanSize, p.FetchMax, p.StoreMax) < p.MinSize:
@@ -93,7 +98,8 @@ func (p Storm) validate() error {
 	case p.Hosts-p.leaving() < p.N:
 		return errors.New("fewer than n hosts would be left, so nothing could heal; add --hosts or lose fewer")
 	}
-	return nil
+	_, err := p.settings().Network()
+	return err
 }
 
 // leaving is the most hosts that the storm takes.
@@ -116,7 +122,13 @@ func (p Storm) allLinks() float64 { return float64(p.Hosts) * float64(p.Link) / 
 // fileShare is the part of all slots' bytes that is not parity.
 func (p Storm) fileShare() float64 { return float64(p.K) / float64(p.N) }
 
-// slotBytes is what the full swarm holds.
+// slotScale is how many times longer a slot is than a kth of its file. p must be valid.
+func (p Storm) slotScale() float64 {
+	network, _ := p.settings().Network()
+	return network.Code.DiskCost() * p.fileShare()
+}
+
+// slotBytes is what the full swarm holds, if a slot is a kth of its file.
 func (p Storm) slotBytes() float64 { return p.allLinks() * p.deadlines(p.Weight).Seconds() }
 
 // FullShelf returns the size at which groups are sealed. Keepers that know of no
@@ -128,9 +140,11 @@ func (p Storm) FullShelf() unit.Size {
 
 // swarm returns the options for a swarm whose hosts are told of this link.
 func (p Storm) swarm(link unit.Rate) swarm.Options {
+	s := p.settings()
 	return swarm.Options{
 		Holdfast: p.Holdfast, Dir: p.Dir, Hosts: p.Hosts, Keepers: p.Keepers, Regions: p.Regions,
 		Deadline: p.Deadline, Link: link, ShelfSize: p.FullShelf(), Code: p.Code, K: p.K, N: p.N, Helpers: p.Helpers,
+		Period: s.Period, ProbePeriod: s.ProbePeriod,
 	}
 }
 
@@ -138,10 +152,29 @@ func (p Storm) String() string {
 	return fmt.Sprintf("%d hosts on %v, deadline %v, %s %d-of-%d, seed %d", p.Hosts, p.Link, p.Deadline, cmp.Or(p.Code, "default code"), p.K, p.N, p.Seed)
 }
 
+// largeFiles are as small as the target's large files come, since one slot of them already takes a drill's link a twentieth of the deadline.
+var largeFiles = load.Mix{Min: int64(8 * unit.MiB), Max: int64(16 * unit.MiB)}
+
+// archivePart is so many bytes of files of one mix.
+type archivePart struct {
+	mix   load.Mix
+	bytes float64
+}
+
+func (p Storm) archiveParts() []archivePart {
+	total := p.slotBytes() * p.fileShare()
+	return []archivePart{{load.MixWithMean(int64(p.MinSize), int64(p.MeanSize)), total * (1 - p.LargeShare)}, {largeFiles, total * p.LargeShare}}
+}
+
 // archive returns the files that fill the swarm.
-func (p Storm) archive(log *log.Logger) []load.File {
-	mix := load.MixWithMean(int64(p.MinSize), int64(p.MeanSize))
-	files := mix.Fill(load.NewRand(p.Seed, fillStream), int64(p.slotBytes()*p.fileShare()))
-	log.Printf("filling %d hosts with %d files of %v to %.1f MiB: %.1f GB on disk", p.Hosts, len(files), p.MinSize, float64(mix.Max)/float64(unit.MiB), p.slotBytes()/1e9)
+func (p Storm) archive(log *log.Logger) (files []load.File) {
+	rng := load.NewRand(p.Seed, fillStream)
+	for _, part := range p.archiveParts() {
+		files = append(files, part.mix.Fill(rng, int64(part.bytes))...)
+	}
+	if p.LargeShare > 0 {
+		files = shuffled(rng, files)
+	}
+	log.Printf("filling %d hosts with %d files: %.1f GB on disk", p.Hosts, len(files), p.slotBytes()*p.slotScale()/1e9)
 	return files
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
@@ -44,7 +45,7 @@ func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger)
 	}
 	log.Printf("starting again on links of %v", p.Link)
 	bed := &processes{network: network, statsAtOnce: 1}
-	if p.RoundTrip > 0 && p.Keepers > 1 {
+	if p.roundTrip() > 0 && p.Keepers > 1 {
 		// The command asks about one file at a time, and each answer then takes a round trip
 		// between keepers. One poll would last a deadline, and count towards the heal time.
 		bed.statsAtOnce = 16
@@ -124,16 +125,16 @@ func (b *processes) capLinks(ctx context.Context, p Storm, slow []*node) (_ oper
 		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: p.Link, Down: p.Link})
 	}
 	err = b.network.Cap(links, time.Duration(float64(p.Queue)/float64(p.Link.In(time.Second))*float64(time.Second)))
-	if err == nil && p.RoundTrip > 0 {
-		err = b.network.Delay(p.RoundTrip)
+	if err == nil && p.roundTrip() > 0 {
+		err = b.network.Delay(p.roundTrip())
 	}
 	if err != nil {
 		return nil, nil, err
-	} else if b.betweenHosts, err = b.network.Count(hosts, hosts); err != nil {
+	} else if err := b.countUploads(); err != nil {
 		return nil, nil, err
 	}
 	for _, n := range slow {
-		if h := n.machine.(*process); !p.Unconfigured {
+		if h := n.machine.(*process); !p.Unconfigured && !p.SlowUntold {
 			h.Argv = swarm.WithFlag(h.Argv, "--link", p.slowLink().String())
 			if err := h.start(ctx); err != nil {
 				return nil, nil, fmt.Errorf("restart %v on a slow link: %w", h, err)
@@ -150,11 +151,32 @@ func (b *processes) capLinks(ctx context.Context, p Storm, slow []*node) (_ oper
 	return load.NewGateway(b.swarm.Gateway), restores, nil
 }
 
-func (b *processes) meters() (map[record.Meter]int64, error) {
-	cpu := b.swarm.CPU()
-	overruns, errOverruns := b.network.Overruns()
-	sent, errSent := b.betweenHosts.Bytes()
-	return map[record.Meter]int64{record.CPU: int64(cpu), record.Overruns: overruns, record.Wire: sent}, errors.Join(errOverruns, errSent)
+// countUploads has the kernel count what the hosts send, by whom they send it to.
+func (b *processes) countUploads() (err error) {
+	hosts := swarm.IPs(b.swarm.Hosts()...)
+	b.counters = map[record.Meter]netns.Counter{}
+	for meter, to := range map[record.Meter]netns.Addrs{record.Wire: hosts, record.ToKeepers: swarm.IPs(b.swarm.Keepers()...), record.Uploaded: netns.Everyone} {
+		if b.counters[meter], err = b.network.Count(hosts, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *processes) meters(hosts []*node) (map[record.Meter]int64, error) {
+	overruns, err := b.network.Overruns()
+	totals := map[record.Meter]int64{record.CPU: int64(b.swarm.CPU()), record.Overruns: overruns}
+	for meter, counter := range b.counters {
+		bytes, errCount := counter.Bytes()
+		totals[meter], err = bytes, errors.Join(err, errCount)
+	}
+	for _, h := range hosts {
+		if status := volunteer.Folder(h.machine.(*process).Dir).Running(); status != nil { // A host that has died fails the storm later.
+			totals[record.HelpersRead] += status.Rebuilders.Read
+			totals[record.HelpersSent] += status.Rebuilders.Sent
+		}
+	}
+	return totals, err
 }
 
 func (b *processes) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {

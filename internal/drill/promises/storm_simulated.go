@@ -13,7 +13,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
@@ -27,8 +26,7 @@ import (
 // Simulate is [Storm.Run] in the simulator, inside a synctest bubble. The swarm's disks
 // are in memory. p.Dir must exist, and gets the record.
 func (p Storm) Simulate(ctx context.Context, trace io.Writer, log *log.Logger) (*verdict.Storm, error) {
-	terms := config.Settings{Code: cmp.Or(p.Code, config.DefaultSettings.Code), K: p.K, N: p.N, Helpers: p.Helpers, Deadline: unit.Duration(p.Deadline), ShelfSize: p.FullShelf()}
-	network, err := terms.Network()
+	network, err := p.settings().Network()
 	if err := errors.Join(err, p.validate()); err != nil {
 		return nil, err
 	}
@@ -85,6 +83,8 @@ func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (eve
 		}
 		if h.Limit = h.Link; p.Unconfigured {
 			h.Limit = 0
+		} else if p.SlowUntold {
+			h.Limit = perSecond(p.Link)
 		}
 		network.Cap(h.Addr.Addr(), h.Link)
 		network.Count(h.Addr.Addr())
@@ -98,7 +98,7 @@ func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (eve
 		restores = append(restores, endpoint)
 	}
 	everyone, _, err := b.newOperator()
-	delay := max(p.RoundTrip/4, 50*time.Microsecond) // A round trip passes the middle of the network twice.
+	delay := max(p.roundTrip()/4, 50*time.Microsecond) // A round trip passes the middle of the network twice.
 	for _, ip := range append(b.machines, b.clients.IP()) {
 		network.SetDelay(ip, delay)
 	}
@@ -109,7 +109,7 @@ func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (eve
 	return everyone, restores, err
 }
 
-func (b *simulatedStorm) meters() (map[record.Meter]int64, error) {
+func (b *simulatedStorm) meters([]*node) (map[record.Meter]int64, error) {
 	return map[record.Meter]int64{record.Wire: b.swarm.Network.Count()}, nil
 }
 

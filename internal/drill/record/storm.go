@@ -15,6 +15,10 @@ type Storm struct {
 	Link     unit.Rate     `json:",omitempty"` // of a host and of a restore, if they were capped
 	Calm     Time          `json:",omitempty"`
 	End      Time          `json:",omitempty"` // if the drill itself took the hosts away
+
+	SlotScale float64       `json:",omitempty"` // how many times longer a slot is than a kth of its file; zero for one
+	Forecast  time.Duration `json:",omitempty"` // the keepers', as the calm ended, for a loss of 5% at once
+	Full      bool          `json:",omitempty"` // they were refusing stores by then
 }
 
 // Meter names something that the drill counts.
@@ -22,10 +26,14 @@ type Meter string
 
 // The meters. All but memory are running totals.
 const (
-	Wire         Meter = "wire"        // bytes that hosts have sent to hosts
-	Overruns     Meter = "overruns"    // packets lost by a machine that could not keep up
-	CPU          Meter = "cpu"         // nanoseconds, of all the product's processes
-	HostMemory   Meter = "host memory" // the most anonymous bytes that any one has now
+	Wire         Meter = "wire"         // bytes that hosts have sent to hosts
+	ToKeepers    Meter = "to keepers"   // and to keepers
+	Uploaded     Meter = "uploaded"     // and to anyone
+	HelpersRead  Meter = "helpers read" // from their disks, for rebuilders
+	HelpersSent  Meter = "helpers sent" // to rebuilders, without headers
+	Overruns     Meter = "overruns"     // packets lost by a machine that could not keep up
+	CPU          Meter = "cpu"          // nanoseconds, of all the product's processes
+	HostMemory   Meter = "host memory"  // the most anonymous bytes that any one has now
 	KeeperMemory Meter = "keeper memory"
 	Restored     Meter = "restored" // file bytes that one operator has received
 )

@@ -27,6 +27,7 @@ type Options struct {
 
 	Hosts, Keepers, Regions int
 	Deadline                time.Duration
+	Period, ProbePeriod     unit.Duration
 	Link                    unit.Rate
 	HostSpace, ShelfSize    unit.Size
 	PartSize                unit.Size
@@ -46,6 +47,8 @@ func (o Options) argv() []string {
 	add("--keepers", o.Keepers != 0, o.Keepers)
 	add("--regions", o.Regions != 0, o.Regions)
 	add("--deadline", o.Deadline != 0, o.Deadline)
+	add("--period", o.Period != 0, o.Period)
+	add("--probe-period", o.ProbePeriod != 0, o.ProbePeriod)
 	add("--link", true, o.Link) // or a resumed swarm would keep its last
 	add("--host-space", o.HostSpace != 0, o.HostSpace)
 	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize)

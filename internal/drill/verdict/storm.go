@@ -50,6 +50,7 @@ func JudgeStorm(r *record.Record) (*Storm, error) {
 	for _, part := range r.Storms {
 		s.Title, s.Deadline, s.Link = cmp.Or(part.Title, s.Title), cmp.Or(part.Deadline, s.Deadline), cmp.Or(part.Link, s.Link)
 		s.Calm, s.End = cmp.Or(part.Calm, s.Calm), cmp.Or(part.End, s.End)
+		s.SlotScale, s.Forecast, s.Full = cmp.Or(part.SlotScale, s.SlotScale), cmp.Or(part.Forecast, s.Forecast), part.Full || s.Full
 	}
 	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	slices.SortStableFunc(r.Seats, func(a, b record.Seats) int { return cmp.Compare(a.To, b.To) })
@@ -113,6 +114,9 @@ func (s *Storm) followSlots(departures []record.Fault) {
 	s.Left, s.During.To = len(s.losses.departed), cmp.Or(s.End, lastHeal)
 	advance(record.Forever) // A last roll call may yet find a host robbed.
 }
+
+// onDisk turns bytes that count a slot as a kth of its file into those of the slots, still without padding and trees.
+func (s *Storm) onDisk(bytes int64) int64 { return int64(float64(bytes) * cmp.Or(s.SlotScale, 1)) }
 
 func (s *Storm) lastReport() record.Report { return (&history{Record: s.record}).lastReport() }
 
@@ -178,6 +182,14 @@ func (s *Storm) rises(meter record.Meter, during record.Span) (rises []int64) {
 		rises = append(rises, value-before[of])
 	}
 	return rises
+}
+
+// rise returns by how much all the meters of one kind rose during the storm.
+func (s *Storm) rise(meter record.Meter) (total int64) {
+	for _, each := range s.rises(meter, s.During) {
+		total += each
+	}
+	return total
 }
 
 // peak returns the highest reading of a meter in the storm.

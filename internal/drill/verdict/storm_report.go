@@ -25,9 +25,9 @@ func (s *Storm) Print(w io.Writer) {
 		line("warning", "this machine was too busy, and lost %d packets that the links would have carried", lost[0])
 	}
 	if perHost := s.Held / int64(max(s.Hosts, 1)); s.Link > 0 {
-		line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(s.Link.In(s.Deadline))), perHost/1e6)
+		line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(s.Link.In(s.Deadline))), s.onDisk(perHost)/1e6)
 	}
-	line("loss", "%d hosts over %v: %d slots, of which %d healed (%d MB)", s.Left, s.Leaving.Length().Round(time.Second), s.Lost, s.Lost-s.Unhealed, s.HealedBytes/1e6)
+	line("loss", "%d hosts over %v: %d slots, of which %d healed (%d MB)", s.Left, s.Leaving.Length().Round(time.Second), s.Lost, s.Lost-s.Unhealed, s.onDisk(s.HealedBytes)/1e6)
 	if s.End == 0 {
 		line("at the end", "%d keepers count %d slots lost, %d holes", status.Keepers, status.Lost, status.Holes)
 	}
@@ -82,8 +82,9 @@ func (s *Storm) printCosts(line line) {
 	}
 	if wire := s.rises(record.Wire, s.During); len(wire) > 0 {
 		line("repair traffic", "%.2f of all hosts' upload", float64(wire[0])/(float64(s.Hosts)*float64(s.Link)/8*seconds))
-		line("wire bytes per lost byte", "%.2f", ratio(wire[0], s.HealedBytes))
+		line("wire bytes per lost byte", "%.2f", ratio(wire[0], s.onDisk(s.HealedBytes)))
 	}
+	s.printUploads(line)
 	if waits, longest := s.proofWaits(); len(s.record.Proofs) > 0 {
 		var lag time.Duration
 		for _, r := range s.record.Reports {
@@ -96,6 +97,18 @@ func (s *Storm) printCosts(line line) {
 	}
 }
 
+// printUploads says where the uploads of the hosts that stayed went. Slow hosts count as if they had the usual link.
+func (s *Storm) printUploads(line line) {
+	all, wire, keepers, shares := s.rise(record.Uploaded), s.rise(record.Wire), s.rise(record.ToKeepers), s.rise(record.HelpersSent)
+	if all == 0 || shares <= 0 {
+		return
+	}
+	links := int64(s.Hosts-s.Left) * int64(s.Link.In(s.During.Length()))
+	line("uploads", "%.2f to hosts, %.2f to keepers, %.2f to operators, %.2f unused",
+		ratio(wire, links), ratio(keepers, links), ratio(all-wire-keepers, links), ratio(links-all, links))
+	line("helpers", "sent %.2f bytes per lost byte, and read %.2f for each", ratio(shares, s.onDisk(s.HealedBytes)), ratio(s.rise(record.HelpersRead), shares))
+}
+
 func (s *Storm) printHealing(line line) {
 	var medians []string
 	for _, short := range slices.Sorted(maps.Keys(s.ByDanger)) {
@@ -103,6 +116,9 @@ func (s *Storm) printHealing(line line) {
 	}
 	line("heal by slots lacking", "%s", strings.Join(medians, ", "))
 	line("median heal", "%.1f s", s.Median.Seconds())
+	if s.Forecast > 0 {
+		line("forecast for 5% at once", "%.2f of the deadline, swarm full: %v; this storm took %.1f%% of the bytes", ratio(s.Forecast, s.Deadline), s.Full, 100*ratio(s.HealedBytes, s.Held))
+	}
 	name := "heal time"
 	if s.Unhealed > 0 {
 		name = "not healed after"

@@ -102,6 +102,16 @@ func TestJudgingAStorm(t *testing.T) {
 			read(r, record.Restored, "fast", map[float64]int64{10: 0, 20: 8000, 70: 58000})
 			read(r, record.Restored, "slow", map[float64]int64{10: 0, 20: 9000, 70: 34000})
 		}, []string{"per lost byte: 3.00", "7 CPU-s in 50 s", "lost 4 packets", "host memory: 7.0", "0.50 of its link (calm: 0.80)"}, ""},
+		{"the uploads are told apart, and a longer slot counts in full", lossOfA, func(r *record.Record) {
+			endAt70(r, "d")
+			r.Storms[0].Link, r.Storms[0].SlotScale, r.Storms[0].Forecast = 320*unit.Kbit, 2, 45*time.Second
+			for meter, bytes := range map[record.Meter]int64{record.Uploaded: 9e6, record.Wire: 5e6, record.ToKeepers: 1.5e6, record.HelpersSent: 3e6, record.HelpersRead: 12e6} {
+				read(r, meter, "", map[float64]int64{20: 1e6, 70: 1e6 + bytes})
+			}
+		}, []string{
+			"per lost byte: 2.50", "0.50 to hosts, 0.15 to keepers, 0.25 to operators, 0.10 unused",
+			"sent 1.50 bytes per lost byte, and read 4.00", "at once: 0.45 of the deadline", "33.3% of the bytes",
+		}, ""},
 		{"only hosts that stay must be proved, and a keeper that forgets shortens no wait", lossOfA, func(r *record.Record) {
 			heal(r)
 			for t, proved := range map[float64]float64{11: 0, 70: 60, 130: -50, 140: 135} {

@@ -23,6 +23,8 @@ type Network struct {
 	Deadline  Deadline      `cbor:"2,keyasint"`
 	Period    time.Duration `cbor:"3,keyasint"` // between two challenges of a slot; zero for the default
 	ShelfSize int64         `cbor:"4,keyasint"` // bytes at which a group is full; zero to let keepers choose
+
+	ProbePeriod time.Duration `cbor:"130,keyasint,omitempty"` // between two routine reads of a host; zero for the default
 }
 
 // ProofPeriod returns the time between two challenges of a slot. By default it
@@ -30,4 +32,9 @@ type Network struct {
 // was deleted just after it passed.
 func (n Network) ProofPeriod() time.Duration {
 	return cmp.Or(n.Period, time.Duration(n.Deadline)*2/3)
+}
+
+// ProbeInterval returns the longest time between two hosts that are sent to read from a host.
+func (n Network) ProbeInterval() time.Duration {
+	return cmp.Or(n.ProbePeriod, n.Deadline.ProbeInterval())
 }

@@ -23,7 +23,7 @@ var routineProbeTask = &task.Kind{Name: "routine read probe", Limit: 64}
 // A storm needs the links, so it halves these probes. It must not stop them: rebuilders and
 // readers avoid a host that has once failed them, and would not complain again.
 func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
-	now, record, period := h.Now, h.Record, s.Deadline.ProbeInterval()
+	now, record, period := h.Now, h.Record, s.Settings.ProbeInterval()
 	if a.lastProbe == 0 {
 		a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(period)))
 		// A keeper that has restarted has forgotten any complaints that the catalog refused.
@@ -42,7 +42,7 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 		// An extra probe leaves the schedule alone, or all hosts would fall due together ever after.
 		// The next is early by a random time, or a host could serve only when it knew that one was due.
 		if a.probeSoon = false; due {
-			a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(min(period, s.Deadline.ProbeInterval())/2)))
+			a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(min(period, s.Settings.ProbeInterval())/2)))
 		}
 	}
 }
