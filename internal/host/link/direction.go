@@ -108,11 +108,6 @@ func (d *direction) wait(ctx context.Context, l lane, bytes float64) error {
 
 func (d *direction) waiting(l lane) bool { return len(d.queues[l]) > 0 }
 
-// contested reports whether any traffic other than reads is waiting.
-func (d *direction) contested() bool {
-	return d.waiting(control) || d.waiting(repair) || d.waiting(store)
-}
-
 // dispatch lets pieces through while the link is free, and sets the timer for
 // the rest. The caller holds d.mu.
 func (d *direction) dispatch() {
@@ -133,7 +128,7 @@ func (d *direction) dispatch() {
 		// Acknowledgements get half at most, or on a lopsided link they could take all.
 		acks := min(d.acks, takes)
 		d.acks -= acks
-		d.shares.serve(now, l, takes, d.contested())
+		d.shares.serve(now, l, takes, d.waiting)
 		d.occupy(now, takes+acks)
 		d.moved.Add(int64(w.bytes))
 		close(w.turn)
@@ -169,7 +164,7 @@ func (d *direction) charge(l lane, bytes float64) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if now := time.Now(); d.free.Sub(now) < maxOwed {
-			d.shares.charge(now, l, takes, d.contested())
+			d.shares.charge(now, l, takes, d.waiting)
 			d.occupy(now, takes)
 		}
 	}

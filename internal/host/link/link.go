@@ -88,7 +88,7 @@ type flow struct {
 }
 
 func (f *flow) pass(ctx context.Context, class rpc.Class, n int) error {
-	lane, bytes := laneOf(class, f.moved), onWire(n, f.way.piece())+f.waste*float64(n)
+	lane, bytes := laneOf(class, f.moved, n), onWire(n, f.way.piece())+f.waste*float64(n)
 	f.moved += n
 	if f.unqueued += n; f.unqueued <= maxUnqueued {
 		f.way.charge(lane, bytes)

@@ -137,9 +137,9 @@ func TestABacklogOfProofsStarvesNobody(t *testing.T) {
 		tr.send(rpc.Repair, 5)
 		time.Sleep(time.Minute)
 		parts := sharesOf(&tr.up, mbit/4, time.Minute)
-		within(t, "control", parts[rpc.Control], 0.45, 0.7)
-		within(t, "reads", parts[rpc.Read], 0.2, 0.35)
-		within(t, "repair", parts[rpc.Repair], 0.1, 0.2)
+		within(t, "control", parts[rpc.Control], 0.75, 0.85)
+		within(t, "reads", parts[rpc.Read], 0.05, 0.1)
+		within(t, "repair", parts[rpc.Repair], 0.05, 0.1)
 	})
 }
 

@@ -10,7 +10,8 @@ import (
 type lane int
 
 const (
-	control lane = iota
+	control lane = iota // heartbeats, and other short control messages
+	proofs              // and other long ones
 	shortRead
 	longRead
 	repair
@@ -19,13 +20,21 @@ const (
 	lanes
 )
 
-// shortReadBytes is how much of a read counts as short: a block, or so.
-const shortReadBytes = 32 << 10
+const (
+	// shortControlBytes has room for a ping that fills a packet. If that waited behind
+	// a piece of every open challenge, a slow host would seem to be silent.
+	shortControlBytes = 2500
+	// shortReadBytes is how much of a read counts as short: a block, or so.
+	shortReadBytes = 48 << 10
+)
 
-func laneOf(class rpc.Class, moved int) lane {
+// laneOf returns the lane for the next n bytes of a call that has moved some already.
+func laneOf(class rpc.Class, moved, n int) lane {
 	switch {
-	case class == rpc.Control:
+	case class == rpc.Control && moved+n <= shortControlBytes:
 		return control
+	case class == rpc.Control:
+		return proofs
 	case class == rpc.Read && moved < shortReadBytes:
 		return shortRead
 	case class == rpc.Read:
@@ -38,11 +47,9 @@ func laneOf(class rpc.Class, moved int) lane {
 	return store
 }
 
-// weights divide the link among the lanes that want it. With all but control
-// at their busiest, reads get 34%, repair 59% and stores 7%. Control gets four
-// fifths against repair, and not all: a slow host that is catching up on its
-// proofs would seem to be holding back from its readers. Extra repairs get a ninth against first ones.
-var weights = [lanes]float64{control: 260, shortRead: 20, longRead: 17, repair: 65, extraRepair: 8, store: 8}
+// weights divide the link among the lanes that want it. With all but control and proofs
+// at their busiest, reads get 34%, repair 59% and stores 7%. Extra repairs get a ninth against first ones.
+var weights = [lanes]float64{control: 260, proofs: 260, shortRead: 20, longRead: 17, repair: 65, extraRepair: 8, store: 8}
 
 // A person waits for a read, while a repair loses nothing by a delay that is made up later. So reads may
 // borrow: their weight is multiplied by readBoost while they have credit, which they earn at readFloor of
@@ -54,6 +61,15 @@ const (
 	maxDebt   = maxCredit / 12
 )
 
+// A host that is late with its proofs loses its shelves. So once they have lately needed over proofsUsual of the
+// link, they get proofsFirst times as much as all other traffic together, whatever credit reads have. They do not get all: the
+// host would then seem to be holding back from its readers.
+const (
+	proofsUsual  = 0.2
+	proofsFirst  = 7
+	proofsBehind = 500 * time.Millisecond // of the whole link, beyond the usual
+)
+
 // shares decides which lane goes next, by start-time fair queueing: each piece
 // moves its lane's clock on by its length over the lane's weight, and the lane
 // that is furthest behind is served. A lane that has been idle is level with
@@ -62,8 +78,9 @@ type shares struct {
 	clock [lanes]float64
 	level float64 // the clock of the lane that was last served, before it was
 
-	spent time.Duration // of the reads' credit
-	asOf  time.Time
+	spent      time.Duration // of the reads' credit
+	proofsOver time.Duration // what proofs have lately taken beyond proofsUsual
+	asOf       time.Time     // of both
 }
 
 // next returns the lane to serve, of those that are waiting.
@@ -79,24 +96,53 @@ func (s *shares) next(waiting func(lane) bool) (best lane, ok bool) {
 func (s *shares) start(l lane) float64 { return max(s.clock[l], s.level) }
 
 // serve gives a lane its turn, for a piece that takes some time.
-func (s *shares) serve(now time.Time, l lane, takes time.Duration, contested bool) {
+func (s *shares) serve(now time.Time, l lane, takes time.Duration, waiting func(lane) bool) {
 	s.level = s.start(l)
-	s.charge(now, l, takes, contested)
+	s.charge(now, l, takes, waiting)
 }
 
 // charge books a piece to a lane. Reads spend no credit on a link that nobody
 // else wants.
-func (s *shares) charge(now time.Time, l lane, takes time.Duration, contested bool) {
-	weight := weights[l]
-	if l == shortRead || l == longRead {
-		earned := time.Duration(readFloor * float64(min(now.Sub(s.asOf), time.Hour)))
-		s.spent, s.asOf = max(0, s.spent-earned), now
-		if s.spent < maxCredit {
-			weight *= readBoost
-		}
-		if contested {
-			s.spent = min(s.spent+takes, maxCredit+maxDebt)
-		}
+func (s *shares) charge(now time.Time, l lane, takes time.Duration, waiting func(lane) bool) {
+	s.spent = max(0, s.spent-partOf(readFloor, now.Sub(s.asOf)))
+	s.proofsOver = max(0, s.proofsOver-partOf(proofsUsual, now.Sub(s.asOf)))
+	if s.asOf = now; l == proofs {
+		s.proofsOver = min(s.proofsOver+takes, 4*proofsBehind)
+	}
+	weight := s.weight(l)
+	switch {
+	case l <= proofs && s.behind():
+		weight = max(weight, proofsFirst*s.weightAfterProofs(waiting))
+	case l.isRead() && (waiting(control) || waiting(proofs) || waiting(repair) || waiting(store)):
+		s.spent = min(s.spent+takes, maxCredit+maxDebt)
 	}
 	s.clock[l] = s.start(l) + takes.Seconds()/weight
+}
+
+func partOf(share float64, d time.Duration) time.Duration {
+	return time.Duration(share * float64(min(d, time.Hour)))
+}
+
+func (l lane) isRead() bool { return l == shortRead || l == longRead }
+
+func (s *shares) behind() bool { return s.proofsOver > proofsBehind }
+
+func (s *shares) weight(l lane) float64 {
+	switch {
+	case !l.isRead() || s.spent >= maxCredit:
+		return weights[l]
+	case s.behind(): // Reads would never use up their credit, and would leave repair nothing.
+		return weights[repair]
+	}
+	return weights[l] * readBoost
+}
+
+// weightAfterProofs returns the weight of all the less urgent lanes that are waiting.
+func (s *shares) weightAfterProofs(waiting func(lane) bool) (total float64) {
+	for l := proofs + 1; l < lanes; l++ {
+		if waiting(l) {
+			total += s.weight(l)
+		}
+	}
+	return total
 }
