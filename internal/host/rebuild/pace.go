@@ -62,10 +62,12 @@ func (p *pace) room(l load) int {
 // are like the last one. After a large loss the helpers' links are full, so more would only lengthen every
 // queue, and leave more unfinished at the end.
 func (p *pace) spare(l load, deadline settings.Deadline) int {
-	soon := deadline.RebuildQueue()
-	left := cmp.Or(float64(l.down), p.fastest)*soon.Seconds() - float64(l.backlog)
+	rate := cmp.Or(float64(l.down), p.fastest)
+	left := rate*deadline.RebuildQueue().Seconds() - float64(l.backlog)
+	// One rebuild alone goes at the pace of its slowest helper, and leaves the link idle for a sixth of the time.
+	wantsSecond := l.running == 1 && float64(l.backlog) < rate*2*deadline.Move().Seconds()
 	switch {
-	case left < 0 && p.stuck < stuckAfter:
+	case left < 0 && p.stuck < stuckAfter && !wantsSecond:
 		return 0
 	case left < 0, p.lastBytes == 0:
 		return min(p.room(l), 1)

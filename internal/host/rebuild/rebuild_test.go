@@ -236,9 +236,11 @@ func TestASlowHostAsksForLess(t *testing.T) {
 		{"first rebuild", 0, load{down: usual}, 1},
 		{"small shelves", shelf / 10, load{down: usual}, usualAtOnce},
 		{"full shelves", shelf, load{down: usual}, 1},
-		{"one of them just begun", shelf, load{down: usual, running: 1, backlog: shelf}, 0},
-		{"half done", shelf, load{down: usual, running: 1, backlog: shelf / 2}, 1},
-		{"that, on a fifth of the link", shelf, load{down: usual / 5, running: 1, backlog: shelf / 2}, 0},
+		{"one of them just begun", shelf, load{down: usual, running: 1, backlog: shelf}, 1},
+		{"that, on a fifth of the link", shelf, load{down: usual / 5, running: 1, backlog: shelf}, 0},
+		{"two of them half done", shelf, load{down: usual, running: 2, backlog: shelf}, 0},
+		{"two nearly done", shelf, load{down: usual, running: 2, backlog: shelf / 2}, 1},
+		{"that, on a fifth of the link", shelf, load{down: usual / 5, running: 2, backlog: shelf / 2}, 0},
 		{"no keeper collects", 0, load{uncollected: maxUncollected}, 0},
 	} {
 		if got := (&pace{lastBytes: c.last}).spare(c.load, settings.DefaultDeadline); got != c.want {
