@@ -324,6 +324,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B813](b813-finished-shelves-were-thrown-away.md) | a finished shelf was thrown away if the catalog could not be written just then | fixed |
 | [B814](b814-many-hosts-rebuilt-one-large-shelf.md) | seventeen hosts rebuilt one large shelf, though the first was on time | fixed |
 | [B815](b815-a-repair-short-of-processor-fed-itself.md) | short of processor, a small repair fed itself | fixed |
+| [B816](b816-slow-hosts-lost-shelves-in-a-storm.md) | in a storm, honest hosts on slow links fell behind on their proofs and lost shelves | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |

@@ -156,8 +156,14 @@ func TestExtantShelvesWaitWhileLostOnesFillTheSwarm(t *testing.T) {
 	if len(lost) != 20 || extant() != 0 {
 		t.Fatalf("it did not wait for %d lost shelves on 39 hosts", len(lost))
 	}
+	for _, mv := range lost[5:] {
+		w.End(w.now, mv, Healed)
+	}
+	if extant() != 0 {
+		t.Fatal("it did not wait for the storm's last 5")
+	}
 	if w.End(w.now, lost[0], Healed); extant() != 1 {
-		t.Error("it still waits, for 19")
+		t.Error("it still waits, for 4")
 	}
 }
 

@@ -187,7 +187,11 @@ func (r *round) yieldsToLost(h *history) bool {
 	if h.need.Reason == seats.Lost {
 		mayWait = max(r.now.Sub(h.since), r.now.Sub(time.UnixMilli(h.need.SinceMS))) < r.deadline.ExtantWait()
 	}
-	return h.need.Extant && mayWait && !h.need.Endangered && 2*r.lostMoves*max(r.Planners, 1) > r.Pool.Len()
+	manyLost := r.Pool.Len() / 2
+	if r.storm { // Its last shelves decide the heal time, and would share their helpers with a new rebuild on every host.
+		manyLost = r.Pool.Len() / 8
+	}
+	return h.need.Extant && mayWait && !h.need.Endangered && r.lostMoves*max(r.Planners, 1) > manyLost
 }
 
 // awaitsHelpers reports whether a need should wait for others of its group. With
