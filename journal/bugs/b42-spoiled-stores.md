@@ -28,7 +28,7 @@ though a later try within its timeout might have succeeded. An offer has one mor
 
 ## Tests
 `TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy`, `TestAStoreThatHostsKeepSpoilingLeavesFewCopies`, `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` and
-`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. `TestASpoiledStoreLeavesOneCopy` is an expected failure, and so is simulator seed 439, where such hosts keep nearly every store `busy`.
+`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. `TestASpoiledStoreLeavesOneCopy` is an expected failure, and so is simulator seed 358, where such hosts keep nearly every store `busy`.
 
 ## Attacked
 The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.

@@ -64,7 +64,7 @@ As for B10. Every `untrash` now moves each seat that has an old shelf, theft or 
 In `internal/keeper`: `TestATheftHealsByItself`, `TestATheftThatHasHealedStillCountsTowardsTheAlarm`, `TestSeatsThatAKeyGaveToItsOwnHostsAreDrawnAnewAfterUntrash`,
 `TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval`, `TestARemovedKeyAddsNoGroupToTheCatalog`, `TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain` and
 `TestACatalogThatAKeyHasSpoiledIsRebuiltAfterItsRemoval`. In `e2e`: `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash`.
-Expected failure: `TestSeatsThatAKeyTookLongBeforeItsRemovalStayWithItsHosts`. So are simulator seeds 325, where the key's label moves an honest host's seat to another honest host, and 20, where a shelf that it had handed to a host with no seat is missed only at the next challenge.
+Expected failure: `TestSeatsThatAKeyTookLongBeforeItsRemovalStayWithItsHosts`. At 0f04413 it also showed in simulator seeds 325, where the key's label moves an honest host's seat to another honest host, and 20, where a shelf that it had handed to a host with no seat is missed only at the next challenge. Their saved plans have since passed under eight schedules each, and were deleted.
 
 ## Attacked
 A second reader had the thief answer hosts while the honest keeper was away or had no quorum, and the last copies of slots left the trash, since one answer was enough.
