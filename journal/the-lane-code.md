@@ -43,6 +43,7 @@ counted none lost, less what as long a calm spell took. *Wire* is the bytes on l
 
 A host holds 28% more under the lane code, so for the same files the first row is 31% fewer bytes. `holdfast plan --code lanes` admits 2.1 PB. A helper checks whole leaves of 16 KiB, which is why small files read more.
 What is read depends on how many helpers stand in: the first row gave 1.7, 1.8 and 5.7 in three runs, with 1.09, 1.11 and 1.16 on the wire. The last was on a busier machine.
+Two more, once keepers had begun to check the progress of rebuilds, gave 1.23 on the wire, and 2.4 and 0.3 read. The last figure is impossible, and shows how rough the allowance for the calm spell is when so little is lost.
 
 The arithmetic, in MB/s of file on one core of a busy machine (`go test ./internal/format/erasure -bench .`):
 
@@ -56,6 +57,7 @@ The arithmetic, in MB/s of file on one core of a busy machine (`go test ./intern
 - **Encoding whole rows,** as the prototype did, takes about 44 products for a byte by count. Making each stored symbol once, from residues (`erasure/lanes_table.go`), takes 25.
 - **A weak preference for helpers that have the lane.** At a factor of two, the noise in their scores brought in so many stand-ins that a calm rebuild read 4.2 bytes for each that was sent. At three it reads under 1.3.
 - **Stand-ins that read eight whole blocks at a time** read 12.8 bytes for a lost byte with 12 hosts killed. Summing one lane at a time brought that to 7.6. With 2 killed it changed nothing.
+- **Trimmed blocks made a reader hedge on a full link of its own,** in 15 runs of a test in 120: the shortest reply fitted one burst, came first, and set the pace for the rest. Such a reply no longer sets that of a longer one.
 
 ## What it costs
 - A read of eight stripes is 16 reads of a host's disk, and 1.8 times its bytes. A read of one stripe of a large file is seven times its bytes. No hard disk was measured.

@@ -98,8 +98,12 @@ func (p progress) projected(link linkEstimate) float64 {
 
 // due returns the seconds that a request should take. Its peers are the better guide, but
 // most of them may be slow together, so our link's rate sets a limit. That rate may be
-// stale, so the limit is twice what it gives.
+// stale, so the limit is twice what it gives. A reply that fits one burst is no guide for one that
+// does not: trimmed blocks differ in length, and the shortest may be done before the rest have had a turn on our link.
 func (p progress) due(peers []progress, link linkEstimate) float64 {
+	if p.size > burst {
+		peers = slices.DeleteFunc(slices.Clone(peers), func(q progress) bool { return q.size <= burst })
+	}
 	return min(p.dueByPeers(peers), math.Ldexp(2*float64(p.size)/link.rate, p.wave))
 }
 
