@@ -28,8 +28,12 @@ func TestAfterAChangeToTheLaneCodeAFileOfTwoTilesIsStoredRebuiltAndFetched(t *te
 			d.kill(holders[index])
 			killed = append(killed, holders[index])
 		}
+		var held [][]*swarm.Node
 		for _, f := range files {
-			d.awaitWhole(f, lossAt, func(host *swarm.Node, _ int) bool { return slices.Contains(killed, host) })
+			held = append(held, d.awaitHeld(f, lossAt, func(host *swarm.Node, _ int) bool { return slices.Contains(killed, host) }))
+		}
+		for i, f := range files { // Only now, or reading the large file's slots would use up the deadline of the others.
+			d.wantOnDisks(f, held[i])
 		}
 	}
 	if d.get(files...); d.status().Files != int64(len(files)) {

@@ -16,7 +16,12 @@ const deadline = 20 * time.Second
 // file and none is among the lost. It then checks the keepers' word on the disks.
 func (d dev) awaitWhole(f load.File, lossAt time.Time, lost func(host *swarm.Node, index int) bool) {
 	d.t.Helper()
-	var holders []*swarm.Node
+	d.wantOnDisks(f, d.awaitHeld(f, lossAt, lost))
+}
+
+// awaitHeld is the part of [dev.awaitWhole] that has the deadline. It returns the file's hosts.
+func (d dev) awaitHeld(f load.File, lossAt time.Time, lost func(host *swarm.Node, index int) bool) (holders []*swarm.Node) {
+	d.t.Helper()
 	before(d.t, lossAt.Add(deadline), func() error {
 		holders = d.heldNow(f)
 		for i, host := range holders {
@@ -26,6 +31,12 @@ func (d dev) awaitWhole(f load.File, lossAt time.Time, lost func(host *swarm.Nod
 		}
 		return nil
 	})
+	return holders
+}
+
+// wantOnDisks ends the test unless a file's hosts are distinct, and each has its slot.
+func (d dev) wantOnDisks(f load.File, holders []*swarm.Node) {
+	d.t.Helper()
 	for i, host := range holders {
 		if slices.Index(holders, host) != i {
 			d.t.Fatalf("%v holds two slots: %v", host, holders)
