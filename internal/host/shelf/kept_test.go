@@ -335,6 +335,7 @@ func TestAnUploadCostsOneSync(t *testing.T) {
 // The bad cell shares a page with the slot's header, so to tear that page would
 // put every good cell out of reach.
 func TestAPowerCutLeavesARepairUndoneOrDone(t *testing.T) {
+	t.Parallel()
 	fsys, rng := disktest.New(), rand.New(rand.NewPCG(7, 8))
 	r := newRig(t, fsys, Options{}, 100_000).putAll()
 	whole := r.slotBytes()

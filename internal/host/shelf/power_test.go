@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -132,6 +134,7 @@ func crashes(fsys *disktest.FS, rng *rand.Rand, tries int, do func(*Store) error
 // and the power fails at every write of that too, since it is the second failure
 // that finds a shelf with only one good head.
 func TestPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	s := shelftest.New(keeper, identity.ID{1}, 9000, 300_000, 20_000, 9000)
 	fsys, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	var before promise
@@ -143,16 +146,23 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 				t.Fatalf("%s: %v", step.name, err)
 			}
 		}
+		// Most of the time goes to the disks of second failures. Nothing else uses those, so they are checked side by side.
+		var checks errgroup.Group
+		checks.SetLimit(4)
+		checkAside := func(again *disktest.FS) {
+			losses++
+			checks.Go(func() error { return keeps(again, s, before, step.then) })
+		}
 		err := crashes(fsys, rng, 12, step.do, func(crashed *disktest.FS) {
 			check(crashed, before)
-			err := crashes(crashed, rng, 2, step.do, func(again *disktest.FS) { check(again, before) })
+			err := crashes(crashed, rng, 2, step.do, checkAside)
 			if err == nil {
 				check(crashed.Crash(rng), step.then)
 			} else if step.then.sealed > 0 || !errors.Is(err, ErrStale) { // A torn upload keeps its place.
 				t.Fatalf("%s, again: %v", step.name, err)
 			}
 		})
-		if err != nil {
+		if err := errors.Join(err, checks.Wait()); err != nil {
 			t.Fatalf("%s: %v", step.name, err)
 		}
 		check(fsys.Crash(nil), step.then)
@@ -183,6 +193,7 @@ func TestPowerLossWhileASealFreesUploads(t *testing.T) {
 // A killed host's writes stay in the page cache, where the next host finds them.
 // It must not confirm them, or build on them, before they are synced.
 func TestKilledAtEveryWriteAndThenPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := shelftest.New(keeper, identity.ID{1}, 9000, 30_000, 20_000, 9000)
 	steps, rng := life(s), rand.New(rand.NewPCG(3, 4))
 	var before promise
