@@ -76,6 +76,7 @@ func ParseContentID(s string) (ContentID, error) {
 // should be shared: concurrent calls pool connections, look-ups and memory.
 type Client struct {
 	operator   bool
+	succession identity.Succession // whose names it writes to. For its own key's there is no signature
 	rpc        *rpc.Client
 	keepers    *api.Keepers
 	directory  *directory // nil without a config file
@@ -172,6 +173,9 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 	var learned config.Invitation
 	c.directory, learned = openDirectory(configPath, cfg.Invitation)
 	c.seeds.configured, c.seeds.learned = cfg.Hosts, learned.Hosts
+	if cfg.Succession != nil {
+		c.succession = *cfg.Succession
+	}
 	c.roots.path = config.RootsFile(configPath)
 	c.keepers.Learn(learned.Keepers)
 	return c, nil
@@ -183,13 +187,14 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		opt(&o)
 	}
 	c := &Client{
-		operator: self.Role() == identity.Operator,
-		throttle: newThrottle(o.rate),
-		memory:   semaphore.NewWeighted(memoryBudget),
-		maxConns: maxConns(o.descriptors),
-		limiter:  newTicketLimiter(cpu.Overloaded),
-		uplink:   newUplink(),
-		timingOf: timingOf,
+		operator:   self.Role() == identity.Operator,
+		succession: identity.Succession{Owner: self.ID()},
+		throttle:   newThrottle(o.rate),
+		memory:     semaphore.NewWeighted(memoryBudget),
+		maxConns:   maxConns(o.descriptors),
+		limiter:    newTicketLimiter(cpu.Overloaded),
+		uplink:     newUplink(),
+		timingOf:   timingOf,
 	}
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)

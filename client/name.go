@@ -44,7 +44,7 @@ var pinPattern = regexp.MustCompile(`^([1-9][0-9]*)(?:\.([0-9a-f]{8,64}))?$`)
 func (c *Client) OpenName(text string) (*Name, error) {
 	rest, version, isPinned := strings.Cut(text, "@")
 	label, owner, hasOwner := strings.Cut(rest, "~")
-	n := &Name{client: c, id: slot.Name{Owner: c.rpc.Self().ID(), Label: label}}
+	n := &Name{client: c, id: slot.Name{Owner: c.succession.Owner, Label: label}}
 	n.writes.writer = rand.Uint64() | 1
 	err := slot.CheckLabel(label)
 	if err == nil && hasOwner {
@@ -168,10 +168,10 @@ func (c *Client) Names(ctx context.Context) ([]NameInfo, error) {
 	if !c.operator {
 		return nil, rpc.Errorf(Denied, "this config has no operator's key, and so no names of its own")
 	}
-	states, err := askOfNames(ctx, c, api.ListNames, rpc.None{})
+	states, err := askOfNames(ctx, c, api.ListNames, c.succession.Owner)
 	var names []NameInfo
 	for _, state := range states {
-		name := slot.Name{Owner: c.rpc.Self().ID(), Label: state.Label}
+		name := slot.Name{Owner: c.succession.Owner, Label: state.Label}
 		info := NameInfo{Label: name.Label, Name: name.String(), Version: state.Head.Number, Skipped: state.Skipped}
 		if state.Loss != nil {
 			info.Version, info.NeedsResume = state.Loss.Highest(), true

@@ -69,7 +69,7 @@ func (n *Name) Create(ctx context.Context) error {
 func (n *Name) CheckWritable() error {
 	if n.IsPinned() {
 		return rpc.Errorf(Usage, "a version never changes: leave out @%d to write to the name", n.pinned.number)
-	} else if n.client.operator && n.id.Owner != n.client.rpc.Self().ID() {
+	} else if n.client.operator && n.id.Owner != n.client.succession.Owner {
 		return rpc.Errorf(Denied, "%v is another operator's name", n)
 	}
 	return n.client.mayStore(0)

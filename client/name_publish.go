@@ -36,7 +36,7 @@ func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 		return false, err
 	}
 	v := &versionStore{statement: n.id.Version(d.number), writer: n.writes.writer}
-	v.statement.Parent, v.statement.Nonce = d.base.ref, rand.Uint64()
+	v.statement.Parent, v.statement.Nonce, v.statement.Succession = d.base.ref, rand.Uint64(), c.succession.Signature
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
 		return false, err
 	}

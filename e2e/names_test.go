@@ -79,6 +79,10 @@ func TestANameOutlivesItsFilesAndTheCatalog(t *testing.T) {
 	}
 	more := fileTree{"small": "two", "new": "three"}.write(t)
 	d.named(usage, "put", "--name", "blocks@1", "--remove", "--min-age", "0s", more)
+	admin := filepath.Dir(d.Config)
+	want(t, done, "operator", "add", "--dir", admin, "--quota", "1KiB", "poor") // whose files are read, and whose version is refused
+	operator{t, filepath.Join(admin, "poor.toml")}.named(denied, "put", "--name", "blocks", "--remove", "--min-age", "0s", dir)
+	first.wantIn(t, dir)
 	d.named(done, "put", "--name", "blocks/a", "--remove", "--min-age", "0s", more)
 	fileTree{}.wantIn(t, more)
 	second := maps.Clone(first)
@@ -110,7 +114,9 @@ func TestANameOutlivesItsFilesAndTheCatalog(t *testing.T) {
 	first.wantIn(t, dir)
 	awaitPage(t, d.Gateway+"/names/"+name+"/a/new", http.StatusServiceUnavailable, "highest version found is 2")
 	d.wantRestored("blocks@1", first)
-	d.named(done, "name", "resume", "blocks", "--timeout", waitLimit.String())
+	want(t, done, "operator", "add", "--dir", admin, "--names-of", d.Config, "second")
+	want(t, done, "operator", "add", "--dir", admin, "--names-of", "second", "third")
+	operator{t, filepath.Join(admin, "third.toml")}.named(done, "name", "resume", "blocks", "--timeout", waitLimit.String())
 	d.wantRestored("blocks", second)
 }
 

@@ -11,8 +11,8 @@ import (
 var (
 	// ReadName reads a name's head with a quorum. It is NotFound if the name surely has no version.
 	ReadName = rpc.Call[NameRequest, NameState]{Path: "/v1/name", Class: rpc.Control}
-	// ListNames returns the calling operator's names, in the order of their labels.
-	ListNames = rpc.Call[rpc.None, []NameState]{Path: "/v1/names", From: identity.Operator, Class: rpc.Control, Limit: 4 << 20, RequestLimit: rpc.SmallMessage}
+	// ListNames returns an owner's names, in the order of their labels.
+	ListNames = rpc.Call[identity.ID, []NameState]{Path: "/v1/names", From: identity.Operator, Class: rpc.Control, Limit: 4 << 20, RequestLimit: rpc.SmallMessage}
 )
 
 // MaxNames is the most names that one operator may have. Each is a key in etcd.

@@ -12,10 +12,12 @@ import (
 type Client struct {
 	Self *identity.Self // an operator's key, or a fresh one for a reader
 	Invitation
+	Succession *identity.Succession // nil unless the operator's names are those of an earlier key
 }
 
 type clientFile struct {
-	Key pemText `toml:"key,omitempty"`
+	Key        pemText              `toml:"key,omitempty"`
+	Succession *identity.Succession `toml:"succession,omitempty"`
 	Invitation
 }
 
@@ -107,7 +109,7 @@ func (f clientFile) client() (Client, error) {
 		return Client{}, err
 	}
 	if f.Key == "" {
-		return Client{identity.NewAnyone(f.Network), f.Invitation}, nil
+		return Client{Self: identity.NewAnyone(f.Network), Invitation: f.Invitation}, nil
 	}
 	self, err := identity.DecodePEM([]byte(f.Key))
 	if err != nil {
@@ -116,7 +118,7 @@ func (f clientFile) client() (Client, error) {
 	if network := self.Network(); network != f.Network {
 		return Client{}, fmt.Errorf("the key is for another network, %s", network.Short())
 	}
-	return Client{self, f.Invitation}, nil
+	return Client{self, f.Invitation, f.Succession}, nil
 }
 
 // Save writes the config. Without a key it is a reader's.
@@ -125,5 +127,5 @@ func (c Client) Save(path string) error {
 		return Save(path, "Lets anyone fetch from a Holdfast network. It holds no secret.", clientFile{Invitation: c.Invitation})
 	}
 	return Save(path, "An operator of a Holdfast network. Keep it secret: whoever has it can store files.",
-		clientFile{pemText(c.Self.EncodePEM()), c.Invitation})
+		clientFile{pemText(c.Self.EncodePEM()), c.Succession, c.Invitation})
 }

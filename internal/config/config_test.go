@@ -39,7 +39,7 @@ func TestAnInvitationWithAnySlipIsRefused(t *testing.T) {
 
 func TestAClientsKeyMustBeOfItsNetwork(t *testing.T) {
 	path, admin := filepath.Join(t.TempDir(), "client.toml"), identity.NewNetwork()
-	saved := Client{admin.Issue(identity.Operator, identity.Grant{}), invitationTo(admin)}
+	saved := Client{Self: admin.Issue(identity.Operator, identity.Grant{}), Invitation: invitationTo(admin)}
 	load := func() (Client, error) {
 		if err := saved.Save(path); err != nil {
 			t.Fatal(err)

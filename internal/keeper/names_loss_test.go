@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,11 +14,9 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -140,17 +137,13 @@ func TestAWriteWhoseCommitSucceededUnheardIsNotMadeAgain(t *testing.T) {
 			_, err := s.apply(other, s.change("lock", "second"))
 			return err == nil
 		}
-		path := filepath.Join(t.TempDir(), "client.toml")
-		s.must(config.Client{Self: s.operator, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
-		c, err := client.Open(path, client.WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		c := s.openClient(s.clientConfig(s.operator), func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := rpctest.Dial(t)(ctx, network, addr)
 			if err == nil && addr == s.keeper.addr {
 				conn = spoiledConn{conn, spoil}
 			}
 			return conn, err
-		}))
-		s.must(err)
-		defer c.Close()
+		})
 		n, err := c.OpenName("n")
 		s.must(err)
 		first := s.change("lock", "first")

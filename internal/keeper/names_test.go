@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,10 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -237,4 +241,52 @@ func TestOnlyTheOwnerWritesToAName(t *testing.T) {
 			t.Errorf("a version with no statement: %v", err)
 		}
 	})
+}
+
+func TestTheNetworksKeyPassesNamesToANewKey(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		old := s.name("n")
+		s.write(old, contents{"a": "1"})
+		s.revoke(s.operator.ID())
+		open := func(signer *identity.Self) (*client.Client, *client.Name) {
+			cfg := s.clientConfig(s.network.Operator())
+			cfg.Succession = new(identity.PassNames(signer, s.operator.ID(), cfg.Self.ID()))
+			c := s.openClient(cfg, rpctest.Dial(t))
+			n, err := c.OpenName("n")
+			s.must(err)
+			return c, n
+		}
+		_, usurped := open(s.operator)
+		for _, n := range []*client.Name{old, usurped} {
+			if _, err := s.apply(n, s.change("stolen", "")); client.CodeOf(err) != client.Denied {
+				t.Errorf("a write by the revoked key, or by one that it named: %v", err)
+			}
+		}
+		successor, n := open(s.network.Admin)
+		s.write(n, contents{"b": "2"})
+
+		s.operator = s.network.Operator() // The revoked key can no longer read.
+		s.client = s.clientOf(s.operator)
+		s.loseCatalogWithout()
+		if names, err := successor.Names(t.Context()); err != nil || len(names) != 1 || names[0].Name != old.String() || names[0].Version != 2 {
+			t.Errorf("the successor's names are %v, %v", names, err)
+		}
+		_, err := n.Resume(t.Context())
+		s.must(err)
+		s.wantContents(old.String(), contents{"a": "1", "b": "2"})
+	})
+}
+
+func (s *swarm) clientConfig(self *identity.Self) config.Client {
+	return config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer()}, Set: s.set}}
+}
+
+func (s *swarm) openClient(cfg config.Client, dial rpc.Dial) *client.Client {
+	path := filepath.Join(s.TempDir(), "client.toml")
+	s.must(cfg.Save(path))
+	c, err := client.Open(path, client.WithDialer(dial))
+	s.must(err)
+	s.Cleanup(func() { c.Close() })
+	return c
 }

@@ -16,11 +16,20 @@ import (
 // AddOperator makes an operator's key, and writes its config to a new file.
 // The keepers need not be told.
 func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, error) {
+	return n.AddSuccessor(grant, path, nil)
+}
+
+// AddSuccessor is [Network.AddOperator] for a key that takes over an owner's names, unless that is nil.
+func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identity.ID) (identity.ID, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return identity.ID{}, usagef("%s exists already: choose another name", path)
 	}
 	key := n.self.Issue(identity.Operator, grant)
-	return key.ID(), config.Client{Self: key, Invitation: n.Invitation()}.Save(path)
+	cfg := config.Client{Self: key, Invitation: n.Invitation()}
+	if owner != nil {
+		cfg.Succession = new(identity.PassNames(n.self, *owner, key.ID()))
+	}
+	return key.ID(), cfg.Save(path)
 }
 
 // Revoke has the running network distrust some keys for good. It tries until

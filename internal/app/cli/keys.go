@@ -110,15 +110,20 @@ func newOperator() *cobra.Command {
 
 func newOperatorAdd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "add --dir DIR NAME",
-		Short:   "Make an operator's key, in a client config",
-		Long:    "Make an operator's key, in a client config, and print its ID and the config's path.",
+		Use:   "add --dir DIR NAME",
+		Short: "Make an operator's key, in a client config",
+		Long: `Make an operator's key, in a client config, and print its ID and the config's path.
+
+With --names-of the new key writes to an earlier one's names, which stay as they are for
+their readers. Use it when a key is lost or stolen, or needs a larger quota. The earlier
+key can go on writing to them too, until it is revoked.`,
 		Example: "  holdfast operator add --dir network --quota 2TB alice",
 		Args:    cobra.ExactArgs(1),
 	}
 	var quota unit.Size
 	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as 4KiB times k (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
+	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name or config file, or the OWNER in LABEL~OWNER")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]
 		if name != filepath.Base(name) {
@@ -127,7 +132,14 @@ func newOperatorAdd() *cobra.Command {
 		if *path == "" {
 			*path = network.ConfigOf(name)
 		}
-		id, err := network.AddOperator(identity.Grant{Name: name, Quota: int64(quota)}, *path)
+		var owner *identity.ID
+		if cmd.Flags().Changed("names-of") {
+			_, id, err := resolveKey(network, *namesOf)
+			if owner = &id; err != nil {
+				return err
+			}
+		}
+		id, err := network.AddSuccessor(identity.Grant{Name: name, Quota: int64(quota)}, *path, owner)
 		if err != nil {
 			return err
 		}
@@ -148,7 +160,7 @@ config file, or any node's ID. The files that an operator stored stay.`,
 	return runOnNetwork(cmd, func(network *admin.Network, keys []string) (err error) {
 		ids := make([]identity.ID, len(keys))
 		for i, key := range keys {
-			if ids[i], err = resolveKey(network, key); err != nil {
+			if ids[i], _, err = resolveKey(network, key); err != nil {
 				return err
 			}
 		}
@@ -161,15 +173,19 @@ config file, or any node's ID. The files that an operator stored stay.`,
 	})
 }
 
-func resolveKey(network *admin.Network, key string) (identity.ID, error) {
+// resolveKey also returns the owner of the names that the key writes to, which only its config shows.
+func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ error) {
 	if id, err := identity.ParseID(key); err == nil {
-		return id, nil
+		return id, id, nil
 	}
 	for _, path := range []string{network.ConfigOf(key), key} {
 		client, err := config.LoadClient(path)
 		if err == nil && client.Self.Role() == identity.Operator && client.Network == network.Invitation().Network {
-			return client.Self.ID(), nil
+			if client.Succession != nil {
+				return client.Self.ID(), client.Succession.Owner, nil
+			}
+			return client.Self.ID(), client.Self.ID(), nil
 		}
 	}
-	return identity.ID{}, usagef("%q is neither an ID, nor the name or config of one of this network's operators", key)
+	return id, owner, usagef("%q is neither an ID, nor the name or config of one of this network's operators", key)
 }

@@ -65,10 +65,12 @@ func ResumeNumber(highest uint32) (uint32, bool) {
 	return uint32(number), number <= math.MaxUint32
 }
 
-// OpenOwnedVersion is [Head.OpenVersion] for a version whose signer may write to its name. So far only the owner may.
+// OpenOwnedVersion is [Head.OpenVersion] for a version whose signer may write to its name.
+// A key that has since been revoked counts, or revoking it would void the name's history.
 func (h Head) OpenOwnedVersion(network identity.Network) (VersionStatement, error) {
 	v, err := h.OpenVersion(network)
-	if err == nil && (v.Signer != v.Owner || v.Parent.Number >= v.Number || CheckLabel(v.Label) != nil) {
+	mayWrite := v.Signer == v.Owner || identity.Succession{Owner: v.Owner, Signature: v.Succession}.Allows(network, v.Signer)
+	if err == nil && (!mayWrite || v.Parent.Number >= v.Number || CheckLabel(v.Label) != nil) {
 		return VersionStatement{}, ErrUnsigned
 	}
 	return v, err

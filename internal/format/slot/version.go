@@ -25,7 +25,7 @@ const (
 	signatureBlockSize = 512
 	statementAt        = ed25519.SignatureSize + 2
 
-	// MaxLabel is in bytes. It leaves 150 bytes of the block for the fields of later releases.
+	// MaxLabel is in bytes. It leaves 80 bytes of the block for the fields of later releases.
 	MaxLabel = 128
 )
 
@@ -47,6 +47,8 @@ type VersionStatement struct {
 	Parent VersionRef `cbor:"6,keyasint,omitzero"`
 	// Nonce is random. Without it, two writers that made the same conditional change would have one root, and both win.
 	Nonce uint64 `cbor:"7,keyasint,omitempty"`
+	// Succession is the signature of an [identity.Succession], if Signer is not Owner.
+	Succession [ed25519.SignatureSize]byte `cbor:"8,keyasint,omitzero"`
 }
 
 // NameID returns what [Entry.NameID] gives for every version of the statement's name.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
@@ -106,5 +107,17 @@ func TestTheFrozenVersion(t *testing.T) {
 		t.Error("the signed root is another")
 	case !ed25519.Verify(v.Signer[:], message, block[:64]):
 		t.Error("the signature is of other bytes")
+	}
+}
+
+func TestTheLongestStatementFitsItsBlock(t *testing.T) {
+	admin := identity.NewNetwork()
+	successor := admin.Issue(identity.Operator, identity.Grant{})
+	v := Name{Owner: identity.ID{1}, Label: strings.Repeat("a", MaxLabel)}.Version(math.MaxUint32)
+	v.Parent, v.Nonce = VersionRef{math.MaxUint32 - 1, Hash{1}}, math.MaxUint64
+	v.Succession = identity.PassNames(admin, v.Owner, successor.ID()).Signature
+	h := must(EncodeVersion(successor, v, must(erasure.NewCode(erasure.ReedSolomon, 2, 4)), strings.NewReader("x"), 1, nil))
+	if got, err := h.OpenOwnedVersion(admin.Network()); err != nil || got.Parent != v.Parent {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

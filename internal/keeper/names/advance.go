@@ -21,7 +21,7 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 	}
 	version, err := head.OpenOwnedVersion(s.Self.Network())
 	if err != nil || version.Signer != operator {
-		return nil, rpc.Errorf(rpc.Denied, "only a name's owner may add a version to it")
+		return nil, rpc.Errorf(rpc.Denied, "only a name's owner, or a key that it has been passed to, may add a version to it")
 	}
 	state, swap, err := s.stateOf(ctx, version.Name())
 	switch {
@@ -32,7 +32,7 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 			s.overtaken.note(swap.Name, req.Writer)
 		}
 		return nil, api.ErrOvertaken
-	case swap.Old == catalog.NameHead{} && len(s.Catalog.Labels(operator)) >= api.MaxNames:
+	case swap.Old == catalog.NameHead{} && len(s.Catalog.Labels(version.Owner)) >= api.MaxNames:
 		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
 	}
 	return &swap, nil

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -63,21 +64,21 @@ func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameReques
 	return state, err
 }
 
-func (s *Service) listNames(ctx context.Context, from rpc.Caller, _ rpc.None) ([]api.NameState, error) {
+func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID) ([]api.NameState, error) {
 	if !s.CatchUp(ctx) {
 		return nil, s.Unavailable()
 	}
-	g, labels := s.Catalog.Generation(), s.Catalog.Labels(from.ID)
+	g, labels := s.Catalog.Generation(), s.Catalog.Labels(owner)
 	lost := g.History.Lost()
 	if !s.isSure(g) || lost && !s.KnowsAll(ctx) {
 		return nil, api.ErrNamesUnsure
 	} else if lost {
-		labels = append(labels, s.labelsOnShelves(ctx, from.ID)...)
+		labels = append(labels, s.labelsOnShelves(ctx, owner)...)
 	}
 	slices.Sort(labels)
 	var states []api.NameState
 	for _, label := range slices.Compact(labels) {
-		name := slot.Name{Owner: from.ID, Label: label}
+		name := slot.Name{Owner: owner, Label: label}
 		state, _, err := s.stateOf(ctx, name)
 		if err != nil {
 			return nil, err
