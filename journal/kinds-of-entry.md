@@ -24,13 +24,13 @@ which leaves 2 unknown, as the frozen vectors of an unknown version need it to b
 | **at the end of the tree** | the root covers it, proofs sample it and rebuilds copy it, with no new code in hosts |
 
 A signature cannot cover a root that covers it. So it signs the root that the version would have with zeros in its place, which fixes the claim, every slot and every stripe.
-The statement is a CBOR map with 200 bytes to spare, for what resuming a name may need. It names the owner and the signer apart, so that a name can pass to another key.
+The statement is a CBOR map that had 200 bytes to spare, of which [names](names-after-a-loss.md) have taken 120. It names the owner and the signer apart, so that a name can pass to another key.
 
 A version's ID is the name's ID xor a hash of its number. So a row alone gives the name and the number, and packing lists show each name's highest version
 after a lost catalog. With the number as a suffix, all of a name's versions would share one key of the index.
 
-## What names still need
-Keepers refuse to store a version. `gather.Fetch` checks a version's bytes against its tree, and the reader must call `Head.OpenVersion`.
+## Reading a version
+`gather.Fetch` checks a version's bytes only against its tree, so readers call `gather.FetchVersion`, which checks the signature too.
 `gather.Authenticate` cannot encode a version again, and returns an error.
 
 ## Release 0f04413
