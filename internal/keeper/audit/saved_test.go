@@ -115,6 +115,7 @@ func countRoutineProbes(t *testing.T, deadline, uptime, during time.Duration, st
 	k := newRig(t)
 	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
 	k.Deadline, k.Started, k.Origin = settings.Deadline(deadline), k.Started.Add(-uptime), k.Origin-uptime
+	k.Settings.Deadline = k.Deadline
 	_, prober := k.AddHost()
 	probes := make(chan struct{}, 100)
 	api.ReadProbe.Handle(prober, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) {
