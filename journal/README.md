@@ -57,6 +57,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [When a keeper may say `not_found` after losing its catalog](waiting-for-hosts-by-seats.md) | Keepers first hear from the hosts of nine tenths of the seats. |
 | [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | Bans, offences and the schedule of challenges, and the bugs that came of forgetting them. |
 | [Only a catalog that was never lost says `not_found`](not-found-only-if-never-lost.md) | After a loss nobody can prove that a file is absent, so one rule replaced many conditions. |
+| [Writing a lost catalog's seats together](writing-seats-together.md) | One write for each seat would take over half an hour at the target. |
+| [Reads without keepers](reads-without-keepers.md) | A reader asks every host, and finds them by signed pages. |
 
 ## Formats and disks
 | entry | in short |
@@ -89,6 +91,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Attacks by hosts and operators on the rules for lists, bans and recovery](attacks-by-strangers.md) | Twelve attacks that worked, and those that did not. |
 | [Invitations and vouchers](invited-seats.md) | Keys are free, so most seats go to hosts that can show an invitation. |
 | [Placing shelves on invited hosts](placing-invited-hosts.md) | The limit on one invitation, and hosts that stand in so that no repair waits. |
+| [Trying to break the four rules](breaking-the-four-rules.md) | Invited seats, `not_found`, gossip and fingerprints on real processes, and the seven bugs that showed. |
 
 ## Keeping repair going
 | entry | in short |
@@ -114,6 +117,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |
 | [Rebuilding from 16 helpers instead of 15](one-more-helper.md) | What brought a region inside its bar, and what that costs. |
 | [The lane code: one byte on the wire for each byte lost](the-lane-code.md) | A rebuild copies symbols, at the price of more disk. |
+| [Keeping repair from doing its work many times over](checked-progress.md) | A keeper checks a rebuild's progress before it starts more hosts. |
+| [The target's storm](the-targets-storm.md) | A benchmark with the target's mix of files and share of proofs. |
 | [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |
 | [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline. |
 
@@ -132,6 +137,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [When a client gives up on a slow host or keeper](when-a-client-stops-waiting.md) | Telling slow from dead. |
 | [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |
+| [Costs that show only at the target's counts](costs-at-the-target.md) | Six faults that small swarms hid. |
 
 ## Testing, and the shape of the code
 | entry | in short |
