@@ -58,6 +58,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | Bans, offences and the schedule of challenges, and the bugs that came of forgetting them. |
 | [Only a catalog that was never lost says `not_found`](not-found-only-if-never-lost.md) | After a loss nobody can prove that a file is absent, so one rule replaced many conditions. |
 | [Writing a lost catalog's seats together](writing-seats-together.md) | One write for each seat would take over half an hour at the target. |
+| [Names: which version is the latest](names-after-a-loss.md) | After a loss a name is unavailable until its operator resumes it. |
 | [Reads without keepers](reads-without-keepers.md) | A reader asks every host, and finds them by signed pages. |
 
 ## Formats and disks
@@ -69,6 +70,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Making `put --remove` safe](removing-a-stored-file.md) | A file is deleted only once its ID is on a synced list and nobody is writing it. |
 | [Kinds of entry](kinds-of-entry.md) | Parts, lists and versions fit in the 81 bytes of a file's entry. |
 | [Files of any size, in parts](files-in-parts.md) | Parts are subtrees of the file's BLAKE3, so its content ID stays the same. |
+| [Names: the listing](names.md) | How paths are listed, and small files packed. |
 | [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
 | [Paths that a disk takes for one](paths-that-a-disk-takes-for-one.md) | A restore must not succeed with a file missing. |
 
