@@ -3,8 +3,10 @@ export CGO_ENABLED = 0
 
 .PHONY: build dist demo test promises check sim fuzz race race-packages race-etcd race-keeper lint bug-lists clean
 
+# s3/ is a module of its own, so that hosts and keepers do not link its dependencies.
 build:
 	go build -trimpath -o bin/ ./cmd/...
+	go build -C s3 -trimpath -o ../bin/ ./cmd/...
 
 # The same commit and Go release give the same bytes.
 PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
@@ -13,6 +15,7 @@ dist:
 	for p in $(PLATFORMS); do \
 		export GOOS=$${p%-*} GOARCH=$${p#*-}; \
 		go build -trimpath -ldflags='-s -w' -o dist/holdfast-$$p$$(go env GOEXE) ./cmd/holdfast || exit; \
+		go build -C s3 -trimpath -ldflags='-s -w' -o ../dist/holdfast-s3-$$p$$(go env GOEXE) ./cmd/holdfast-s3 || exit; \
 	done
 	cd dist && $$(command -v sha256sum || echo shasum -a 256) holdfast-* > SHA256SUMS
 
@@ -24,6 +27,7 @@ demo: build
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test: build
 	go test -count=1 -p $$(($(CORES) + 1)) ./...
+	go test -C s3 -trimpath -count=1 ./...
 	bin/drill promises --short --seed 1
 
 # Every usual fault of hosts, liars and clients, with three keepers and then with one,
@@ -102,6 +106,9 @@ lint:
 	GOOS=darwin go vet ./...
 	GOOS=windows go vet ./...
 	go tool staticcheck ./...
+	go mod tidy -C s3 -diff
+	go vet -C s3 ./...
+	staticcheck=$$(go tool -n staticcheck) && cd s3 && "$$staticcheck" ./...
 
 # Writes docs/known-issues.md and the index of journal/bugs from the entries there.
 bug-lists:

@@ -1,0 +1,13 @@
+# B935: a front that restarts forgets its unfinished multipart uploads
+
+Status: limit.
+
+## How it showed
+By design: see [the S3 front](../the-s3-front.md). `TestProtocol/refused` shows that another front answers `NoSuchUpload`.
+
+## Cause
+Each large part is stored in the swarm, but only the memory of one front lists the parts of an upload. No key is promised before the upload is completed, so nothing acknowledged is lost.
+Keeping the list in a name would cost a version for each part.
+
+## What a user sees
+A multipart upload fails with `NoSuchUpload` if its front restarts, or if its requests go to different fronts. Begin it again, through one front. The parts already stored still count against the quota.

@@ -1,0 +1,26 @@
+# The S3 front
+
+## The problem
+Of ten tools that archive a chain's history, eight write to S3, and most read `BASE/NAME` over HTTP. None could use Holdfast. [Names](names.md) give the sorted, durable map that a bucket needs. This entry is about the protocol on top.
+
+## Which server
+An earlier trial built a rough front on each of two libraries.
+
+| | versitygw 1.12.0 | rclone's gofakes3 0.0.12 |
+|---|---|---|
+| a body that differs from its signed SHA-256 | 400 | 200 |
+| a wrong checksum in a trailer | 400 | 200 |
+| a wrong checksum in a header | 200: left to the backend | 400 |
+| multipart ETags | yes | cannot be expressed |
+| new modules linked | 65 | 3 |
+| added to a stripped `holdfast` | 18.6 MB | 0.5 MB |
+
+gofakes3 acknowledges damaged uploads, so we took versitygw, and check the checksums in headers ourselves. It is in a module of its own, so that hosts and keepers do not link it. The price is a second `go.mod` to keep tidy.
+
+## Decisions
+- **A front has no state on disk.** The trial kept its newest record's ID in a local file, and so did not survive the loss of its disk. Now a write waits for a version, and a read asks a quorum for the latest one.
+- **Only the existence of a bucket is remembered,** since a name is never deleted. A lone small PUT is therefore one store, with no read before it.
+- **A GET waits for its first byte** before it answers. The trial sent 200 first, and broke the connection when the swarm was down.
+- **Each part is a stored file,** and completing an upload only lists them. Spooling the whole upload would give it one content ID, but needs a disk as large as a snapshot. The list is in memory: see [B935](bugs/b935-a-front-forgets-unfinished-uploads.md).
+- **A write's query may have only known parameters.** versitygw's routes end in a plain PUT, so an operation that it does not know could overwrite the key with an empty body.
+- **A listing refuses a key that XML cannot hold,** unless it asks for escaped keys. Go's encoder would put U+FFFD in its place, and a client that went on from that key could skip others.

@@ -1,0 +1,107 @@
+// Holdfast-s3 serves an operator's names as S3 buckets. See docs/s3.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/s3/internal/front"
+)
+
+const help = `Serve an operator's names as S3 buckets.
+Anyone can read a bucket, and a delete frees no space.
+
+Usage:
+  holdfast-s3 [--config FILE] [--listen ADDR]
+  holdfast-s3 credentials [--config FILE] [--json]
+
+Flags:
+  --config FILE   an operator's config (default $HOLDFAST_CONFIG)
+  --listen ADDR   where to serve plain HTTP (default ` + defaultAddr + `)
+  --json          print the credentials as JSON, not as shell variables
+
+Example:
+  holdfast-s3 --config operator.toml &
+  export $(holdfast-s3 credentials --config operator.toml)
+  aws --endpoint-url http://` + defaultAddr + ` s3 mb s3://history
+`
+
+const (
+	defaultAddr = "127.0.0.1:9000"
+	// maxReadAhead downloads take 6 MiB each, 384 MiB in all. Any others are slower.
+	maxReadAhead = 64
+)
+
+// exitStatus is that of the holdfast command.
+var exitStatus = map[client.Code]int{client.Failed: 1, client.Usage: 2, client.NotFound: 3, client.Unavailable: 4, client.Busy: 5, client.Denied: 6}
+
+func main() {
+	cmd, err := parse(os.Args[1:])
+	if errors.Is(err, flag.ErrHelp) {
+		fmt.Print(help)
+	} else if err != nil {
+		fmt.Fprintf(os.Stderr, "holdfast-s3: %v; see holdfast-s3 --help\n", err)
+		os.Exit(exitStatus[client.Usage])
+	} else if err := cmd.run(); err != nil {
+		fmt.Fprintln(os.Stderr, "holdfast-s3:", err)
+		os.Exit(exitStatus[client.CodeOf(err)])
+	}
+}
+
+type command struct {
+	config, listen    string
+	credentials, json bool
+}
+
+func parse(args []string) (cmd command, _ error) {
+	flags := flag.NewFlagSet("", flag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
+	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
+	flags.BoolVar(&cmd.json, "json", false, "")
+	err := flags.Parse(args)
+	if cmd.credentials = err == nil && flags.Arg(0) == "credentials"; cmd.credentials {
+		err = flags.Parse(flags.Args()[1:])
+	}
+	switch _, _, badAddr := net.SplitHostPort(cmd.listen); {
+	case err != nil:
+	case flags.NArg() > 0:
+		err = fmt.Errorf("unknown command %q", flags.Arg(0))
+	case cmd.config == "":
+		err = errors.New("give an operator's config with --config or HOLDFAST_CONFIG")
+	case badAddr != nil:
+		err = fmt.Errorf("--listen needs an address such as %s, not %q", defaultAddr, cmd.listen)
+	}
+	return cmd, err
+}
+
+func (cmd command) run() error {
+	c, err := client.Open(cmd.config, client.WithMaxReadAhead(maxReadAhead))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	keys, err := front.CredentialsOf(c)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", cmd.config, err)
+	case cmd.credentials && cmd.json:
+		return json.NewEncoder(os.Stdout).Encode(keys)
+	case cmd.credentials:
+		_, err := fmt.Printf("AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", keys.AccessKey, keys.SecretKey)
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return front.Serve(ctx, c, keys, cmd.listen, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+}

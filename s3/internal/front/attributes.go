@@ -1,0 +1,59 @@
+package front
+
+import (
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/versity/versitygw/backend"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+// headers are what a writer says of an object, and its readers are told.
+type headers struct {
+	contentType, encoding, disposition, language, cacheControl, expires *string
+
+	user map[string]string // x-amz-meta-*
+}
+
+// standard returns the fields that are stored among an object's metadata, by their keys there.
+// A header's name cannot have a colon, so no user's key is one of these.
+func (h *headers) standard() map[string]**string {
+	return map[string]**string{
+		"http:content-encoding": &h.encoding, "http:content-disposition": &h.disposition, "http:content-language": &h.language,
+		"http:cache-control": &h.cacheControl, "http:expires": &h.expires,
+	}
+}
+
+// attributes shares no memory with the request.
+func (h headers) attributes() client.Attributes {
+	meta := map[string]string{}
+	for key, value := range h.user {
+		meta[strings.Clone(key)] = strings.Clone(value)
+	}
+	for key, field := range h.standard() {
+		if value := aws.ToString(*field); value != "" {
+			meta[key] = strings.Clone(value)
+		}
+	}
+	return client.Attributes{ContentType: strings.Clone(aws.ToString(h.contentType)), Meta: meta}
+}
+
+func headersOf(o client.Object) headers {
+	h := headers{contentType: &o.ContentType, user: maps.Clone(o.Meta)}
+	if o.ContentType == "" {
+		h.contentType = new("application/octet-stream")
+	}
+	for key, field := range h.standard() {
+		*field = backend.GetPtrFromString(o.Meta[key])
+		delete(h.user, key)
+	}
+	return h
+}
+
+func quoted(etag string) *string { return new(`"` + etag + `"`) }
+
+// modified is in whole seconds, as the dates that it is compared with are.
+func modified(o client.Object) *time.Time { return new(o.Modified.UTC().Truncate(time.Second)) }

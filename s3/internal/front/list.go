@@ -1,0 +1,90 @@
+package front
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+type page struct {
+	objects   []s3response.Object
+	prefixes  []types.CommonPrefix
+	count     int32
+	last      string
+	truncated bool
+}
+
+// list returns a whole page of the latest version, or an error.
+func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32) (p page, _ error) {
+	snapshot, err := f.latest(bucket)
+	if err != nil || limit == 0 {
+		return page{}, err
+	}
+	escaped := len(request.(*fasthttp.RequestCtx).QueryArgs().Peek("encoding-type")) > 0
+	for o, err := range snapshot.List(f.life, options) {
+		switch {
+		case err != nil:
+			return page{}, f.s3Error(err)
+		case p.count == limit:
+			p.truncated = true
+			return p, nil
+		case !escaped && !fitsXML(o.Key):
+			return page{}, invalidRequest(fmt.Sprintf("XML cannot hold the key %+q: list with encoding-type=url", o.Key))
+		case o.IsPrefix:
+			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: &o.Key})
+		default:
+			p.objects = append(p.objects, s3response.Object{
+				Key: &o.Key, ETag: quoted(o.ETag()), LastModified: modified(o), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
+			})
+		}
+		p.count, p.last = p.count+1, o.Key
+	}
+	return p, nil
+}
+
+// fitsXML reports whether a key would be listed as it is. A client that went on from an altered key could skip others.
+func fitsXML(key string) bool {
+	return utf8.ValidString(key) && !strings.ContainsFunc(key, func(r rune) bool {
+		return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff
+	})
+}
+
+func (f *front) ListObjects(request context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
+	p, err := f.list(request, *in.Bucket, client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: *in.Marker}, *in.MaxKeys)
+	out := s3response.ListObjectsResult{
+		Name: in.Bucket, Prefix: in.Prefix, Delimiter: backend.GetPtrFromString(*in.Delimiter), MaxKeys: in.MaxKeys,
+		Contents: p.objects, CommonPrefixes: p.prefixes, IsTruncated: &p.truncated,
+	}
+	if p.truncated {
+		out.NextMarker = &p.last
+	}
+	return out, err
+}
+
+func (f *front) ListObjectsV2(request context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
+	last, err := base64.RawURLEncoding.DecodeString(*in.ContinuationToken)
+	if err != nil {
+		return s3response.ListObjectsV2Result{}, invalidRequest("the continuation token is not one that a listing gave")
+	}
+	after := max(*in.StartAfter, string(last))
+	p, err := f.list(request, *in.Bucket, client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: after}, *in.MaxKeys)
+	out := s3response.ListObjectsV2Result{
+		Name: in.Bucket, Prefix: in.Prefix, Delimiter: backend.GetPtrFromString(*in.Delimiter), MaxKeys: in.MaxKeys,
+		StartAfter: backend.GetPtrFromString(*in.StartAfter), ContinuationToken: backend.GetPtrFromString(*in.ContinuationToken),
+		Contents: p.objects, CommonPrefixes: p.prefixes, KeyCount: &p.count, IsTruncated: &p.truncated,
+	}
+	if p.truncated {
+		out.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(p.last)))
+	}
+	return out, err
+}

@@ -1,0 +1,99 @@
+// Package front serves an operator's names as S3 buckets.
+//
+// versitygw parses requests and checks signatures, and this package is its backend. A front keeps no state
+// on disk. It answers a write once a version with the change is acknowledged, and asks the keepers
+// for the latest version at each read, so any number of fronts may serve one bucket.
+//
+// The strings and the context that versitygw passes are reused for later requests. So a
+// string that outlives its request must be cloned, and the context is never given to the client.
+package front
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+const (
+	region = "us-east-1"
+	// maxConnections are served at once. Any more get 503.
+	maxConnections = 1024
+	// maxParts is the limit of both S3 and [client.Join].
+	maxParts = 10_000
+)
+
+// Credentials are what a write must be signed with.
+type Credentials struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
+// CredentialsOf derives credentials from the operator's key. They have the lengths of Amazon's.
+func CredentialsOf(c *client.Client) (Credentials, error) {
+	secret, err := c.Secret("s3 credentials v1")
+	if err != nil {
+		return Credentials{}, err
+	}
+	return Credentials{fmt.Sprintf("HF%X", secret[:9]), fmt.Sprintf("%x", secret[12:])}, nil
+}
+
+// front is versitygw's backend. An operation for which it has no method is answered with NotImplemented.
+type front struct {
+	backend.BackendUnsupported
+	client *client.Client
+	log    *slog.Logger
+	// life has no deadline, so a call to an unsure swarm gives up in seconds, and the S3 client tries again.
+	life    context.Context
+	names   sync.Map // from each label that is known to exist to its *client.Name
+	uploads uploads
+}
+
+// Serve answers S3 requests at addr until ctx ends, and then gives those under way ten seconds.
+func Serve(ctx context.Context, c *client.Client, keys Credentials, addr string, log *slog.Logger) error {
+	life, end := context.WithCancel(context.Background())
+	defer end()
+	utils.SetBucketNameValidationStrict(false) // Labels have their own rule, which allows more.
+	server, err := s3api.New(&front{client: c, log: log, life: life},
+		middlewares.RootUserConfig{Access: keys.AccessKey, Secret: keys.SecretKey}, region,
+		auth.NewIAMServiceSingle(auth.Account{Access: keys.AccessKey, Secret: keys.SecretKey, Role: auth.RoleAdmin}),
+		nil, nil, nil, nil, // no audit logs, events or metrics
+		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithAllowAnyRegion(), s3api.WithDisableACL(),
+		s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(maxConnections, maxConnections),
+		s3api.WithMiddleware("/", addHeaders), s3api.WithMiddleware("/", refuseUnsupported),
+		s3api.WithWrapListener(func(l net.Listener) net.Listener { return idleListener{l} }),
+		s3api.WithOnListenAddrs(func(addrs []net.Addr) { log.Info("serving S3", "url", "http://"+addrs[0].String()) }))
+	if err != nil {
+		return err
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.ServeMultiPort([]string{addr}) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		return server.ShutDown()
+	}
+}
+
+// addHeaders keeps a stored page from running scripts in a browser, and says when to try again after a 503.
+func addHeaders(c fiber.Ctx) error {
+	err := c.Next()
+	c.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	c.Set("X-Content-Type-Options", "nosniff")
+	if c.Response().StatusCode() == http.StatusServiceUnavailable {
+		c.Set("Retry-After", "1")
+	}
+	return err
+}
