@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -33,6 +34,30 @@ func TestARightLimitOutlastsSomebodyElsesQueue(t *testing.T) {
 			time.Sleep(time.Minute)
 			if up, _ := tr.Rates(); up != 10*mbit || tr.Link.up.limit.Load() != up {
 				t.Errorf("with a queue %s, the host reports %d and keeps to %d", name, up, tr.Link.up.limit.Load())
+			}
+		})
+	}
+}
+
+func TestALimitThatWasLoweredByMistakeComesBack(t *testing.T) {
+	for name, afterwards := range map[string]error{"answers promptly": nil, "cannot be measured": errSkipped} {
+		simulate(t, 10*mbit, 10*mbit, func(t *testing.T, tr *sender) {
+			l, delayEnds := &line{tr, [2]*modem{{rate: 10 * mbit}}}, time.Now().Add(10*time.Second)
+			tr.streams.Go(func() {
+				tr.FindLimits(tr.ctx, Gauges{Totals: tr.Moved, Queues: func(context.Context) (time.Duration, time.Duration, error) {
+					if time.Now().Before(delayEnds) {
+						return time.Second, 0, nil
+					}
+					return l.modems[0].carry(0), 0, afterwards
+				}})
+			})
+			l.push(0, 1*mbit)
+			if time.Sleep(time.Until(delayEnds)); tr.Link.up.limit.Load() > 2*mbit {
+				t.Fatal("the keeper's delay did not lower the limit")
+			}
+			l.push(0, greedy)
+			if time.Sleep(40 * time.Second); tr.Link.up.limit.Load() != 10*mbit {
+				t.Errorf("the keeper %s, and the limit is still %d", name, tr.Link.up.limit.Load())
 			}
 		})
 	}

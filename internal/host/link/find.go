@@ -104,6 +104,10 @@ func (s *search) apply() {
 	if s.sampledAt != s.at {
 		s.unwatched()
 	}
+	// Only samples can raise a limit again. With no keeper to give them, it would stay low for ever.
+	if s.limited && s.at.Sub(s.sampledAt) > proofLife {
+		s.ceiling = ceiling{given: s.ceiling.given}
+	}
 	limit, capacity := s.ceiling.bound(s.limit, s.capacity)
 	s.way.limit.Store(int64(limit))
 	s.way.capacity.Store(int64(capacity))
