@@ -53,7 +53,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	// disk. Turn it on to measure heal time after a change to repair. See journal/healing-a-region.md. That has its figures.
 	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
 	// --target is the storm of record. It is off for the same reasons. See journal/the-targets-storm.md.
-	f.BoolVar(&target, "target", false, "like --true-weight with 1m, 4mbit, --large-share 0.95, --scaled, --slow-untold and --liar (26 GB of disk)")
+	f.BoolVar(&target, "target", false, "like --true-weight with 2m, 2mbit, --large-share 0.95, --scaled, --slow-untold and --liar (26 GB of disk)")
 	// --sim gives the same figures for a seed however busy the machine is, in about a minute of one core and 2.4 GB. It is off
 	// because it is no guide to hosts that must find their own limits. Turn it on to compare two rules. See
 	// journal/one-drill.md.

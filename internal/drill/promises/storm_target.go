@@ -24,7 +24,8 @@ const (
 // slow hosts that do not know that they are. It takes 26 GB of disk.
 func TargetStorm() Storm {
 	p := TrueWeightStorm()
-	p.Deadline, p.Link = time.Minute, 4*unit.Mbit
+	// A private network has carried at most about 31 MB/s, and then lost packets. These links add up to 25.
+	p.Deadline, p.Link = 2*time.Minute, 2*unit.Mbit
 	p.MeanSize, p.LargeShare = 192*unit.KiB, 0.95
 	p.Scaled, p.SlowUntold, p.Liar = true, true, true
 	return p

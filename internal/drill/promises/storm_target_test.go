@@ -30,7 +30,7 @@ func TestTheTargetsStormHasItsMixAndItsOverheads(t *testing.T) {
 	if math.Abs(share/atTarget-1) > 0.01 {
 		t.Errorf("proofs take %.4f of the links, and %.4f at the target", share, atTarget)
 	}
-	if trip, probes := p.roundTrip().Round(time.Microsecond), network.ProbeInterval(); trip != 2*time.Millisecond || probes != 25*10*time.Minute {
+	if trip, probes := p.roundTrip().Round(time.Microsecond), network.ProbeInterval(); trip != 4*time.Millisecond || probes != 50*10*time.Minute {
 		t.Errorf("a round trip takes %v, and probes come every %v", trip, probes)
 	}
 	if s := TrueWeightStorm().settings(); s.Period != 0 || s.ProbePeriod != 0 {
