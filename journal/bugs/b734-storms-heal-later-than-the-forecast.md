@@ -15,6 +15,8 @@ It now moves 2.36 bytes for each one lost, where it moved 2.16, and uses 0.58 of
 The allowance was raised from 1.4 to 1.7, which gives a forecast of 1.00 for this storm. A swarm then holds a fifth less, and `plan` admitted the brief's 2 PB on no link that was tried, up to 170 Mbit/s, since the allowance also covers disks.
 At least seven tests have figures that rest on the old one, some from long simulations that would have to be run again. It was not kept, and no storm was run with it. To raise it for links alone is the next thing to try.
 
+At the full weight the gap is wider, under the lane code too: a storm took 1.06 against a forecast of 0.82. [Those runs](../the-targets-storm.md) give constants that would cover it.
+
 ## Tests
 `TestTheForecastCoversTheStormsAtTheLimitOfAdmission` in `keeper/repair/planner` is an expected failure. It compares the forecast with the measured storms, and runs none. If repair is made faster, its figure must be measured again.
 

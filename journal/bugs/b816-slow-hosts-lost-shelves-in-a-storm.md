@@ -15,7 +15,7 @@ Proofs did not go first on a host's link, in three ways.
 ## Fix
 - Once proofs have lately needed over a fifth of the link, they get seven eighths of it.
 - Short control messages have a queue of their own.
-- A given limit is only a ceiling. The host lowers it if a queue stands while the link carries clearly less, and tells the keepers.
+- A given limit is only a ceiling. The host lowers it if a queue stands while the link carries clearly less, and tells the keepers. It goes back to the given limit if no keeper can be asked.
 
 The same storm then had 36 overdue proofs, and no slow host lost a slot. [The other runs](../the-targets-storm.md).
 
