@@ -85,7 +85,8 @@ race-etcd: bin/race/overlay.json
 # of goroutines in its process, and each of these tests has a whole swarm.
 race-keeper: bin/race/overlay.json
 	$(RACE_TEST) -c -o bin/race/keeper.test ./internal/keeper
-	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' | grep -Ev '$(KEEPER_ON_ETCD)' > bin/race/keeper.tests
+	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' > bin/race/keeper.all
+	grep -Ev '$(KEEPER_ON_ETCD)' bin/race/keeper.all > bin/race/keeper.tests
 	cd internal/keeper && xargs -n 4 < $(CURDIR)/bin/race/keeper.tests | sed 's/ /|/g; s/.*/^(&)$$/' | \
 		$(RACE_ENV) GOMAXPROCS=4 xargs -n 1 -P $$((($(CORES) + 1) / 2)) $(CURDIR)/bin/race/keeper.test -test.paniconexit0 -test.timeout 30m -test.run
 
@@ -100,7 +101,7 @@ bin/race/overlay.json:
 	printf '{"Replace": {"%s": "%s"}}\n' "$$source" "$(CURDIR)/$(@D)/time.go.txt" > $@
 
 lint:
-	@files=$$(gofmt -l .); test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
+	@files=$$(gofmt -l .) || exit; test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	go mod tidy -diff
 	go vet ./...
 	GOOS=darwin go vet ./...

@@ -17,7 +17,7 @@ const (
 )
 
 // neverExcused are the promises whose breach is a lost file or a wrong answer.
-var neverExcused = []string{"placed", "true-bytes", "readable", "remembered", "kept"}
+var neverExcused = []string{"placed", "true-bytes", "readable", "no-quorum", "no-keeper", "remembered", "kept", "names"}
 
 // LoadKnown reads the plans in a folder. Each is expected to fail, by a bug that is still open.
 func LoadKnown(dir string) (known []Plan, _ error) {
