@@ -101,7 +101,25 @@ func (r *round) takeStep(h *history, rec *group.Record, n int) {
 
 // extrasWait reports whether a seat's extra moves are put off.
 func (r *round) extrasWait(h *history, rec *group.Record) bool {
-	return slices.ContainsFunc(h.moves, func(mv *Move) bool { return mv.onCourse(r.now) }) && !r.lastChance(h, rec)
+	return slices.ContainsFunc(h.moves, func(mv *Move) bool { return mv.onCourse(r.now) }) &&
+		!r.lastChance(h, rec) && !r.largeShelfOverdue(h, rec)
+}
+
+// largeShelfOverdue reports whether a shelf that is too large for a last chance must take its next step. It takes one
+// each time that it could have been rebuilt twice more, since its checks alone would let a liar keep it for hours.
+func (r *round) largeShelfOverdue(h *history, rec *group.Record) bool {
+	byLink, bySpeeds := r.rebuildTimes(h.need, rec)
+	step := h.taken
+	if h.owed == 0 { // The last step that it took has started all of its hosts.
+		step++
+	}
+	return byLink > time.Duration(r.deadline)/3 && r.now.Sub(h.firstAt) > time.Duration(2*step)*max(byLink, bySpeeds)
+}
+
+// rebuildTimes returns how long a new host would need for a shelf: on an idle link, and at the speed of other rebuilds.
+func (r *round) rebuildTimes(need seats.Need, rec *group.Record) (byLink, bySpeeds time.Duration) {
+	byLink = forecast.TransferTime(float64(need.Bytes)*rec.Code.RepairCost(), bestLinkUse*float64(r.Link))
+	return byLink, time.Duration(r.speeds.medianDespite(rec.Code.N-rec.Code.K) * float64(r.turn(need, rec)))
 }
 
 // lastChance reports whether a seat must ask more hosts now if its deadline is to be safe from n−k liars: half of
@@ -111,8 +129,7 @@ func (r *round) lastChance(h *history, rec *group.Record) bool {
 	if !lacksSlots(h.need) || left > r.now.Sub(h.firstAt) || len(h.moves) > liars {
 		return false
 	}
-	byLink := forecast.TransferTime(float64(h.need.Bytes)*rec.Code.RepairCost(), bestLinkUse*float64(r.Link))
-	bySpeeds := time.Duration(r.speeds.medianDespite(liars) * float64(r.turn(h.need, rec)))
+	byLink, bySpeeds := r.rebuildTimes(h.need, rec)
 	return left > max(byLink, bySpeeds)
 }
 

@@ -14,7 +14,7 @@ import (
 type pace func(mv *Move, all []*Move) float64
 
 // repair loses seat 0 of every group, as of a grace ago, and plays the keeper's part until all are healed or
-// two deadlines are over. A host for which stalls is true does the work, but for the last block.
+// four deadlines are over. A host for which stalls is true does the work, but for the last block.
 // It returns the time from the loss, and how many moves were started.
 func (w *world) repair(pace pace, stalls func(group.HostNum) bool) (took time.Duration, started int) {
 	lost, beat := w.now.Add(-w.deadline.Grace()), w.deadline.Beat()
@@ -23,7 +23,7 @@ func (w *world) repair(pace pace, stalls func(group.HostNum) bool) (took time.Du
 	}
 	var moves []*Move
 	made, offered := map[*Move]float64{}, slices.Clone(w.hosts)
-	for len(w.groups) > 0 && w.now.Sub(lost) < 2*time.Duration(w.deadline) {
+	for len(w.groups) > 0 && w.now.Sub(lost) < 4*time.Duration(w.deadline) {
 		fresh := w.dispatch()
 		moves, started = append(moves, fresh...), started+len(fresh)
 		w.wait(beat)
