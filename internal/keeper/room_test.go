@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -138,6 +140,28 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 		for verdict := range s.client.Verify(t.Context(), []client.Stored{{CID: s.f.cid}}, client.ProofsOnly) {
 			s.must(verdict.Err)
 		}
+	})
+}
+
+// The swarm is full before its first outage, so to refuse stores sooner is no help.
+func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.limitSpace(14<<20, s.hosts...)
+		s.fill()
+		for _, h := range s.hosts[1:] {
+			h.stop()
+			time.Sleep(2 * s.deadline.Grace())
+			s.start(h)
+			time.Sleep(s.deadline.Grace())
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("slots are lost a deadline after a host has left")
+		}
+		knownbug.Shows(t, "B490", err)
 	})
 }
 

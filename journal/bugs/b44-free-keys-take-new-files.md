@@ -48,10 +48,10 @@ One run of `drill model` (seed 1, 1,000 hosts, 25,000 groups, a storm on day 2) 
 That model has no farms and no founders, and a storm among large farms has not been measured.
 
 ## Tests
-On whole swarms: `TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm`, `TestNewKeysTakeNoFileOnANetworksFirstDay`, `TestNewKeysTakeNoFileAfterALostCatalog`, `TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt`,
+On whole swarms: `TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm`, `TestGuestsTakeNoFileHoweverManyAndOld`, `TestNewKeysTakeNoFileAfterALostCatalog`, `TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt`,
 `TestAHostsMachineIsWhereItIsReached` and `TestAHostsMachineFollowsItsName`. On the rules: `TestKeysMoveNoFigureOfTheHonestHosts`, `TestWhatAStrangersKeysGetOfAGroup`, `TestAllTheKeysOfAMachineWeighAsOneHost`,
 `TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer`, `TestNewcomersLeaveKSeatsToTheOlderHosts` and `TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode`.
-`TestKeysThatComeBeforeTheFirstStoreTakeNoFile` is the expected failure.
+`TestNewKeysTakeNoFileOnAnOpenNetworksFirstDay` is the expected failure.
 
 ## Attacked
 A second reader ran twice as many boasting keys as honest hosts, each on its own address, against a day-old swarm of real processes at 3 of 9. With an address for each honest host no file was lost;

@@ -38,6 +38,7 @@ A swarm with many outages holds up to a fifth less.
 
 ## Tests
 `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
+`TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure that shows the limit.
 
 ## Known issue
 A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. If many hosts do that within a day, they can take all the free room.
