@@ -129,6 +129,8 @@
 //     lost catalog having k slots of the file in reach again; or if its host has another seat of the group
 //     instead, and both it and the new holder have gone back to shelves that they had kept beside later ones,
 //     as when a ring is undone.
+//   - In a closed network, a stand-in may also lose its seat, but not to another host of its own invitation,
+//     nor a guest to a guest. standins.go says which hosts are stand-ins.
 //   - One file of each group is followed.
 //   - A run is too short for the one other lawful cause, a group being spread more widely.
 //

@@ -72,7 +72,7 @@ func checkNotRobbed(h *history, f *Finding) {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
 					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
-						!h.stoodIn(c.host, i, seats[at-1], s) {
+						!(h.stoodIn(c.host, i, seats[at-1], s) && h.changesInvitation(c, newer)) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}

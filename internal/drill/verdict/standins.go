@@ -1,18 +1,35 @@
 package verdict
 
-import "github.com/ferrowood/holdfast/internal/drill/record"
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// changesInvitation reports whether a shelf went to a host of another invitation, or between a guest and an invited
+// host. To replace a stand-in with another of its own kind mends nothing, so that is no excuse.
+func (h *history) changesInvitation(old *holding, newer []*holding) bool {
+	invitationOf, _ := h.invitations()
+	return slices.ContainsFunc(newer, func(c *holding) bool { return invitationOf[c.host] != invitationOf[old.host] })
+}
+
+// invitations returns the invitation of each host that has one, and the set of them.
+func (h *history) invitations() (of map[string]string, inUse map[string]bool) {
+	of, inUse = map[string]string{}, map[string]bool{}
+	for _, node := range h.Nodes {
+		if node.Invitation != "" {
+			of[node.Name], inUse[node.Invitation] = node.Invitation, true
+		}
+	}
+	return of, inUse
+}
 
 // stoodIn reports whether a closed network's rules denied a host its seat, so that keepers had to move a good shelf:
 // it is a guest and the seat is an invited one, or three invitations are in use and its own had over n−k seats.
 // For a guest, the guests' seats count together with those of any one invitation.
 // before and after are the reports between which it lost the seat.
 func (h *history) stoodIn(host string, index int, before, after record.Seats) bool {
-	invitationOf, inUse := map[string]string{}, map[string]bool{}
-	for _, node := range h.Nodes {
-		if node.Invitation != "" {
-			invitationOf[node.Name], inUse[node.Invitation] = node.Invitation, true
-		}
-	}
+	invitationOf, inUse := h.invitations()
 	own, spare := invitationOf[host], h.run.N-h.run.K
 	if own == "" && len(inUse) > 0 && index < h.run.N-spare/2 {
 		return true

@@ -631,6 +631,8 @@ var cases = []struct {
 	{"a guest gives an invited seat back", "", func(s *story) { s.invited("", "1", "1", "1").moved(24.5) }},
 	{"so does one of three invitations with too many seats", "", func(s *story) { s.invited("1", "1", "2", "3").moved(24.5) }},
 	{"but not one within its limit", "not-robbed", func(s *story) { s.invited("1", "2", "3", "1").moved(24.5) }},
+	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("", "1", "1", "").moved(24.5) }},
+	{"nor one to its own invitation", "not-robbed", func(s *story) { s.invited("1", "1", "2", "1", "3").moved(24.5) }},
 	{"nor one of two", "not-robbed", func(s *story) { s.invited("1", "1", "2", "2").moved(24.5) }},
 	{"a lying keeper says not_found", "", func(s *story) { s.fetch(20, failed(record.NotFound)).Via = record.ViaLiar }},
 	{"but may not get wrong bytes past its client", "true-bytes", func(s *story) {
