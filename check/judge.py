@@ -438,7 +438,8 @@ class Judge:
         # If most keepers lost their disks, one that did not may still have had the whole catalog, so either answer can be right.
         self.hold([16], not (denied and w.every_copy_lost), "not_found from a catalog that was lost", tell)
         if call.get("after_admin"):
-            self.hold([17], (denied or blames_loss) and w.by["admin"][-1]["exit"] == 0, "no final answer after end-wait", tell)
+            may_blame_loss = bool(w.catalog_lost or self.seats_lost())  # end-wait accepts a loss only if it gives hosts up
+            self.hold([17], (denied or blames_loss and may_blame_loss) and w.by["admin"][-1]["exit"] == 0, "no final answer after end-wait", tell)
         elif blames_loss:
             self.hold([17], bool(w.catalog_lost), "a catalog that was never lost says that it was", tell)
         else:
