@@ -23,7 +23,6 @@ type hostAudit struct {
 // Tick starts the challenges, checks of complaints, routine probes and spot checks that are due.
 func (s *Service) Tick(v *view.View) {
 	s.startSpotChecks(v)
-	excused := s.delaysAreShared(v)
 	for h := range s.members.Own() {
 		s.hosts.With(h.Monitor, func(a *hostAudit) {
 			h.Record = h.Status.Unrecorded.With(h.Record)
@@ -32,7 +31,7 @@ func (s *Service) Tick(v *view.View) {
 			if v.Session == 0 || !h.Ready && !h.Missed {
 				return
 			}
-			s.startChallenges(h, a, excused)
+			s.startChallenges(h, a)
 			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
 			if present {
 				s.startChecks(h.Record)
@@ -43,19 +42,6 @@ func (s *Service) Tick(v *view.View) {
 			}
 		})
 	}
-}
-
-// delaysAreShared reports whether a host may be behind on its proofs for a reason that is not its own: there
-// is a storm, or this keeper is behind, or hosts with over a third of its shelves are, as when its own link is slow.
-func (s *Service) delaysAreShared(v *view.View) bool {
-	var shelves, overdue int
-	for _, num := range v.Own {
-		h := v.Host(num)
-		if shelves += h.Shelves; v.Counted-h.Status.Proved > s.Deadline.ProofLimit() {
-			overdue += h.Shelves
-		}
-	}
-	return s.load.InStorm() || s.load.Behind(s.load.Lag()) || 3*overdue > shelves
 }
 
 // withAudit runs f on a host's state, if the host is this keeper's.

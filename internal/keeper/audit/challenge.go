@@ -23,8 +23,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-// startChallenges queues those of a host's challenges that are due, once a beat. excused is as in [judge.Host.MeasureCapacity].
-func (s *Service) startChallenges(h members.OwnHost, a *hostAudit, excused bool) {
+// startChallenges queues those of a host's challenges that are due, once a beat.
+func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
 	if h.Now.Real-a.lastRound < s.Deadline.Beat() {
 		return
 	}
@@ -42,7 +42,6 @@ func (s *Service) startChallenges(h members.OwnHost, a *hostAudit, excused bool)
 				w.WithHistory(func(history *judge.Host, now judge.Time) { history.Close(now, id, outcome) })
 			}})
 		}
-		history.MeasureCapacity(now, held, excused)
 	})
 	for _, c := range due {
 		s.load.Enqueue(c)

@@ -48,7 +48,6 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	switch o {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
-		h.capacity.answers++
 		if h.lagging = now.Real-s.asked > h.deadline.Prompt(); h.lagging {
 			h.lagged = now.Real
 		}

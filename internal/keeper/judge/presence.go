@@ -19,7 +19,6 @@ type Host struct {
 	downtime
 	schedule
 	conduct
-	capacity capacity
 }
 
 // NewHost returns the history of a host that has not been heard from yet.

@@ -133,7 +133,7 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 func (h *Host) window(now Time, shelves int) int {
 	// A slow host's answers share its link, so each further challenge makes all of them later.
 	if now.Real-h.lagged < h.deadline.SlowFor() {
-		return max(2, max(shelves, h.capacity.shelvesWas)/48) // The window must not shrink along with a limited host.
+		return max(2, shelves/48)
 	}
 	// A few stalled shelves must not shield the rest. But a host whose pings or last
 	// answer have been late too is overloaded, and more would only make it worse.

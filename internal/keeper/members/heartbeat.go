@@ -280,14 +280,13 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	}
 	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
-	unprovable, limited := w.history.Surplus()
-	p.Disk, p.Shed = max(0, reply.Disk), max(reply.Shed, unprovable)
+	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
 	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
 	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)
-	if p.Shed != 0 || limited {
+	if p.Shed != 0 {
 		p.Free = 0 // Or a host could shed shelves and take new ones without end.
 	}
 	if p.Shed != 0 || leaving {

@@ -23,7 +23,7 @@ const (
 // Holder is the state of the host in a seat.
 type Holder struct {
 	Presence Presence
-	Shed     group.Cut // the shelves that it has no room for or cannot prove in time, though it stays
+	Shed     group.Cut // the shelves that it wants moved, though it stays
 	SinceMS  int64
 	// Dismissed means that it is gone for failing its readers, and could still
 	// prove its shelves.
