@@ -79,7 +79,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
-| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late can put off its other challenges for over an hour | **limit** |
+| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late puts off its other challenges | **open** |
 | [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats | **open** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
@@ -330,7 +330,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
 | [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
-| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **limit** |
+| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **partly fixed** |
 | [B865](b865-old-guests-with-a-new-leak.md) | guests that were a day old took files as soon as an invitation leaked | fixed |
 | [B866](b866-a-leak-and-its-guests-keep-a-file.md) | a leaked invitation and its guests kept over n−k seats after a short outage | fixed |
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
@@ -350,4 +350,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper or after a lost catalog, hostile hosts can show versions that a revoked operator's key has signed | **limit** |
 | [B905](b905-late-shares-in-a-storm.md) | a host can lose a shelf because a storm's rebuilders fill its queue | **open** |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
+| [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refuses an out-of-date rebuild order is backed off as if it had failed | **open** |
 | [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |

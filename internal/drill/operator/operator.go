@@ -59,7 +59,7 @@ func Open(ctx context.Context, c Config) (*Operators, error) {
 	}
 	o.settings = welcome.Settings
 	o.novices = NewShifts(func() (Endpoint, error) { return o.NewClient() }, o.Deadline()/3)
-	o.veteran, err = o.NewClient()
+	o.veteran, err = o.newKeepersOnly()
 	return o, err
 }
 
@@ -67,6 +67,17 @@ func Open(ctx context.Context, c Config) (*Operators, error) {
 func (o *Operators) NewClient(options ...client.Option) (Endpoint, error) {
 	return OpenClient(o.config.Client, append(options, client.WithDialer(o.config.Dial))...)
 }
+
+// newKeepersOnly returns a client whose reads show that a keeper knows the file. Any
+// other would fall back on the hosts, and so hide a fault of the keepers.
+func (o *Operators) newKeepersOnly() (Endpoint, error) {
+	endpoint, err := o.NewClient(client.WithKeepersOnly())
+	return keepersOnly{endpoint}, err
+}
+
+type keepersOnly struct{ Endpoint }
+
+func (keepersOnly) String() string { return record.ViaKeepersOnly }
 
 // Close closes the clients. Other calls must have returned.
 func (o *Operators) Close() {
@@ -81,7 +92,7 @@ func (o *Operators) Settings() settings.Network { return o.settings }
 // Deadline returns the network's deadline.
 func (o *Operators) Deadline() time.Duration { return time.Duration(o.settings.Deadline) }
 
-// Endpoint returns a client that has been open since the start.
+// Endpoint returns a client that has been open since the start, and finds files through keepers only.
 func (o *Operators) Endpoint() Endpoint { return o.veteran }
 
 // UseCode tells the operators that the network's code has changed. No store may be under way.

@@ -114,8 +114,13 @@ func (o *Operators) readBack(ctx context.Context) error {
 	o.mu.Lock()
 	files := slices.Concat(o.acked, o.cold)
 	o.mu.Unlock()
+	reader, err := o.newKeepersOnly()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
 	return load.Each(ctx, files, atOnce, func(ctx context.Context, _ int, file load.File) error {
-		o.Fetch(ctx, o.novices, file)
+		o.Fetch(ctx, reader, file)
 		return ctx.Err()
 	})
 }

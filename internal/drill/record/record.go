@@ -154,6 +154,9 @@ type Fetch struct {
 // ViaLiar is the Via of a client that knows of no keeper but one that lies.
 const ViaLiar = "misled client"
 
+// ViaKeepersOnly is the Via of a client that asks no host where a file is.
+const ViaKeepersOnly = "keepers-only client"
+
 // Probe is an attempt at something that must be refused.
 type Probe struct {
 	Span

@@ -92,6 +92,7 @@
 //
 //   - As "readable", for every fetch to which neither that rule nor "no-quorum" applies. A slot does not count
 //     if its host is slow, or joined during the run and keepers have not worked for a grace since (B895).
+//   - Some fetches, and all those at the end, ask keepers only. They are left out, so that the other rules still test the keepers.
 //
 // # Rule: kept
 //

@@ -58,7 +58,7 @@ func checkNoQuorum(h *history, f *Finding) { h.wantRead(f, h.hadLoneKeeper) }
 
 func checkNoKeeper(h *history, f *Finding) {
 	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
-		return !h.hadQuorum(acks, r) && !h.hadLoneKeeper(acks, r) &&
+		return r.Via != record.ViaKeepersOnly && !h.hadQuorum(acks, r) && !h.hadLoneKeeper(acks, r) &&
 			h.soundSlotsOn(acks, r.Span, func(host string) bool { return h.findable(host, r.Span) }) >= h.run.K
 	})
 }

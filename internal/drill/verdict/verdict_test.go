@@ -157,6 +157,10 @@ var cases = []struct {
 		s.fault("k", 19, 22, down)
 		s.fetch(20, failed(record.Unavailable))
 	}},
+	{"unless the client asks no host", "", func(s *story) {
+		s.fault("k", 19, 22, down)
+		s.fetch(20, failed(record.Unavailable)).Via = record.ViaKeepersOnly
+	}},
 	{"not found with no keeper", "remembered no-keeper", func(s *story) {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
