@@ -24,3 +24,27 @@ gofakes3 acknowledges damaged uploads, so we took versitygw, and check the check
 - **Each part is a stored file,** and completing an upload only lists them. Spooling the whole upload would give it one content ID, but needs a disk as large as a snapshot. The list is in memory: see [B935](bugs/b935-a-front-forgets-unfinished-uploads.md).
 - **A write's query may have only known parameters.** versitygw's routes end in a plain PUT, so an operation that it does not know could overwrite the key with an empty body.
 - **A listing refuses a key that XML cannot hold,** unless it asks for escaped keys. Go's encoder would put U+FFFD in its place, and a client that went on from that key could skip others.
+
+## What the tests catch
+With five safeguards taken out together, the tests failed for each: a wrong checksum in a header was not refused, an unsure swarm gave 404, an unreadable object broke the connection,
+a PUT with an unsupported header overwrote the key, and a copied range with no end failed. The last is a fault of versitygw, which counts one byte too many.
+
+## Real clients
+These were run by hand, and are not in CI. Each wrote to a whole swarm of 36 hosts. Then 16 of a group's 24 hosts and the front were killed, and each read through a new front. All passed.
+
+| client | what it did |
+|---|---|
+| rclone 1.73 | `copy`, `moveto`, `rcat`, `check --download` |
+| aws-cli 2.36 | 20 MB from a pipe, `mv`, `sync`, an unsigned `ls`, a presigned GET |
+| restic 0.18 | `backup`, `check --read-data`, `restore` |
+| stellar-archivist (SDK 0.9.0) | `mirror`, then `scan --verify` of 192 real ledgers, by S3 and by HTTP |
+| Galexie's datastore package | a conditional put twice, the latest ledger, a read |
+| geth 1.17.10 | `download-era` of Sepolia's epoch 21 |
+| wget | `-r` through the gateway's `/names/`, of what aws-cli had written |
+
+## Speed
+The figures are in [the guide](../docs/s3.md#speed). The aim for 32 writers was 300 PUTs a second: the trial made 111, and this front about 670. Every key was read back.
+
+The aim for a multipart upload was 0.7 of `put`'s speed. In single runs rclone reached 0.87 with parts of 64 MiB, and aws-cli missed it, at 0.52 with parts of 8 MiB. Of its 4.2 s, 0.8 s is what it takes to send two bytes. Nothing was profiled or tuned.
+
+The aim that a lone PUT takes at most two plain stores with round trips of 60 ms was not measured, as the kernel had no netem.
