@@ -160,6 +160,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [What a volunteer's host tells its owner, and how it is found](a-volunteers-host.md) | Standing, addresses behind NAT, traffic, and when it is safe to leave. |
 | [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
 | [Hosts have two kinds of address](two-kinds-of-address.md) | A host is listed under IPv4 and IPv6, and a seat needs IPv4. |
+| [The S3 front](the-s3-front.md) | Names as buckets, for a chain's own tools. |
 
 ## Records
 | entry | in short |
