@@ -65,9 +65,32 @@ func (w *partWriter) unfinished(err error) error {
 
 // putInParts is [Client.Put] for a file that is larger than a part.
 func (c *Client) putInParts(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
-	if cid, err := c.putIfStoredWhole(ctx, r, size, o); err != errNotStoredWhole {
-		return cid, err
+	if size > slot.MaxFileSize {
+		return c.putEachPart(ctx, r, size, o)
 	}
+	hashed, err := hashFile(ctx, r, size)
+	if err != nil {
+		return ContentID{}, err
+	}
+	cid, err := c.putIfStoredWhole(ctx, hashed, r, size, o)
+	if err == errNotStoredWhole {
+		cid, err = c.putEachPart(ctx, r, size, o)
+	}
+	if err == nil && cid != hashed { // Each part was at rest while it was stored, but together they may be no state of the file.
+		return ContentID{}, ErrChanged
+	}
+	return cid, err
+}
+
+func hashFile(ctx context.Context, r io.ReaderAt, size int64) (ContentID, error) {
+	hasher := merkle.NewHasher(size, nil)
+	if _, err := io.CopyN(hasher, contextReader{ctx, io.NewSectionReader(r, 0, size)}, size); err != nil {
+		return ContentID{}, interrupted(ctx, readFailure(err))
+	}
+	return hasher.Sum()
+}
+
+func (c *Client) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
 	w := &partWriter{client: c, options: o, size: size}
 	for w.stored < size {
 		part := io.NewSectionReader(r, w.stored, min(c.partSize(), size-w.stored))
@@ -82,20 +105,9 @@ var errNotStoredWhole = errors.New("the swarm has no copy of the file in one pie
 
 // putIfStoredWhole stores a file in one piece if the swarm has it so already, as release 0f04413 stored
 // those of up to 4 GiB. That costs every file of such a size one more pass, to find its content ID.
-func (c *Client) putIfStoredWhole(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
-	if size > slot.MaxFileSize {
-		return ContentID{}, errNotStoredWhole
-	}
+func (c *Client) putIfStoredWhole(ctx context.Context, cid ContentID, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
 	s := c.newStore(o)
 	network, err := s.network(ctx)
-	if err != nil {
-		return ContentID{}, err
-	}
-	hasher := merkle.NewHasher(size, nil)
-	if _, err := io.CopyN(hasher, contextReader{ctx, io.NewSectionReader(r, 0, size)}, size); err != nil {
-		return ContentID{}, interrupted(ctx, readFailure(err))
-	}
-	cid, err := hasher.Sum()
 	if err != nil {
 		return ContentID{}, err
 	}
