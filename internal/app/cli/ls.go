@@ -27,7 +27,8 @@ func newLs() *cobra.Command {
 A NAME is LABEL~OWNER, as "holdfast put --name" prints it. For one of your own the LABEL
 is enough. NAME@N is version N, which never changes and can be read with no keeper.
 
-If no keeper answers, the highest version that hosts have is listed, with a warning.`,
+If no keeper answers, the highest version that hosts have is listed, with a warning.
+If its write was never acknowledged, a later write can still take its number.`,
 		Example: `  holdfast ls
   holdfast ls mainnet-era@12/mainnet-018`,
 		Args: cobra.MaximumNArgs(1),
@@ -94,9 +95,11 @@ func latestOrHighest(ctx context.Context, cmd *cobra.Command, c *client.Client, 
 	if !errors.Is(err, client.ErrNoKeeper) {
 		return version, err
 	}
-	version, notFound := name.Highest(ctx)
-	if notFound != nil {
+	version, hostsErr := name.Highest(ctx)
+	if errors.Is(hostsErr, client.ErrNoKeeper) {
 		return nil, err
+	} else if hostsErr != nil {
+		return nil, fmt.Errorf("%w. The hosts were asked instead: %v", err, hostsErr)
 	} else if !keepersGone {
 		return nil, fmt.Errorf("%w. The highest version found is %d, which can be read as %v@%[2]d", err, version.Version(), name)
 	}
