@@ -21,10 +21,13 @@ import (
 //
 // Several signed versions can have one number, since hosts keep one whose writer or keeper failed before the commit.
 // The winner is the head, or the parent of any later version. Failing both, it is the only one that can be found.
+// A number above the head has no winner, whatever hosts hold, since a later write can still take it.
 type history struct {
 	name *Name
-	head slot.VersionRef // zero unless the keepers vouch for it. They then know of all its ancestors since the last resume
+	head slot.VersionRef // zero unless the keepers have a quorum, and know of no loss since it. They then know of all its ancestors since the last resume
 }
+
+func (h history) isAboveHead(number uint32) bool { return h.head.Number > 0 && number > h.head.Number }
 
 // rivals are the versions that were found with one number.
 type rivals struct {
@@ -72,6 +75,8 @@ func (h history) rivalsAt(ctx context.Context, number uint32) rivals {
 func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, error) {
 	if number == h.head.Number {
 		return h.head, nil
+	} else if h.isAboveHead(number) {
+		return h.only(ctx, pin{number: number}) // which refuses it, and says what hosts have
 	}
 	next := h.rivalsAt(ctx, number+1)
 	maps.DeleteFunc(next.parents, func(_ Root, parent slot.VersionRef) bool { return parent.Number != number })
@@ -90,20 +95,25 @@ func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, er
 func (h history) only(ctx context.Context, p pin) (slot.VersionRef, error) {
 	r := h.rivalsAt(ctx, p.number)
 	roots := slices.DeleteFunc(r.roots(), func(root Root) bool { return !strings.HasPrefix(root.String(), p.root) })
+	undecided := p.root == "" && h.isAboveHead(p.number)
 	switch {
 	case ctx.Err() != nil:
 		return slot.VersionRef{}, interrupted(ctx, errUnfinished)
 	case len(roots) == 0 || len(r.unread) > 0 && p.root == "":
 		return slot.VersionRef{}, rpc.Errorf(Unavailable, "version %d of %q cannot be found now: %v", p.number, h.name.id.Label, cmp.Or(r.err, errOtherVersion))
-	case len(roots) == 1:
+	case len(roots) == 1 && !undecided:
 		return slot.VersionRef{Number: p.number, Root: roots[0]}, nil
 	}
 	var choices []string
 	for _, root := range roots {
 		choices = append(choices, fmt.Sprintf("%v@%d.%.16s", h.name, p.number, root))
 	}
+	why := fmt.Sprintf("%d writes tried to be version %d, and nothing that is left says which was committed", len(roots), p.number)
+	if undecided {
+		why = fmt.Sprintf("the keepers have %q at version %d, so a later write can still become version %d", h.name.id.Label, h.head.Number, p.number)
+	}
 	err := *errAmbiguous
-	err.Message = fmt.Sprintf("%d writes tried to be version %d, and nothing that is left says which was committed. Read them as %s", len(roots), p.number, strings.Join(choices, " and "))
+	err.Message = fmt.Sprintf("%s. What hosts have can be read as %s", why, strings.Join(choices, " and "))
 	return slot.VersionRef{}, &err
 }
 
@@ -112,7 +122,7 @@ var errAmbiguous = &rpc.Error{Code: Unavailable, Cause: "ambiguous_version"}
 // pinnedSnapshot asks the keepers for the head only once, as it can do without.
 func (n *Name) pinnedSnapshot(ctx context.Context) (*Snapshot, error) {
 	asking, cancel := context.WithTimeout(ctx, n.client.lookupTime())
-	state, err := api.AskOfFile(asking, n.client.keepers, api.ReadName, api.NameRequest{Name: n.id})
+	state, err := api.AskOfFile(asking, n.client.keepers, api.ReadName, api.NameRequest{Name: n.id, EvenIfUnsure: true})
 	cancel()
 	if CodeOf(err) == NotFound {
 		return nil, err

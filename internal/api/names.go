@@ -25,6 +25,8 @@ type NameRequest struct {
 	ToWrite bool `cbor:"2,keyasint,omitempty"`
 	// Skipped asks for [NameState.Skipped], for which the keeper may have to read from hosts.
 	Skipped bool `cbor:"3,keyasint,omitempty"`
+	// EvenIfUnsure asks for the catalog's head in place of [ErrNamesUnsure]. That version was committed, but may not be the latest.
+	EvenIfUnsure bool `cbor:"4,keyasint,omitempty"`
 }
 
 // NameState is what the keepers know of a name. It has either a head or a loss.

@@ -54,8 +54,15 @@ func (s *swarm) offerVersion(operator *identity.Self, v signedVersion) (api.Offe
 	return s.byHand(operator).tryOffer(api.OfferRequest{Files: []slot.Entry{v.head.Entry}, Advance: &api.Advance{Head: v.head.Encode(), Writer: 1}})
 }
 
-// leaveUncommitted has hosts keep the next version, as if its writer had died before the commit, and waits until it is listed.
+// leaveUncommitted is sendUncommitted for a name that was never resumed, and waits until the version is listed.
 func (s *swarm) leaveUncommitted(keys ...listing.Key) signedVersion {
+	v := s.sendUncommitted(keys...)
+	s.awaitStatus("the version to be listed", func(r api.SwarmReport) bool { return r.Files == int64(v.head.Param) })
+	return v
+}
+
+// sendUncommitted has hosts keep the next version, as if its writer had died before the commit.
+func (s *swarm) sendUncommitted(keys ...listing.Key) signedVersion {
 	op := s.byHand(s.operator)
 	state, err := api.ReadName.Do(s.Context(), op.c, s.keeper.peer(), api.NameRequest{Name: slot.Name{Owner: s.operator.ID(), Label: "n"}})
 	s.must(err)
@@ -65,7 +72,6 @@ func (s *swarm) leaveUncommitted(keys ...listing.Key) signedVersion {
 	op.send(offer, v.slots, 0, 1, 2)
 	s.failToCommit(offer)
 	op.abandon(offer)
-	s.awaitStatus("the version to be listed", func(r api.SwarmReport) bool { return r.Files == int64(v.head.Param) })
 	return v
 }
 

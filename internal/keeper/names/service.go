@@ -10,6 +10,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -50,8 +51,10 @@ func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameReques
 	} else if !s.CatchUp(ctx) {
 		return api.NameState{}, s.Unavailable()
 	}
-	state, _, err := s.stateOf(ctx, req.Name)
+	state, seen, err := s.stateOf(ctx, req.Name)
 	switch {
+	case errors.Is(err, api.ErrNamesUnsure) && req.EvenIfUnsure:
+		state.Head, err = seen.Old.Version, nil
 	case err != nil || state.Loss != nil || req.ToWrite:
 	case state.Head.Number == 0 && s.JudgeMiss(ctx).Never:
 		err = rpc.Errorf(rpc.NotFound, "the swarm has never acknowledged a version of %v", req.Name)
