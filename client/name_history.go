@@ -73,22 +73,30 @@ func (h history) rivalsAt(ctx context.Context, number uint32) rivals {
 
 // winner returns the version with a number that was, or may have been, the name's head.
 func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, error) {
+	if ref, ok := h.confirmed(ctx, number); ok {
+		return ref, nil
+	}
+	return h.only(ctx, pin{number: number})
+}
+
+// confirmed returns the winner of a number, if the head or a successor says which that is.
+func (h history) confirmed(ctx context.Context, number uint32) (_ slot.VersionRef, ok bool) {
 	if number == h.head.Number {
-		return h.head, nil
+		return h.head, true
 	} else if h.isAboveHead(number) {
-		return h.only(ctx, pin{number: number}) // which refuses it, and says what hosts have
+		return slot.VersionRef{}, false
 	}
 	next := h.rivalsAt(ctx, number+1)
 	maps.DeleteFunc(next.parents, func(_ Root, parent slot.VersionRef) bool { return parent.Number != number })
 	parents := slices.Compact(slices.Collect(maps.Values(next.parents)))
 	if len(parents) == 1 && len(next.unread) == 0 {
-		return parents[0], nil
+		return parents[0], true
 	} else if len(parents) > 0 { // They can differ only if a resume was itself forgotten, and its numbers were used again.
 		if successor, err := h.winner(ctx, number+1); err == nil && next.parents[successor.Root].Number == number {
-			return next.parents[successor.Root], nil
+			return next.parents[successor.Root], true
 		}
 	}
-	return h.only(ctx, pin{number: number})
+	return slot.VersionRef{}, false
 }
 
 // only returns the one version that matches a pin.
@@ -106,7 +114,7 @@ func (h history) only(ctx context.Context, p pin) (slot.VersionRef, error) {
 	}
 	var choices []string
 	for _, root := range roots {
-		choices = append(choices, fmt.Sprintf("%v@%d.%.16s", h.name, p.number, root))
+		choices = append(choices, pinByRoot(h.name.id, slot.VersionRef{Number: p.number, Root: root}))
 	}
 	why := fmt.Sprintf("%d writes tried to be version %d, and nothing that is left says which was committed", len(roots), p.number)
 	if undecided {
@@ -132,21 +140,36 @@ func (n *Name) pinnedSnapshot(ctx context.Context) (*Snapshot, error) {
 	return history{n, state.Head}.snapshot(ctx, n.pinned)
 }
 
-func (h history) snapshot(ctx context.Context, p pin) (_ *Snapshot, err error) {
+func (h history) snapshot(ctx context.Context, p pin) (*Snapshot, error) {
+	ref, confirmed, err := h.resolve(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	s, err := h.name.client.snapshotAt(ctx, h.name.id, ref)
+	if err == nil {
+		s.unconfirmed = !confirmed && p.root == "" && h.head.Number == 0
+	}
+	return s, err
+}
+
+// resolve finds the version that a pin stands for, until ctx's deadline if it has one.
+func (h history) resolve(ctx context.Context, p pin) (_ slot.VersionRef, confirmed bool, _ error) {
 	c := h.name.client
 	for retry := newPatience(ctx, c).unlessHurried(c.timing().untilDeadline(ctx)); ; {
-		var ref slot.VersionRef
-		if p.root != "" {
-			ref, err = h.only(ctx, p)
-		} else {
-			ref, err = h.winner(ctx, p.number)
+		if p.root == "" {
+			if ref, ok := h.confirmed(ctx, p.number); ok {
+				return ref, true, nil
+			}
 		}
-		if err == nil {
-			return c.snapshotAt(ctx, h.name.id, ref)
-		} else if errors.Is(err, errAmbiguous) || !retry(ctx) {
-			return nil, err
+		if ref, err := h.only(ctx, p); err == nil || errors.Is(err, errAmbiguous) || !retry(ctx) {
+			return ref, false, err
 		}
 	}
+}
+
+// pinByRoot returns the text that opens one version and no other.
+func pinByRoot(name slot.Name, ref slot.VersionRef) string {
+	return fmt.Sprintf("%v@%d.%.16s", name, ref.Number, ref.Root)
 }
 
 // Highest returns the highest version that can be found, by asking for one number after another. It is for when

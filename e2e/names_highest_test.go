@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -27,4 +28,20 @@ func TestWithNoKeeperLsNamesAHighestVersionThatItCannotList(t *testing.T) {
 	if got := want(t, unavailable, "ls", "blocks", "--config", d.Config); !strings.Contains(got.stderr.String(), `version 1 of "blocks"`) {
 		t.Error(got)
 	}
+}
+
+func TestWithNoKeeperTheHighestVersionIsMarkedAsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	d, files := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: time.Minute}), fileTree{"a": "1"}
+	pinned := d.named(done, "put", "--name", "blocks", files.write(t))[1].Name + "@1"
+	d.kill(d.Keepers()...)
+	for _, args := range [][]string{{"ls", pinned}, {"get", "--name", pinned, "--into", t.TempDir()}} {
+		if got := want(t, done, append(args, "--config", d.Config)...); !strings.Contains(got.stderr.String(), pinned+".") {
+			t.Error(got)
+		}
+	}
+	reply, err := http.Head(d.Gateway + "/names/" + pinned + "/a")
+	check(t, err)
+	defer reply.Body.Close()
+	d.wantRestored(reply.Header.Get("Holdfast-Unconfirmed"), files)
 }

@@ -14,7 +14,8 @@ Hosts keep a version from when they have proved it, which is before its commit, 
 By reading, the same can happen to a name's first version while keepers are unsure, and to a lower number if neither the committed version nor its successor has k hosts left.
 
 ## What was tried
-Nothing was built.
+Such a version is now marked: `ls` and `get --name` warn of it, `ls --json` has `unconfirmed`, the gateway sends `Holdfast-Unconfirmed`, and the Go package has `Snapshot.Unconfirmed`.
+The warning and the header give it as `NAME@N.ROOT`, which cannot change. That is no fix, and none of these was built:
 
 | option | cost |
 |---|---|
@@ -24,4 +25,4 @@ Nothing was built.
 
 ## Known issue
 While the keepers have no quorum, a name's highest version may be a write that was never acknowledged. The next write then takes its number, so that `NAME@N` changes.
-No acknowledged path is lost. Publish only numbers that `put` has printed, or that were read while keepers answered.
+Such a read is marked as unconfirmed, and no acknowledged path is lost. Publish only numbers that `put` has printed, or that were read while keepers answered.

@@ -70,10 +70,11 @@ func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg st
 		skipped, _ := name.Skipped(client.WithoutRetries(ctx)) // Only keepers can tell, and the listing is good without them.
 		tellSkipped(cmd, name.String(), skipped)
 	}
+	tellUnconfirmed(cmd, version)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
-			err = printObject(out, version.Version(), object, wantsJSON(cmd))
+			err = printObject(out, version, object, wantsJSON(cmd))
 		}
 		if err != nil {
 			return cmp.Or(err, out.Flush())
@@ -107,18 +108,19 @@ func latestOrHighest(ctx context.Context, cmd *cobra.Command, c *client.Client, 
 	return version, nil
 }
 
-func printObject(w io.Writer, version uint32, object client.Object, asJSON bool) error {
+func printObject(w io.Writer, version *client.Snapshot, object client.Object, asJSON bool) error {
 	if !asJSON {
 		_, err := fmt.Fprintf(w, "%14d  %s\n", object.Content.Size(), printable(object.Key))
 		return err
 	}
 	return writeJSON(w, struct {
-		Path    string           `json:"path"`
-		RawPath []byte           `json:"raw_path,omitempty"`
-		Size    int64            `json:"size"`
-		CID     client.ContentID `json:"cid,omitzero"`
-		Version uint32           `json:"version"`
-	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version})
+		Path        string           `json:"path"`
+		RawPath     []byte           `json:"raw_path,omitempty"`
+		Size        int64            `json:"size"`
+		CID         client.ContentID `json:"cid,omitzero"`
+		Version     uint32           `json:"version"`
+		Unconfirmed bool             `json:"unconfirmed,omitempty"`
+	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version(), version.Unconfirmed()})
 }
 
 // printable quotes a key that could break a line or steer a terminal.
@@ -127,6 +129,12 @@ func printable(key string) string {
 		return strconv.Quote(key)
 	}
 	return key
+}
+
+func tellUnconfirmed(cmd *cobra.Command, version *client.Snapshot) {
+	if version.Unconfirmed() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: no keeper can confirm that version %d was committed. If it was not, a later write can take its number. This one is always %v\n", version.Version(), version)
+	}
 }
 
 func tellSkipped(cmd *cobra.Command, name string, skipped []client.VersionRange) {
