@@ -352,3 +352,8 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refuses an out-of-date rebuild order is backed off as if it had failed | **open** |
 | [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |
+| [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |
+| [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | **open** |
+| [B947](b947-ls-hid-why-the-highest-version-failed.md) | with no keeper, `ls` did not name a highest version that it had found but could not list | fixed |
+| [B948](b948-a-file-that-changed-between-its-parts.md) | a file that changed between two of its parts was acknowledged as a mix of both states | fixed |
+| [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changes during `put`, but keeps its size and time, is stored as it was read | **limit** |
