@@ -153,6 +153,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Tests on fake time](tests-on-fake-time.md) | The same tests, with no real clock. |
 | [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
 | [Which tree to mend](which-tree-to-mend.md) | The split keeper against the one before it, on the same seeds. |
+| [Checking parts, names, reads without keepers and the lane code together](checking-parts-names-and-lanes.md) | What faults on real processes showed in the new features. |
 
 ## For people
 | entry | in short |
