@@ -82,12 +82,18 @@ race-etcd: bin/race/overlay.json
 	$(RACE_TEST) -run '$(KEEPER_ON_ETCD)' ./internal/keeper
 
 # The keeper's other tests, a few to a process: the detector slows down with the number
-# of goroutines in its process, and each of these tests has a whole swarm.
+# of goroutines in its process, and each of these tests has a whole swarm. Those that last a day
+# of fake time take minutes, so they start first, each in a process of its own.
+KEEPER_LONG = NewKeys(Lose|Have|TakeNoFileAfter)|OlderHostsThatFail|NewlyLeaked|NewHostsReplaceOlder|ALabelTakesNo|IsSpreadOut|SpreadingMovesNo|AFewOfItsPings
+# This one would take a quarter of an hour. TestOldGuestsTakeNoFileWithANewlyLeakedInvitation runs the same code on fewer hosts.
+KEEPER_TOO_LONG = TestGuestsTakeNoFileHoweverManyAndOld
 race-keeper: bin/race/overlay.json
 	$(RACE_TEST) -c -o bin/race/keeper.test ./internal/keeper
 	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' > bin/race/keeper.all
-	grep -Ev '$(KEEPER_ON_ETCD)' bin/race/keeper.all > bin/race/keeper.tests
-	cd internal/keeper && xargs -n 4 < $(CURDIR)/bin/race/keeper.tests | sed 's/ /|/g; s/.*/^(&)$$/' | \
+	grep -E '$(KEEPER_LONG)' bin/race/keeper.all > bin/race/keeper.jobs
+	grep -Ev '$(KEEPER_LONG)|$(KEEPER_TOO_LONG)|$(KEEPER_ON_ETCD)' bin/race/keeper.all > bin/race/keeper.short
+	xargs -n 4 < bin/race/keeper.short >> bin/race/keeper.jobs
+	cd internal/keeper && sed 's/ /|/g; s/.*/^(&)$$/' $(CURDIR)/bin/race/keeper.jobs | \
 		$(RACE_ENV) GOMAXPROCS=4 xargs -n 1 -P $$((($(CORES) + 1) / 2)) $(CURDIR)/bin/race/keeper.test -test.paniconexit0 -test.timeout 30m -test.run
 
 # On fake time, Go 1.26 lets two threads fire timers under one race detector context, which
