@@ -17,6 +17,7 @@ Sizes lay within 512 bytes of the edges of cells, packed files, stripes and part
 |---|---|---|---|---|---|
 | 1 | 302187a7 | 189 and 292 | 472 | 5,799 | two versions changed |
 | 2 | 1638858a with the fixes for B945, B947 and B948 | 258 and 407 | 691 | 9,295 | none |
+| 3 | e55b7434 with those, and B946's marking | 159 and 243 | 345 | 5,019 | none |
 
 **Large files,** once, at 302187a7: 30 hosts, the lane code, parts of 64 MiB, and eight files of up to 256 MiB and a stripe and a byte, most of them at the edges of tiles and parts.
 
@@ -29,17 +30,17 @@ Sizes lay within 512 bytes of the edges of cells, packed files, stripes and part
 | a file under an earlier code is not sent again | 0.02 times its bytes moved |
 | `get -o` goes on, and trusts no partial file | 0.62 times the bytes after a kill halfway. The file was right after the partial one was damaged, cut, padded to full size, or made too long |
 | n − k hosts may fail, even with no keeper | held with 16 dead; with 8 dead and 8 damaged; and with 14 dead and 2 paused. An old invitation also read a file stored after a change to 4 of 20 |
-| repair under the lane code | after 3 hosts died, 3 lost their disks and 2 were damaged, `inspect` showed every slot whole |
+| repair under the lane code | after 3 hosts died, 3 lost their disks and 2 were damaged, `inspect` showed every slot whole of the 13 entries that were counted |
 | a name keeps every acknowledged or removed path; a number has one winner; no reader goes back | held |
 | after a lost catalog a name is unavailable until it is resumed | held, and each resume went on from the highest version |
 | `NAME@N` never changes | held once it was acknowledged. **Broken** before that: [B945](bugs/b945-a-number-above-the-head-was-read.md), fixed, and [B946](bugs/b946-a-version-read-with-no-keeper-can-change.md), open |
 
-Reading also found [B947](bugs/b947-ls-hid-why-the-highest-version-failed.md). At the end of run 1, `verify` proved only 23 of 24 slots in the worst of two files that it failed, while `status` counted none lost.
-Planted damage that no audit had reached would explain that, but it was not traced.
+Reading also found [B947](bugs/b947-ls-hid-why-the-highest-version-failed.md). Within a minute of the last faults of runs 1 and 3, `verify` failed some files, the worst with 23 of 24 slots proved, while `status` counted none lost.
+Damage or an old disk that no audit had reached yet would explain that, but it was not traced.
 
 ## A wrong guess
 We expected an uncommitted version to be read only if the committed one's hosts were away. No host has to fail: it is enough to read it before the committed one exists.
-Run 2 did not meet B946, but only by chance.
+Runs 2 and 3 did not meet B946, but only by chance.
 
 ## Not covered
 Partitions, slow links, lost unsynced writes, hostile nodes, conditional writes, S3, parts of the real size, and files of over 4 GiB. A fetch falls back on the hosts, so a good read here does not show that a keeper knew the file.
