@@ -143,6 +143,25 @@ func TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation(t *testing.T) {
 	})
 }
 
+// The third invitation's only host is full, so at first nobody can replace the guest.
+func TestStatusWarnsWhileOneInvitationAndTheGuestsCouldTakeAFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const warning = `in 1 groups the guests and one invitation, such as "first"`
+		s := startClosedSwarmOf(t, 4, 2)
+		s.addGuest()
+		s.addInvited("second")
+		s.awaitGoodHosts()
+		s.put(ownGroup)
+		full := s.addInvited("third")
+		full.stop()
+		full.memory.files.SetCapacity(1 << 20)
+		s.start(full)
+		s.awaitWarning(warning)
+		s.addInvited("third")
+		s.awaitStatus("the warning to end", func(r api.SwarmReport) bool { return !warns(r, warning) })
+	})
+}
+
 // The second invitation has a host that is full, so it stays in use when its other one dies.
 func TestTwoTinyInvitationsStopNoRepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

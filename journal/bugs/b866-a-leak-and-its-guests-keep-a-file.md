@@ -13,9 +13,10 @@ A repair that is short of time takes any host. Keepers undid that only where one
 ## Fix
 Where the guests and one invitation together hold over n−k seats, the surplus guests give way to hosts of other invitations, if any are free. They stop no store, and nothing moves unless it makes the group safer.
 A keeper tries 64 such groups in each scan, since beside two small invitations most groups have surplus guests that nobody can replace.
+`status` counts such groups and names an invitation (`report/surplus.go`). It checks only the groups whose records or hosts have changed, and those that it has counted already.
 
 ## What is left
-`status` does not warn of such groups, since the warning would never end in those networks. With too few hosts in the other invitations, a leaked one and its guests can still hold a file.
+With too few hosts in the other invitations, a leaked one and its guests can still hold a file. The warning then lasts until the admin adds some.
 
 ## Tests
 `TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation` in `internal/keeper`. The judge `not-robbed` allows just these moves (`TestWhenAGuestMayLoseAGuestsSeat`).

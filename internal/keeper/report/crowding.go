@@ -13,6 +13,7 @@ import (
 func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
+	totals.surplusGuests.report(v, r)
 	code, limits := s.Code(), v.Limits
 	if ideal := placement.Ideal(code); limits.PerMachine > ideal.PerMachine || limits.LargestRegion() > ideal.PerRegion {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: "+

@@ -26,6 +26,7 @@ type misplacement struct {
 	guests          int           // that stand in for invited hosts
 	needsGuests     bool          // its files would be lost without them
 	overInvited     group.HostNum // a host whose invitation has too many seats
+	withGuests      group.HostNum // a host whose invitation has too many, if the guests' seats count as its own
 }
 
 // crowd is the seats of one group that are on one machine, or in one region.
@@ -46,6 +47,7 @@ func (c crowd) worse(other crowd) crowd {
 type placementTotals struct {
 	machines, regions crowding
 	standIns          standInCounts
+	surplusGuests     surplusGuests
 }
 
 // countMisplaced brings the misplaced groups up to date, and sums them up.
@@ -65,6 +67,7 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 			sum.machines.add(wrong.machine)
 			sum.regions.add(wrong.region)
 			sum.standIns.add(wrong)
+			sum.surplusGuests.add(wrong)
 		}
 	}
 	return sum

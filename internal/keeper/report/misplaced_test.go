@@ -82,7 +82,7 @@ func (s *shiftingSwarm) view() *view.View {
 }
 
 // plainCount reads every seat of every group.
-func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions int, standIns standInCounts) {
+func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions, withSurplus int, standIns standInCounts) {
 	for rec := range s.Catalog.Groups() {
 		onMachine, inRegion, machine, region := map[string]int{}, map[string]int{}, 0, 0
 		for _, seat := range rec.Seats {
@@ -99,8 +99,11 @@ func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions int, standIn
 		wrong.findStandIns(v)
 		standIns.add(wrong)
 		machines, regions = machines+machine, regions+region
+		if len(placement.HostsPerInvitation(v.Swarm.Seated(rec, -1))) > 0 {
+			withSurplus += min(1, len(v.Swarm.SurplusGuests(rec)))
+		}
 	}
-	return machines, regions, standIns
+	return machines, regions, withSurplus, standIns
 }
 
 func TestTheCountOfMisplacedGroupsFollowsEveryChange(t *testing.T) {
@@ -111,9 +114,11 @@ func TestTheCountOfMisplacedGroupsFollowsEveryChange(t *testing.T) {
 				s.changeOneThing()
 			}
 			v := s.view()
-			machines, regions, standIns := s.plainCount(v)
+			machines, regions, withSurplus, standIns := s.plainCount(v)
 			if got := s.countMisplaced(v); got.machines.groups != machines || got.regions.groups != regions || got.standIns != standIns {
 				t.Fatalf("step %d: counted %+v, want %d and %d crowded groups, and %+v", step, got, machines, regions, standIns)
+			} else if got.surplusGuests.groups != withSurplus {
+				t.Fatalf("step %d: counted %d groups with surplus guests, want %d", step, got.surplusGuests.groups, withSurplus)
 			}
 		}
 	})

@@ -36,7 +36,7 @@ type hostPlace struct {
 
 type hostDomains struct {
 	machine, region, invitation int32
-	guest                       bool
+	guest, present              bool
 }
 
 func newPlacementRules(v *view.View, code erasure.Code) placementRules {
@@ -50,7 +50,7 @@ func newPlacementRules(v *view.View, code erasure.Code) placementRules {
 		present := member || h.Reachable()
 		r.hosts[h.Num] = hostPlace{h.Machine, h.Region, h.Invitation, h.Guest, present, member, h.Retired()}
 		d := &r.domains[h.Num]
-		if d.guest = h.Guest; !present {
+		if d.guest, d.present = h.Guest, present; !present {
 			continue
 		}
 		d.machine = domainOf(&r, machines, h.Machine, v.Limits.PerMachine)
@@ -110,11 +110,16 @@ func rowOf[Row any](table []Row, num group.HostNum) (row Row) {
 // check finds what is wrong with one group. The rules must have been made from v.
 func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	wrong, mayHaveStandIn := misplacement{rec: rec}, false
+	guests, largest := 0, crowd{} // of the invitations
 	for i, seat := range rec.Seats {
 		d := rowOf(r.domains, seat.Host)
 		r.count(d.machine, seat.Host, &wrong.machine)
 		r.count(d.region, seat.Host, &wrong.region)
-		r.seats[d.invitation]++
+		if r.seats[d.invitation]++; d.invitation != 0 {
+			largest = largest.worse(crowd{int(r.seats[d.invitation]), seat.Host})
+		} else if d.guest && d.present {
+			guests++
+		}
 		if d.guest && i < placement.InvitedSeats(rec.Code) || d.invitation != 0 && int(r.seats[d.invitation]) > rec.Code.N-rec.Code.K {
 			mayHaveStandIn = true
 		}
@@ -122,6 +127,9 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	for _, seat := range rec.Seats {
 		d := rowOf(r.domains, seat.Host)
 		r.seats[d.machine], r.seats[d.region], r.seats[d.invitation] = 0, 0, 0
+	}
+	if guests > 0 && largest.seats+guests > rec.Code.N-rec.Code.K {
+		wrong.withGuests = largest.host
 	}
 	if mayHaveStandIn {
 		wrong.findStandIns(v)
