@@ -129,6 +129,33 @@ func TestGuestsThatLeaveAtARestartDoNotEndNotFound(t *testing.T) {
 	})
 }
 
+// The keeper sees what it sees in the test above: every invited host that it knows answers, and the guests do not.
+// So a rule that stops waiting for guests there denies a file here.
+func TestAFileOfWhichOnlyAbsentGuestsCouldTellIsNotDenied(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 3)
+		known := slices.Clone(s.hosts)
+		s.addGuest()
+		s.addGuest()
+		s.awaitGoodHosts()
+		s.put(1000)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitNotFound()
+		stop(known...)
+		restore := s.backup(s.keeper)
+		s.addHosts(len(known))
+		time.Sleep(s.deadline.Grace())
+		f := s.put(1000)
+		stop(s.keeper)
+		stop(s.hosts[len(known):]...)
+		restore()
+		for _, n := range append(known, s.keeper) {
+			s.start(n)
+		}
+		s.must(s.denial(f))
+	})
+}
+
 func TestEndWaitAfterAPlainRestartLosesNothing(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newPatientSwarm(t)
