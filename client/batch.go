@@ -60,7 +60,7 @@ func (s *store) storeInBatch(ctx context.Context) error {
 	}
 	if t := b.tried; t != nil {
 		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
-		if s.copiesLeft = t.copiesLeft; s.takeRecoding(t) {
+		if s.copiesLeft, s.guestFailures = t.copiesLeft, t.guestFailures; s.takeRecoding(t) {
 			return errRecode
 		}
 		if acked, ok := t.confirmed[file.entry]; ok {

@@ -94,6 +94,7 @@ type Client struct {
 	limiter    *ticketLimiter
 	uplink     *uplink
 	replies    replies
+	guestLies  guestLies
 	background backgroundCalls
 
 	searches atomic.Int64 // under way

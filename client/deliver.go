@@ -29,6 +29,7 @@ type delivery struct {
 
 	challenged bool // its hosts have been asked for proofs, and keep what they proved
 	spoiled    bool // the latest attempt failed at our own challenge, and was not committed
+	mismatched bool // the fingerprints of some attempt disagreed
 }
 
 // deliver sends the slots and has them committed. Nil is the acknowledgement.
@@ -40,6 +41,7 @@ func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferRep
 	if err == nil && len(failed) == 0 {
 		return nil
 	}
+	defer d.noteFailedGuests() // once the hosts at fault are among those avoided
 	if d.challenged {
 		s.copiesLeft++
 	}
@@ -151,6 +153,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		}
 		return nil, err
 	} else if reply.Mismatch != nil {
+		d.mismatched = true
 		return d.explainMismatch(ctx, *reply.Mismatch)
 	}
 	failed := map[int]error{}

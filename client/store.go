@@ -46,6 +46,7 @@ type store struct {
 	readBackFailed  bool          // a copy that had passed it could not be read
 	stalls          int           // tickets that were given up for slow hosts
 	copiesLeft      int           // tickets that failed after hosts had proved their slots
+	guestFailures   int           // see [delivery.noteFailedGuests]
 	admitted        bool          // by the limiter
 	queued          bool          // it was still waiting for the limiter when its time ran out
 	heard           bool          // a keeper has answered an offer
@@ -132,7 +133,7 @@ func (s *store) offerUntilStored(ctx context.Context) error {
 func (s *store) takeTurn(ctx context.Context) error {
 	s.mayTakeTurn = nil
 	return s.client.uplink.inTurn(ctx, s.lastError(), func() error {
-		s.avoided, s.insists = nil, false // Those hosts may not have been at fault.
+		s.avoided, s.insists, s.guestFailures = nil, false, 0 // Those hosts may not have been at fault.
 		return s.offerUnder(ctx, retryPolicy{timing: s.timing})
 	})
 }
@@ -233,7 +234,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
 	req.Following, req.Advance = s.options.following, s.advance()
-	req.TriedEarlierCode = s.triedEarlierCode
+	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
 	}

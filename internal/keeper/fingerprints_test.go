@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -107,8 +106,8 @@ func TestAFileWhoseTreeIsNotThatOfItsContentIDIsRefused(t *testing.T) {
 	})
 }
 
-// falsifyFingerprints has a host give zeros for each fingerprint, and counts those.
-func (s *swarm) falsifyFingerprints(h *node, lies *atomic.Int32) {
+// falsifyFingerprints has a host give zeros for each fingerprint, and counts those. It returns the server that answers for the host.
+func (s *swarm) falsifyFingerprints(h *node, lies *atomic.Int32) *rpc.Server {
 	front := s.putFrontOn(h)
 	api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
 		answer, err := api.Prove.Do(ctx, front.client, front.real, c)
@@ -117,6 +116,7 @@ func (s *swarm) falsifyFingerprints(h *node, lies *atomic.Int32) {
 		}
 		return answer, err
 	})
+	return front.Server
 }
 
 // There are just n honest hosts. The liars' fingerprints are all zeros, so they agree with each other.
@@ -153,6 +153,6 @@ func TestGuestsThatLieInTheirFingerprintsStopNoStore(t *testing.T) {
 		for i := 0; i < 20 && err == nil; i++ {
 			_, err = s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
 		}
-		knownbug.Shows(t, "B870", err)
+		s.must(err)
 	})
 }

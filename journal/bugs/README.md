@@ -336,7 +336,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
 | [B868](b868-an-old-folder-lists-stale-invitations.md) | an old copy of the network's folder called a closed network open | fixed |
 | [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | **open** |
-| [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | **open** |
+| [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | **partly fixed** |
 | [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | **open** |
 | [B885](b885-calls-keep-views-alive.md) | calls to frozen hosts kept whole views alive | fixed |
 | [B886](b886-trash-questions-cut-operators-off.md) | hosts' questions about their trash cut operators off | fixed |
@@ -352,6 +352,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refuses an out-of-date rebuild order is backed off as if it had failed | **open** |
 | [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |
+| [B940](b940-guests-on-both-sides-of-a-partition.md) | guests that answered both sides of a partition had an acknowledged file denied | fixed |
 | [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |
 | [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | **open** |
 | [B947](b947-ls-hid-why-the-highest-version-failed.md) | with no keeper, `ls` did not name a highest version that it had found but could not list | fixed |

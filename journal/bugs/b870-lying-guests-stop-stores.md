@@ -1,6 +1,6 @@
 # B870: guests that give wrong fingerprints can stop every store of a closed network
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 On real processes, 14 invited hosts stored 4 of 12 for two writers. Guests then joined whose program flipped one bit of each fingerprint. Each row is 30 seconds.
@@ -11,14 +11,29 @@ On real processes, 14 invited hosts stored 4 of 12 for two writers. Guests then 
 | 4 | 53 | 0 | 0.4 s |
 | 20 | 0 | 8 | |
 
-The swarm ended with 386 copies of 142 acknowledged files and 8 failed ones. Every guest stayed `good`, and no warning named them. `TestGuestsThatLieInTheirFingerprintsStopNoStore` is the expected failure.
+The swarm ended with 386 copies of 142 acknowledged files and 8 failed ones. Every guest stayed `good`, and no warning named them.
 
 ## Cause
 A keeper cannot tell a wrong fingerprint from a wrong slot, so it blames nobody, and its own test of a host asks for no fingerprint. Only the client learns who lied, and it starts anew with each store.
 Guests are free, so each try meets new ones. This is [B42](b42-spoiled-stores.md) by another route, and closing a network does not prevent it.
 
-## What was tried
-Nothing was built. A store that guests have spoiled could be drawn from invited hosts alone, where those can fill a group. That takes a change in the client and in the keeper.
+## Fix
+- **A store can avoid all guests.** The client asks for that once hosts in guests' seats have failed two of its tickets in any way, or one ticket for a group of one file (`client/guests.go`).
+  The keeper grants it if the invited hosts can fill a group. It rests on the operator's word, so a copy whose draw it changes is that operator's alone, as [with any host that is insisted on](../no-second-draw.md).
+- **The client remembers false fingerprints** that drove it to this, for one deadline. Its other stores then leave no spoiled copies.
+- **The keeper checks a host that the client names.** It reads that host's slots back and works out their fingerprint (`intake/mismatch.go`). A host that gave another has contradicted itself,
+  which no operator can bring about. It goes last for every operator's stores for a deadline, and that keeper's `status` names it for a day.
+
+The last alone would not do: a guest that is caught comes back under a new key, and one that refuses the read is never caught.
+Nor can the keeper blame the guests whose fingerprints differ from those of the invited hosts, since an operator can send wrong slots to just them.
+
+## What is left
+Where the invited hosts cannot fill a group, every store needs some guests, and a stranger can outnumber the honest ones.
+A host is not named if it refuses the read, or if its slots of the store are over 1 MiB. Only the keeper that took the store warns, and it forgets at a restart.
+Each new client process learns anew, and leaves up to two spare copies of its first files. The fix was tested on fake time only.
+
+## Tests
+`TestGuestsThatLieInTheirFingerprintsStopNoStore`, and `lying_guests_test.go`, in `internal/keeper`.
 
 ## Known issue
-Many hostile guests can make every `put` end as `busy`, though the invited hosts could take the files. No stored file is at risk. Revoke the hosts that the errors name.
+If a network is open, or its invited hosts cannot fill all n seats, many hostile guests can make every `put` end as `busy`. No stored file is at risk. Invite more hosts, and revoke those that `status` or the errors name.

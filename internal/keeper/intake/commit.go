@@ -40,6 +40,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	places := t.places
 	s.table.beginCommit(t)
 	if failed, mismatch := s.proveFiles(ctx, proved, places, true); failed != nil || mismatch != nil {
+		t.noteMismatch(proved, mismatch)
 		_, err := s.table.renew(from.ID, id, s.Deadline.CallTimeout())
 		return api.CommitReply{Failed: failed, Mismatch: mismatch}, err
 	}
@@ -102,7 +103,7 @@ func (s *Service) abandon(_ context.Context, from rpc.Caller, req api.AbandonReq
 		for i, seat := range rec.Seats {
 			if slices.Contains(req.Failed, i) {
 				s.Tasks.Start(checkTask, seat.Host, func(ctx context.Context) error {
-					s.checkHost(ctx, t.group, rec, i)
+					s.checkHost(ctx, t, rec, i)
 					return nil
 				})
 			}
@@ -131,8 +132,8 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 	}
 
 	var chosenBy *identity.ID
-	w, host := constraints{code: rec.Code, room: t.places.Span()}, s.View().Host(rec.Seats[req.Index].Host)
-	if s.gradeOf(host, w) == goodHost && !s.checkHost(ctx, g, rec, req.Index) {
+	w, host := constraints{code: rec.Code, room: t.places.Span(), noGuests: g.noGuests}, s.View().Host(rec.Seats[req.Index].Host)
+	if s.gradeOf(host, w) == goodHost && !s.checkHost(ctx, t, rec, req.Index) {
 		if !req.Insist {
 			return rpc.Peer{}, api.ErrHostSound
 		}

@@ -118,11 +118,28 @@ type constraints struct {
 	// insist means that the operator would rather have a copy that nobody else
 	// counts on than a host that it avoids.
 	insist bool
+	// noGuests means that the operator avoids every guest too.
+	noGuests bool
 	// invited means that one seat is being filled, and it is not for a guest.
 	invited bool
 }
 
-func (w constraints) avoids(h *view.Host) bool { return slices.Contains(w.avoid, h.Record.Peer.ID) }
+func (w constraints) avoids(h *view.Host) bool {
+	return w.noGuests && h.Guest || slices.Contains(w.avoid, h.Record.Peer.ID)
+}
+
+func (w constraints) avoidsNobody() bool { return len(w.avoid) == 0 && !w.noGuests }
+
+// withoutGuests returns constraints that insist on avoiding all guests, if the invited hosts that
+// remain can fill a group. Keys are free, so no list of hosts to avoid could name all hostile guests.
+func (s *Service) withoutGuests(v *view.View, w constraints) constraints {
+	strict := w
+	strict.noGuests, strict.insist = true, true
+	if _, worst := s.draw(v, placement.Key{}, strict); worst >= failingHost {
+		return w
+	}
+	return strict
+}
 
 // withoutAvoid returns the constraints without what rests on the operator's word.
 func (w constraints) withoutAvoid() constraints { return constraints{code: w.code, room: w.room} }

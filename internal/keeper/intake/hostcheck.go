@@ -34,6 +34,7 @@ type hostChecks struct {
 	running         singleflight.Group // by host
 	checked, failed recent.Times[group.HostNum]
 	struck          recent.Times[node.HostInGroup] // for a wrong first proof
+	falsified       recent.Times[group.HostNum]    // a fingerprint; see mismatch.go
 }
 
 func (c *hostChecks) failing(host group.HostNum, d settings.Deadline) bool {
@@ -66,19 +67,25 @@ func (s *Service) noteWrongProof(rec *group.Record, h catalog.Host, places group
 
 var wrongProofTask = &task.Kind{Name: "record a wrong first proof", Limit: 64}
 
-// checkHost reports whether the host in one of an open group's seats fails stores.
+// checkHost reports whether the host in one of the seats of a ticket's group fails stores.
 // However many ask, a host is tested once in a beat.
-func (s *Service) checkHost(ctx context.Context, g *openGroup, rec *group.Record, index int) (failing bool) {
+func (s *Service) checkHost(ctx context.Context, t *ticket, rec *group.Record, index int) (failing bool) {
 	c, num := &s.hostChecks, rec.Seats[index].Host
 	h, _ := s.Catalog.Host(num)
 	c.running.Do(string(h.Peer.ID[:]), func() (any, error) {
 		if c.failing(num, s.Deadline) || time.Since(c.checked.Get(num)) < s.Deadline.Beat() {
 			return nil, nil
 		}
+		if s.gaveFalseFingerprint(ctx, t, index, h) {
+			s.Log.Warn("a host gave a false fingerprint; passing it over", "host", h.Peer)
+			c.failed.Set(num)
+			c.falsified.Set(num)
+			return nil, nil
+		}
 		// The operator must not be able to fail the test by hanging up.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.ShortCallTimeout())
 		defer cancel()
-		err := s.testStore(ctx, g, rec, index, h.Peer)
+		err := s.testStore(ctx, t.group, rec, index, h.Peer)
 		c.checked.Set(num)
 		// Nor by keeping the host busy. And a sealed shelf rightly takes nothing.
 		if now, ok := s.Catalog.Group(rec.ID); err != nil && rpc.CodeOf(err) != rpc.Busy && ok && now.Stage == group.Open {

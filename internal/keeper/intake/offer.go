@@ -89,7 +89,7 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 }
 
 // ErrRival is why no new file is stored while [view.View.RivalMayDeny].
-var ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that hosts with half of the seats have answered them. "+
+var ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that hosts with half of the seats have answered them, and with a third if guests are not counted. "+
 	"The old keepers may be running with the rest, so stores wait until shortly after those answer, or until the admin makes sure that the old keepers are stopped and runs `holdfast end-wait`")
 
 var errRevoked = rpc.Errorf(rpc.Denied, "this key has been revoked; ask the network's admin for another")

@@ -41,6 +41,9 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 			return nil, err
 		}
 	}
+	if req.NoGuests && v.Pool.HasGuests() {
+		w = s.withoutGuests(v, w)
+	}
 	if len(t.places) == 1 && (2*w.room >= s.ShelfSize(v) || req.Alone && s.table.mayWaste(t.operator)) {
 		return s.placeAlone(ctx, v, t, w)
 	}
@@ -116,7 +119,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 			g.chosen, g.operator = true, t.operator
 			hosts, _ = s.draw(v, g.key, w)
 		}
-		if hosts != nil || len(w.avoid) == 0 {
+		if hosts != nil || w.avoidsNobody() {
 			return s.open(ctx, v, t, w, hosts, g)
 		}
 	}
@@ -126,7 +129,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 // any that will do. Only a store that avoids nobody may take a key that is in use.
 func (s *Service) drawShared(v *view.View, w constraints) (g *openGroup, hosts []placement.Host, worst grade) {
 	for _, num := range s.table.keysByUse() {
-		if len(w.avoid) > 0 && s.table.inUse(num) {
+		if !w.avoidsNobody() && s.table.inUse(num) {
 			break
 		}
 		g = s.newGroup(v, s.table.key(num))
@@ -204,7 +207,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
 	}
 	if g.chosen {
-		rec.ChosenBy = new(t.operator)
+		rec.ChosenBy, g.noGuests = new(t.operator), w.noGuests
 	} else {
 		w = w.withoutAvoid()
 	}

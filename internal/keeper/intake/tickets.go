@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -60,6 +61,8 @@ type ticket struct {
 	proving  bool  // its commit has begun
 	advance  advance
 	done     chan struct{}
+
+	mismatch atomic.Pointer[mismatch] // the latest that one of its commits has met
 }
 
 func (t *ticket) id() api.TicketID {

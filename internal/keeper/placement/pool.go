@@ -45,6 +45,9 @@ func (p *Pool) Only(ok func(Host) bool) *Pool {
 // Len returns the number of hosts in the pool.
 func (p *Pool) Len() int { return len(p.hosts) }
 
+// HasGuests reports whether any of its hosts is a guest.
+func (p *Pool) HasGuests() bool { return p.guests > 0 }
+
 // HasEnough reports whether the pool has as many hosts as a group needs, and as many invited ones. Limits may still shut some out.
 func (p *Pool) HasEnough(code erasure.Code) bool {
 	return p.Len() >= code.N && p.Len()-p.guests >= InvitedSeats(code)

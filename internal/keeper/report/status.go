@@ -86,6 +86,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	audit.ReportDisputed(v, &r)
 	s.audit.ReportComplaints(v, &r)
 	s.audit.ReportSpotChecks(v, &r)
+	s.intake.ReportFalseFingerprints(v, &r)
 	s.reportBans(v, &r)
 	s.reportGone(v, &r)
 	reportIPv6Only(v, &r)

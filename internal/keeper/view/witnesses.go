@@ -20,6 +20,9 @@ import (
 //
 // A host that the new keepers reach refuses the old ones, or tells them. The sixth that is to spare is for
 // hosts that lie, and for the two lists being drawn at different times.
+//
+// Guests may hold more than that sixth, and may all lie by answering both sides. So the hosts that have
+// answered the new keepers must also have a third of the seats without them.
 
 // WitnessedSince returns the latest time since which hosts with over two thirds of a list's seats have
 // answered a ping. It is zero if there is none.
@@ -103,7 +106,13 @@ func (v *View) mayHaveRival() bool { return v.Generation.Wait.MayHaveRival && !v
 
 func (v *View) rivalMayHaveSeats() bool {
 	holders := v.Generation.Wait.Tally.Holders
-	return v.mayHaveRival() && (len(holders) == 0 || v.missesHalfOf(holders))
+	return v.mayHaveRival() && (len(holders) == 0 || v.missesHalfOf(holders) || v.reliesOnGuestsIn(holders))
+}
+
+// reliesOnGuestsIn reports whether guests and the hosts that have never answered together have over two thirds of a list's seats.
+func (v *View) reliesOnGuestsIn(list group.Holders) bool {
+	p := v.shareOf(list, func(h *Host) bool { return !h.Guest && !h.StatusAt.IsZero() })
+	return 3*p.Heard < p.Awaited
 }
 
 // awaitsWitnesses reports whether a wait must go on although its tally names no host, as in a swarm that has no file.
