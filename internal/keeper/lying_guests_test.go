@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -22,19 +23,44 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// B870. The guests serve no reads, so the keeper can show none of them to have lied.
+// addUncatchableLiars adds guests that give false fingerprints, and returns the count of their lies.
+// They serve no reads, so the keeper can show none of them to have lied.
+func (s *swarm) addUncatchableLiars() *atomic.Int32 {
+	var lies atomic.Int32
+	for range 30 {
+		api.ReadShelf.Handle(s.falsifyFingerprints(s.addGuest(), &lies), func(context.Context, rpc.Caller, api.ReadRequest, io.Writer) error {
+			return rpc.Errorf(rpc.Busy, "not now")
+		})
+	}
+	s.awaitGoodHosts()
+	return &lies
+}
+
+// The honest hosts could fill a group, but only with three guests among them.
+func TestLyingGuestsStopNoStoreThatNeedsHonestGuests(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 8, 5)
+		for range 3 {
+			s.addGuest()
+		}
+		s.awaitGoodHosts()
+		s.put(ownGroup)
+		s.addUncatchableLiars()
+		var err error
+		for tries := 0; tries < 10 && err == nil; tries++ {
+			_, err = s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+		}
+		knownbug.Shows(t, "B870", err)
+	})
+}
+
+// B870.
 func TestGuestsThatNoKeeperCanCatchSpoilOnlyAClientsFirstTries(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1000, ownGroup} {
 		simtest.RunNamed(t, fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			s := startClosedSwarmOf(t, 8, 8)
-			var lies atomic.Int32
-			for range 30 {
-				api.ReadShelf.Handle(s.falsifyFingerprints(s.addGuest(), &lies), func(context.Context, rpc.Caller, api.ReadRequest, io.Writer) error {
-					return rpc.Errorf(rpc.Busy, "not now")
-				})
-			}
-			s.awaitGoodHosts()
+			lies := s.addUncatchableLiars()
 			for range 4 {
 				data := random(size)
 				cid, err := s.client.Put(t.Context(), bytes.NewReader(data), int64(size))

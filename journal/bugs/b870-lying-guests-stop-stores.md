@@ -33,7 +33,7 @@ A host is not named if it refuses the read, or if its slots of the store are ove
 Each new client process learns anew, and leaves up to two spare copies of its first files. The fix was tested on fake time only.
 
 ## Tests
-`TestGuestsThatLieInTheirFingerprintsStopNoStore`, and `lying_guests_test.go`, in `internal/keeper`.
+`TestGuestsThatLieInTheirFingerprintsStopNoStore`, and `lying_guests_test.go`, in `internal/keeper`. `TestLyingGuestsStopNoStoreThatNeedsHonestGuests` is the expected failure.
 
 ## Known issue
 If a network is open, or its invited hosts cannot fill all n seats, many hostile guests can make every `put` end as `busy`. No stored file is at risk. Invite more hosts, and revoke those that `status` or the errors name.
