@@ -65,7 +65,9 @@ fuzz:
 # `make race RACE=./client` runs one package.
 RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
 RACE_ENV = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864
-RACE_TEST = $(RACE_ENV) go test -race -overlay bin/race/overlay.json -tags raceoverlay -timeout 30m -count=1
+# The standard library's arithmetic for handshakes and signatures starts no goroutine, and is costly to instrument.
+RACE_EXEMPT = -gcflags='crypto/internal/fips140/edwards25519/...=-race=false' -gcflags='crypto/internal/fips140/mlkem=-race=false'
+RACE_TEST = $(RACE_ENV) go test -race $(RACE_EXEMPT) -overlay bin/race/overlay.json -tags raceoverlay -timeout 30m -count=1
 ifeq ($(origin RACE),file)
 race: race-packages race-etcd race-keeper
 else
