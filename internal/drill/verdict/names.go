@@ -58,7 +58,7 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 		switch {
 		case !w.OK() || w.Name != r.Name || w.To >= r.From || h.mayForgetVersions(since):
 			continue
-		case r.Code == record.NotFound || !r.OK() && r.Last && !h.manyHostsFailed(since):
+		case r.Code == record.NotFound || !r.OK() && r.Last && !h.manyHostsFailed(since) && !h.mayHaveDestroyedAKey(r):
 			f.violate(r.Span, "%s could not be read: %s: %s", r.Name, r.Code, r.Error)
 		case r.OK() && value != w.Value && !(present && h.catalogLost(since)):
 			f.violate(r.Span, "%s@%d has %q under %s, but %q was acknowledged in version %d at %s", r.Name, r.Version, value, w.Key, w.Value, w.Version, h.at(w.To))
@@ -77,9 +77,23 @@ func (h *history) mayForgetVersions(s record.Span) bool {
 
 // manyHostsFailed reports whether over n-k hosts were at fault at some time in s, so that a version may have had too few slots.
 func (h *history) manyHostsFailed(s record.Span) bool {
+	return h.manyHostsHad(s, record.Down, record.Forgets, record.Erased, record.Rotted, record.NoReads, record.Dishonest)
+}
+
+// mayHaveDestroyedAKey reports whether faults have destroyed data on over n-k hosts since a name's first acknowledged write.
+// A read takes in every key, so it can then fail for good, however many writes succeed afterwards.
+func (h *history) mayHaveDestroyedAKey(r record.NameRead) bool {
+	return slices.ContainsFunc(h.NameWrites, func(w record.NameWrite) bool {
+		return w.OK() && w.Name == r.Name && h.manyHostsHad(record.Span{From: w.From, To: r.To}, record.Forgets, record.Erased, record.Rotted)
+	})
+}
+
+// manyHostsHad reports whether over n-k hosts had a fault with one of some effects during s.
+// An erasure takes no time in the simulator, so [history.under] would miss it.
+func (h *history) manyHostsHad(s record.Span, effects ...record.Effect) bool {
 	failed := 0
 	for _, host := range h.hosts {
-		if h.under(host, record.Down, record.Forgets, record.Erased, record.Rotted, record.NoReads, record.Dishonest).Touches(s) {
+		if slices.ContainsFunc(h.faultsOf[host], func(f record.Fault) bool { return f.Has(effects...) && f.Touches(s) }) {
 			failed++
 		}
 	}

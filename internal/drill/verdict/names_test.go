@@ -18,3 +18,12 @@ func (s *story) nameRead(version uint32, contents map[string]string) *record.Nam
 }
 
 var withKey = map[string]string{"key": "value"}
+
+// nameLostWith has a name unavailable at the end, after erasures on some hosts that took no time, as in the simulator.
+func (s *story) nameLostWith(hosts ...string) {
+	for _, host := range hosts {
+		s.fault(host, 25, 25, record.Erased)
+	}
+	r := s.nameRead(0, nil)
+	r.Code, r.Last = record.Unavailable, true
+}

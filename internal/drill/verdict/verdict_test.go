@@ -31,6 +31,18 @@ var cases = []struct {
 		r := s.nameRead(0, nil)
 		r.Code, r.Last = record.Unavailable, true
 	}},
+	{"though n-k hosts had shelves erased", "names", func(s *story) { s.nameLostWith("x") }},
+	{"but not if more had", "", func(s *story) { s.nameLostWith("x", "y") }},
+	{"even if it was written to afterwards", "", func(s *story) {
+		s.nameLostWith("x", "y")
+		s.writeName(27, 3, "later", "value")
+	}},
+	{"though an outage before that write is no excuse", "names", func(s *story) {
+		s.nameLostWith()
+		s.fault("x", 24, 25, down)
+		s.fault("y", 24, 25, down)
+		s.writeName(27, 3, "later", "value")
+	}},
 	{"a name goes back", "names", func(s *story) {
 		s.nameRead(3, withKey)
 		s.readName(40, 2, withKey)
