@@ -154,6 +154,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
 | [Which tree to mend](which-tree-to-mend.md) | The split keeper against the one before it, on the same seeds. |
 | [Checking parts, names, reads without keepers and the lane code together](checking-parts-names-and-lanes.md) | What faults on real processes showed in the new features. |
+| [A quicker gate](a-quicker-gate.md) | Stages side by side, and seeds that keep their faults. |
 | [Checking that the gate is as strict as that of 0f04413](checking-the-gate.md) | Whether the quicker CI is as strict. |
 
 ## For people

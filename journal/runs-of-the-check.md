@@ -815,3 +815,13 @@ Each run had two cores of a busy machine. From f4f7e4b on the network is closed,
 | tight | 865021 | 46c8f81 | kept | nothing |
 | catalog-flood | 865022 | 46c8f81 | kept | P3: 8 no-keeper |
 | mixed | 865023 | 46c8f81 | kept | P3: 65 no-keeper |
+
+## At 189a2cd, after the fixes of B870 and B940
+Each run had two cores of a full machine, at a high priority.
+
+| scenario | seed | verdict |
+|---|---|---|
+| catalog-twice | 113601 | kept |
+| denial | 113606 | kept |
+| replace-member | 113611 | kept |
+| bad-keeper | 113616 | kept |

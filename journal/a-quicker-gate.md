@@ -1,0 +1,31 @@
+# A quicker gate
+
+## The problem
+`.ci/run` took 32 minutes on 32 cores, since its stages ran in turn. And one new kind of fault drew the faults of every seed anew, so that the list of known failures had to be made afresh.
+
+## Seeds that keep their faults
+| option | result |
+|---|---|
+| Draw every kind from the seed and its own name | One mechanism, but it would have replaced the faults of all 500 seeds once. Not built |
+| Commit 500 plans | Fresh seeds would still change. Not built |
+| **Freeze the original draw, and draw each added kind from its name** | Seeds 7, 20, 490 and 510 gave the checksums of 0f04413, and a test pins the faults of seeds 1 to 3,000 |
+
+A seed's faults are now fixed, but the order of its goroutines still changes with the nodes. We expected the faults to matter more. Yet three of the four known failures of 0f04413
+stopped showing once the nodes had changed, under 10 to 16 schedules each, and their plans were deleted. The fourth bug was fixed.
+
+## Stages side by side
+The work is about 350 core-minutes: 175 for the simulator, and most of the rest under the race detector. Each row is one run on a virtual machine with 32 cores.
+
+| arrangement | result |
+|---|---|
+| Everything at once, with ten cores reserved for the real clock | The hypervisor took 40 to 50% of the time, on reserved cores too. The drill's timers were up to 2.9 s late, and both its seeds broke promises. The same build kept them on a quiet machine, with timers 0.25 s late |
+| The keeper's race tests four to a process, in the order of their files | One that lasts a day of fake time began late, and was stopped after 12 minutes |
+| Twenty cores reserved, other stages paused while time is stolen, and long race tests first | The drill passed. Two fifths of the machine was idle for four minutes, and seed 420 ran alone for the last three. It took 1,102 s, with other work beside it, and failed as below |
+| **Sixteen cores reserved, seeds 420 and 500 first, and no instrumenting of the standard library's curve arithmetic** | Chosen |
+
+Leaving that arithmetic and X25519 uninstrumented saved 16% of the processor time of 13 of the keeper's tests, in one run of each. The other changes were not timed alone.
+
+## A false alarm of the judge
+The third run broke `names` in seeds 389 and 499. The ledger shows that the faults had left a group of that time with 2 of its 8 slots, and 2 of its 10, which is under k.
+The rule allows for faults on over n−k hosts, and had two errors. It counted only faults that last, but an erasure takes no time in the simulator.
+And after a later write it wanted every key read, even one that had been destroyed before. That run also found an open bug, B870, with no test.
