@@ -29,3 +29,6 @@ Leaving that arithmetic and X25519 uninstrumented saved 16% of the processor tim
 The third run broke `names` in seeds 389 and 499. The ledger shows that the faults had left a group of that time with 2 of its 8 slots, and 2 of its 10, which is under k.
 The rule allows for faults on over n−k hosts, and had two errors. It counted only faults that last, but an erasure takes no time in the simulator.
 And after a later write it wanted every key read, even one that had been destroyed before. That run also found an open bug, B870, with no test.
+
+A second model read both records and agreed, but found the first mend too lax: erasures of unrelated files excused a name. They must now cover one group, and more than plain files.
+The record has no roots for a name's writes, so the judge still cannot tell exactly which keys were destroyed.

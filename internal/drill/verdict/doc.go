@@ -219,7 +219,8 @@
 //   - None of this but the values is owed once the catalog has been lost and over n-k hosts have been at
 //     fault, since a resume may then pass over versions.
 //   - Once the swarm has settled the name can be read, after a resume if it asks for one, unless over n-k hosts
-//     have been at fault.
+//     have been at fault since its last acknowledged write began, or have lost data since its first began.
+//   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
 //
 // # Rule: settled
 //

@@ -88,14 +88,38 @@ func (h *history) mayHaveDestroyedAKey(r record.NameRead) bool {
 	})
 }
 
-// manyHostsHad reports whether over n-k hosts had a fault with one of some effects during s.
-// An erasure takes no time in the simulator, so [history.under] would miss it.
+// manyHostsHad reports whether over n-k hosts had a fault with one of some effects during s. An erasure takes no time in
+// the simulator. Such faults add up only within one group, and count only if they may have hit a name's slots.
 func (h *history) manyHostsHad(s record.Span, effects ...record.Effect) bool {
-	failed := 0
-	for _, host := range h.hosts {
-		if slices.ContainsFunc(h.faultsOf[host], func(f record.Fault) bool { return f.Has(effects...) && f.Touches(s) }) {
-			failed++
+	groups := map[string]bool{"": true} // The empty one stands for those that no fault names.
+	for _, f := range h.Faults {
+		for _, group := range f.Groups {
+			groups[group] = true
 		}
 	}
-	return failed > h.run.N-h.run.K
+	for group := range groups {
+		counts := func(f record.Fault) bool {
+			return f.Has(effects...) && f.Touches(s) && (f.From < f.To || f.Covers(group) && !h.hitOnlyPlainFiles(f))
+		}
+		failed := 0
+		for _, host := range h.hosts {
+			if slices.ContainsFunc(h.faultsOf[host], counts) {
+				failed++
+			}
+		}
+		if failed > h.run.N-h.run.K {
+			return true
+		}
+	}
+	return false
+}
+
+// hitOnlyPlainFiles reports whether a fault damaged only slots of files that were stored outside any name.
+func (h *history) hitOnlyPlainFiles(f record.Fault) bool {
+	for _, slot := range f.Slots {
+		if !slices.ContainsFunc(h.Stores, func(s record.Store) bool { return s.Root == slot.Root }) {
+			return false
+		}
+	}
+	return len(f.Slots) > 0
 }

@@ -43,6 +43,14 @@ var cases = []struct {
 		s.fault("y", 24, 25, down)
 		s.writeName(27, 3, "later", "value")
 	}},
+	{"nor are erasures in different groups", "names", func(s *story) {
+		s.nameLostWith("x", "y")
+		s.Faults[len(s.Faults)-2].Groups, s.Faults[len(s.Faults)-1].Groups = []string{"one"}, []string{"another"}
+	}},
+	{"nor is one of a plain file's slot", "names", func(s *story) {
+		s.nameLostWith("x", "y")
+		s.Faults[len(s.Faults)-1].Slots = []record.Slot{{Root: s.Stores[0].Root}}
+	}},
 	{"a name goes back", "names", func(s *story) {
 		s.nameRead(3, withKey)
 		s.readName(40, 2, withKey)
