@@ -21,7 +21,7 @@ The work is about 350 core-minutes: 175 for the simulator, and most of the rest 
 | Everything at once, with ten cores reserved for the real clock | The hypervisor took 40 to 50% of the time, on reserved cores too. The drill's timers were up to 2.9 s late, and both its seeds broke promises. The same build kept them on a quiet machine, with timers 0.25 s late |
 | The keeper's race tests four to a process, in the order of their files | One that lasts a day of fake time began late, and was stopped after 12 minutes |
 | Twenty cores reserved, other stages paused while time is stolen, and long race tests first | The drill passed. Two fifths of the machine was idle for four minutes, and seed 420 ran alone for the last three. It took 1,102 s, with other work beside it, and failed as below |
-| **Sixteen cores reserved, seeds 420 and 500 first, and no instrumenting of the standard library's curve arithmetic** | Chosen |
+| **Sixteen cores reserved, seeds 420 and 500 first, and no instrumenting of the standard library's curve arithmetic** | Passed in 835 s, though stolen time paused the other stages for over a minute |
 
 Leaving that arithmetic and X25519 uninstrumented saved 16% of the processor time of 13 of the keeper's tests, in one run of each. The other changes were not timed alone.
 
