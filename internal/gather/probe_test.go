@@ -45,7 +45,7 @@ func TestReadProbes(t *testing.T) {
 		{"emptied", fault("emptied"), api.Withheld},
 		{"trickling", fault("trickling"), api.Withheld},
 		{"hanging", fault("hanging"), api.Withheld},
-		{"hanging later", func(_ *swarm, h *host) { h.hangAfter = 100 * kib }, api.Withheld},
+		{"hanging later", func(_ *swarm, h *host) { h.hangAfter = 80 * kib }, api.Withheld}, // within the first read, however it is trimmed
 		{"sly, then mute", fault("sly, then mute"), api.Withheld},
 		{"dead", fault("dead"), api.Unreachable},
 		{"silent", fault("silent"), api.Unreachable},
