@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test promises check sim fuzz race race-packages race-etcd race-keeper lint bug-lists clean
+.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper lint bug-lists clean
 
 # s3/ is a module of its own, so that hosts and keepers do not link its dependencies.
 build:
@@ -29,6 +29,11 @@ test: build
 	go test -count=1 -p $$(($(CORES) + 1)) ./...
 	go test -C s3 -trimpath -count=1 ./...
 	bin/drill promises --short --seed 1
+
+# Chains' own tools against holdfast-s3. It builds two of them, and needs aws, rclone, restic, wget and curl.
+clients: build
+	go build -C s3/clients -trimpath -o ../../bin/clients/ tool
+	go test -C s3/clients -trimpath -count=1 .
 
 # Every usual fault of hosts, liars and clients, with three keepers and then with one,
 # on a swarm that two cores can carry. Each of the two seeds takes under three minutes.
@@ -110,14 +115,11 @@ bin/race/overlay.json:
 
 lint:
 	@files=$$(gofmt -l .) || exit; test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
-	go mod tidy -diff
-	go vet ./...
 	GOOS=darwin go vet ./...
 	GOOS=windows go vet ./...
-	go tool staticcheck ./...
-	go mod tidy -C s3 -diff
-	go vet -C s3 ./...
-	staticcheck=$$(go tool -n staticcheck) && cd s3 && "$$staticcheck" ./...
+	staticcheck=$$(go tool -n staticcheck) && for module in . s3 s3/clients; do \
+		(cd $$module && go mod tidy -diff && go vet ./... && "$$staticcheck" ./...) || exit; \
+	done
 
 # Writes docs/known-issues.md and the index of journal/bugs from the entries there.
 bug-lists:

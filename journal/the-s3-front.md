@@ -30,7 +30,8 @@ With five safeguards taken out together, the tests failed for each: a wrong chec
 a PUT with an unsupported header overwrote the key, and a copied range with no end failed. The last is a fault of versitygw, which counts one byte too many.
 
 ## Real clients
-These were run by hand, and are not in CI. Each wrote to a whole swarm of 36 hosts. Then 16 of a group's 24 hosts and the front were killed, and each read through a new front. All passed.
+`make clients` now runs these in CI, with Debian's older aws-cli, rclone and restic. Its aws-cli presigns with signature version 2 unless told otherwise, which a front refuses.
+The first run was by hand. Each wrote to a whole swarm of 36 hosts. Then 16 of a group's 24 hosts and the front were killed, and each read through a new front. All passed.
 
 | client | what it did |
 |---|---|
