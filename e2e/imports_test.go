@@ -12,7 +12,7 @@ import (
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
 	system/pause system/guard system/cpu system/disk
-	rpc api config gather
+	rpc/latency rpc api config gather
 
 	client
 

@@ -18,7 +18,7 @@ import (
 // What a keeper answers. One that cannot act says Unavailable: ask another.
 var (
 	// Hello tells a client the network's signed set and its working keepers.
-	Hello = rpc.Call[rpc.None, Welcome]{Path: "/v1/hello", Class: rpc.Control}
+	Hello = rpc.Call[rpc.None, Welcome]{Path: "/v1/hello", Class: rpc.Control, Prompt: true}
 	// Join enrols the calling host, or records its new address. The keeper
 	// pings it there before it believes that. A revoked host is refused, but may be read from there.
 	Join = rpc.Call[JoinRequest, Welcome]{Path: "/v1/join", Class: rpc.Control, FromRevoked: true}

@@ -14,7 +14,7 @@ import (
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
 // more piece: any proofs that [slot.Stored.Shares] gives, and then the host's signature of their [Receipt].
-var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest + maxPermit, ToRevoked: true}
+var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest + maxPermit, ToRevoked: true, Prompt: true}
 
 // AskLoad lets a rebuilder choose its helpers before it reads from any.
 var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true}

@@ -27,6 +27,8 @@ type Call[Req, Reply any] struct {
 	FromRevoked bool
 	// Direct keeps the call from going through a relay. It is for calls that test the caller's own link.
 	Direct bool
+	// Prompt means that a peer begins its reply at once, so that the wait for it counts as a round trip.
+	Prompt bool
 }
 
 // Upload is a call whose request is followed by a stream of bytes.
@@ -44,12 +46,12 @@ type route struct {
 	reply   int64 // the caller's limit
 	request int64 // the server's
 
-	toRevoked, fromRevoked, direct bool
+	toRevoked, fromRevoked, direct, prompt bool
 }
 
 func (c Call[Req, Reply]) route() route {
 	limit := cmp.Or(c.Limit, SmallMessage)
-	return route{path: c.Path, from: c.From, class: c.Class, limit: limit, reply: cmp.Or(c.ReplyLimit, limit), request: cmp.Or(c.RequestLimit, limit), toRevoked: c.ToRevoked, fromRevoked: c.FromRevoked, direct: c.Direct}
+	return route{path: c.Path, from: c.From, class: c.Class, limit: limit, reply: cmp.Or(c.ReplyLimit, limit), request: cmp.Or(c.RequestLimit, limit), toRevoked: c.ToRevoked, fromRevoked: c.FromRevoked, direct: c.Direct, prompt: c.Prompt}
 }
 
 // Do makes the call, and waits for as long as ctx allows. A refusal comes back

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 // dialTimeout covers the handshake too. A caller that needs a shorter timeout sets
@@ -54,6 +55,7 @@ type Client struct {
 	idle       pool
 	handshakes handshakes
 	backlogs   backlogs
+	latency    latency.Tracker
 
 	open      context.Context // ends at Close
 	setClosed context.CancelFunc
@@ -87,6 +89,9 @@ func WithReached(ctx context.Context, reached *netip.AddrPort) context.Context {
 // Self returns whom the client calls as.
 func (c *Client) Self() *identity.Self { return c.self }
 
+// Latency returns the client's memory of who is slow or silent.
+func (c *Client) Latency() *latency.Tracker { return &c.latency }
+
 // Close closes the idle connections, and the others when their calls end. Downloads that are waiting to be sent again fail.
 func (c *Client) Close() {
 	c.setClosed()
@@ -117,6 +122,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		defer reservation.close()
 		return nil, req.failure(ctx, err)
 	}
+	c.noteAnswer(res)
 	res.reservation = reservation
 	if reached, ok := ctx.Value(reachedKey{}).(*netip.AddrPort); ok {
 		*reached = remoteOf(res.conn.socket)
@@ -126,6 +132,13 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		return nil, res.refusal()
 	}
 	return res, nil
+}
+
+func (c *Client) noteAnswer(res *response) {
+	req := res.req
+	if c.latency.NoteAnswer(req.to.ID); req.prompt && !req.spent {
+		c.latency.NoteRoundTrip(req.to.ID, res.conn.began)
+	}
 }
 
 // deliver tries a kept connection, and then a fresh one: the peer may have
@@ -197,10 +210,12 @@ func (c *Client) shakeHands(ctx context.Context, tcp net.Conn, to Peer, class Cl
 	}
 	socket := newSocket(tcp)
 	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
+	greeted := time.Now()
 	if err := secure.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
 	}
+	c.latency.NoteRoundTrip(to.ID, greeted)
 	socket.unlimit() // The caller reads no more of a reply than it wants, and for no longer.
 	socket.readsAhead.Store(true)
 	return newConn(&c.idle, to, socket, secure), nil
