@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -84,6 +85,12 @@ func limitTime(cmd *cobra.Command, timeout unit.Duration) context.Context {
 	cmd.SetOut(bulk.Output(ctx, outputGrace, cmd.OutOrStdout()))
 	cmd.SetErr(bulk.Output(ctx, outputGrace, cmd.ErrOrStderr()))
 	return ctx
+}
+
+func addSourceFlag(cmd *cobra.Command) *netip.Addr {
+	source := new(netip.Addr)
+	cmd.Flags().TextVar(source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
+	return source
 }
 
 func openClient(config *configFlag, opts ...client.Option) (*client.Client, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -38,8 +37,8 @@ put a proxy in front.`,
 	var (
 		config   = addConfigFlag(cmd)
 		hosts    = addHostFlag(cmd)
+		source   = addSourceFlag(cmd)
 		settings gateway.Config
-		source   netip.Addr
 		watching watchFlags
 		cache    = unit.Size(gateway.DefaultCache)
 	)
@@ -52,7 +51,6 @@ put a proxy in front.`,
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 256 MiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 2 MiB of memory")
 	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
-	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
 	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
 	addMetricsFlag(cmd, &watching.metrics)
 	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
@@ -68,7 +66,7 @@ put a proxy in front.`,
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
 		}
-		c, err := openClient(config, client.WithSource(source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead))
+		c, err := openClient(config, client.WithSource(*source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead))
 		if err != nil {
 			return err
 		}

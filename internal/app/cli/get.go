@@ -41,7 +41,7 @@ that the config knows of have gone too, give the address of any other with --hos
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addTransferFlags(cmd)
-	hosts := addHostFlag(cmd)
+	hosts, source := addHostFlag(cmd), addSourceFlag(cmd)
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
 	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
@@ -69,7 +69,7 @@ that the config knows of have gone too, give the address of any other with --hos
 				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
-		}, client.WithHosts(*hosts...))
+		}, client.WithHosts(*hosts...), client.WithSource(*source))
 	}
 	return cmd
 }
