@@ -16,8 +16,14 @@ type Copy struct {
 	Hosts  []identity.ID `json:"hosts"`  // by index: those that passed the client's challenge. Slots move later.
 }
 
-// WithCopy has acked set once the file is acknowledged.
+// WithCopy has acked set once the file is acknowledged. For a file in parts, that is the copy of their list.
 func WithCopy(acked *Copy) PutOption { return func(o *putOptions) { o.acked = acked } }
+
+// WithPartCopies has f told of each part of a large file once that is acknowledged, even
+// if the store fails later. Calls may come at the same time, and in any order.
+func WithPartCopies(f func(offset int64, acked Copy)) PutOption {
+	return func(o *putOptions) { o.partAcked = f }
+}
 
 // confirmedCopies has the copies whose hosts have passed a store's challenge.
 type confirmedCopies map[slot.Entry]confirmedCopy

@@ -25,11 +25,13 @@ type putOptions struct {
 	version   *versionStore // nil unless it is a version of a name
 	root      *Root
 	acked     *Copy
+	partAcked func(offset int64, acked Copy)
 	readBack  bool
 }
 
 func putOptionsOf(opts []PutOption) putOptions {
 	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root), acked: new(Copy)}
+	o.partAcked = func(int64, Copy) {}
 	for _, opt := range opts {
 		opt(&o)
 	}

@@ -38,6 +38,7 @@ func (w *partWriter) add(ctx context.Context, r io.ReaderAt, size int64) error {
 	if err != nil {
 		return w.unfinished(err)
 	}
+	o.partAcked(start, *o.acked)
 	w.stored, w.ids, w.roots = start+size, append(w.ids, id[:]...), append(w.roots, *o.root)
 	return nil
 }
