@@ -30,6 +30,18 @@
 //   - popular: 100 operators fetch one file at once. Run it by name and with --link 10mbit, since one machine
 //     can delay only about 80 MB/s.
 //
+// Five more are run by name. Each has a new swarm with three keepers, and files of 256 KiB. Calls arrive at
+// random, through a long-lived gateway and as fresh commands, and reads follow Zipf's law. They are timed for
+// --calm, and then for --for after the fault. Each figure is printed with its bar. A miss is not an error, but a
+// call that fails is.
+//
+//   - silent-hosts: 5% of the hosts are unplugged, and all that another 5% send is 400 ms late.
+//   - silent-keeper, paused-keeper: during a long put, whose link the fresh commands share. Three seeds in a row
+//     strike all three keepers.
+//   - unreachable: one host is cut off from a long put, and from nobody else.
+//   - flood: hosts have a 25th of --link, and other operators offer five times what those links can take. Their
+//     stores may be refused as busy.
+//
 // # The storm
 //
 // The swarm is first filled, until each host holds what its link would carry in --weight deadlines. It then

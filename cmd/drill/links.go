@@ -19,9 +19,11 @@ func newLinks(c *common) *cobra.Command {
 		Use:   "links",
 		Short: "Time stores and fetches over capped links with a real round trip",
 		Long: `Links times bulk stores and restores, single fetches, slow and dying hosts, a
-popular file and a duplicate, in a network of its own. cmd/drill/doc.go has the cases.`,
+popular file, a duplicate, silent machines and a flood of stores, in a network of
+its own. cmd/drill/doc.go has the cases.`,
 		Example: `  drill links
-  drill links --cases popular --link 10mbit`,
+  drill links --cases popular --link 10mbit
+  drill links --cases silent-hosts --calm 10s --for 20s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range p.Cases {
@@ -29,8 +31,8 @@ popular file and a duplicate, in a network of its own. cmd/drill/doc.go has the 
 					return fmt.Errorf("there is no case %q; choose from %v", name, links.Cases())
 				}
 			}
-			if p.Swarm.Link <= 0 || p.RoundTrip <= 0 || min(p.Bulk, p.Popular) < 1 || min(p.Samples, p.Readers) < 1 || p.Readers > 200 {
-				return fmt.Errorf("sizes, counts, --link and --round-trip must be above zero, and --readers at most 200")
+			if p.Swarm.Link <= 0 || min(p.RoundTrip, p.Calm, p.For) <= 0 || min(p.Bulk, p.Popular) < 1 || min(p.Samples, p.Readers) < 1 || p.Readers > 200 {
+				return fmt.Errorf("sizes, counts, times and --link must be above zero, and --readers at most 200")
 			}
 			network, err := netns.Enter()
 			if err != nil {
@@ -41,13 +43,16 @@ popular file and a duplicate, in a network of its own. cmd/drill/doc.go has the 
 			return links.Run(cmd.Context(), network, p, cmd.OutOrStdout())
 		},
 	}
-	usual := slices.DeleteFunc(links.Cases(), func(name string) bool { return name == "popular" })
+	usual := []string{"restore", "store", "duplicate", "trips", "dying", "slow"}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringSliceVar(&p.Cases, "cases", usual, "which to run; there is also popular, for which one machine needs a slow --link")
+	f.StringSliceVar(&p.Cases, "cases", usual, "which to run; there are also silent-hosts, silent-keeper, paused-keeper, unreachable, flood, and popular, for which one machine needs a slow --link")
 	f.IntVar(&p.Swarm.Hosts, "hosts", 40, "number of hosts")
 	f.Var(&p.Swarm.Link, "link", "of each host and operator, both ways")
 	f.DurationVar(&p.RoundTrip, "round-trip", 60*time.Millisecond, "between any two machines")
+	f.StringVar(&p.Swarm.Code, "code", "", "rs, msr or lanes (default: the product's)")
+	f.DurationVar(&p.Calm, "calm", 30*time.Second, "how long a case with a silent machine or a flood measures before it begins")
+	f.DurationVar(&p.For, "for", 100*time.Second, "and how long after")
 	f.Var(&p.Bulk, "bulk", "of files in the bulk store; the restore has three times as much")
 	f.IntVar(&p.Samples, "samples", 200, "files behind each p99 with slow hosts")
 	f.IntVar(&p.Readers, "readers", 100, "operators who want the popular file")

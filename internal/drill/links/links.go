@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,22 +31,31 @@ type Params struct {
 	Samples int       // files behind each p99
 	Readers int       // of the popular file
 	Popular unit.Size
+
+	Calm, For time.Duration // how long a case with a fault measures before it, and after
 }
 
 // A trial is one case, which prints its own figures.
 type trial struct {
 	name string
 	run  func(*stage, context.Context) error
+	// own shapes the swarm of a case whose fault would outlast it. The other cases share one.
+	own func(*swarm.Options)
 }
 
 var trials = []trial{
-	{"restore", (*stage).restore},
-	{"store", (*stage).store},
-	{"duplicate", (*stage).duplicate},
-	{"trips", (*stage).roundTrips},
-	{"dying", (*stage).dyingHost},
-	{"popular", (*stage).popular},
-	{"slow", (*stage).slowHosts},
+	{name: "restore", run: (*stage).restore},
+	{name: "store", run: (*stage).store},
+	{name: "duplicate", run: (*stage).duplicate},
+	{name: "trips", run: (*stage).roundTrips},
+	{name: "dying", run: (*stage).dyingHost},
+	{name: "popular", run: (*stage).popular},
+	{name: "slow", run: (*stage).slowHosts},
+	{"silent-hosts", (*stage).silentHosts, threeKeepers},
+	{"silent-keeper", (*stage).silentKeeper, threeKeepers},
+	{"paused-keeper", (*stage).pausedKeeper, threeKeepers},
+	{"unreachable", (*stage).unreachableHost, threeKeepers},
+	{"flood", (*stage).flood, slowHostLinks},
 }
 
 // Cases returns the names of all cases, in the order in which they run.
@@ -72,29 +82,18 @@ const maxOperators = 250
 
 var commandsIP = swarm.OperatorIP(0)
 
-// Run starts a swarm, and writes a line to out for each figure.
+// Run runs the cases, and writes a line to out for each figure.
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
 	s := &stage{Params: p, network: network, out: out, operators: 1}
-	if s.swarm, err = swarm.Start(ctx, p.Swarm); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.swarm.Close()) }()
-	var links []netns.Link
-	for _, h := range s.swarm.Hosts() {
-		links = append(links, s.link(h.IP()))
-	}
-	for i := range maxOperators {
-		links = append(links, s.link(swarm.OperatorIP(i)))
-	}
-	if err := network.Cap(links, p.RoundTrip); err != nil {
-		return err
-	}
-	if err := errors.Join(network.Delay(p.RoundTrip), network.SpeakAs(commandsIP)); err != nil {
-		return err
-	}
+	defer func() { err = errors.Join(err, s.closeSwarm()) }()
 	for i, t := range trials {
 		if s.rng = load.NewRand(p.Seed, uint64(i)); !slices.Contains(p.Cases, t.name) {
 			continue
+		}
+		if s.swarm == nil || t.own != nil {
+			if err := s.startSwarm(ctx, t); err != nil {
+				return err
+			}
 		}
 		if err := t.run(s, ctx); err != nil {
 			return fmt.Errorf("%s: %w", t.name, err)
@@ -103,8 +102,42 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (
 	return nil
 }
 
-func (s *stage) link(addr netip.Addr) netns.Link {
-	return netns.Link{Addr: addr, Up: s.Swarm.Link, Down: s.Swarm.Link}
+// startSwarm replaces the swarm, if there is one, with a new one for a case.
+func (s *stage) startSwarm(ctx context.Context, t trial) (err error) {
+	first, options := s.swarm == nil, s.Swarm
+	if t.own != nil {
+		if t.own(&options); options.Dir != "" {
+			options.Dir = filepath.Join(options.Dir, t.name)
+		}
+	}
+	s.network.Late(nil, 0)
+	if err := errors.Join(s.closeSwarm(), s.network.HealAll()); err != nil {
+		return err
+	}
+	if s.swarm, err = swarm.Start(ctx, options); err != nil {
+		return err
+	}
+	var links []netns.Link
+	for _, h := range s.swarm.Hosts() {
+		links = append(links, netns.Link{Addr: h.IP(), Up: options.Link, Down: options.Link})
+	}
+	for i := range maxOperators {
+		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: s.Swarm.Link, Down: s.Swarm.Link})
+	}
+	if !first {
+		return s.network.CapInstead(links)
+	} else if err := s.network.Cap(links, s.RoundTrip); err != nil {
+		return err
+	}
+	return errors.Join(s.network.Delay(s.RoundTrip), s.network.SpeakAs(commandsIP))
+}
+
+func (s *stage) closeSwarm() error {
+	if s.swarm == nil {
+		return nil
+	}
+	defer func() { s.swarm = nil }()
+	return s.swarm.Close()
 }
 
 func (s *stage) report(name, format string, args ...any) {

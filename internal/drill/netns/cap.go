@@ -39,15 +39,26 @@ func (n *Network) Cap(links []Link, queue time.Duration) error {
 		link set downlinks up`, mtu)); err != nil {
 		return err
 	}
-	up := shaper{device: "lo", field: "src", fieldAt: 12, queue: queue}
-	down := shaper{device: "downlinks", field: "dst", fieldAt: 16, queue: queue}
+	n.queue = queue
+	return tc(n.shapers(links) + `qdisc add dev lo ingress
+		filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlinks`)
+}
+
+// CapInstead replaces all the links that [Network.Cap] has limited.
+func (n *Network) CapInstead(links []Link) error {
+	return tc("qdisc del dev lo root\nqdisc del dev downlinks root\n" + n.shapers(links))
+}
+
+// shapers returns the tc script that limits links both ways.
+func (n *Network) shapers(links []Link) string {
+	up := shaper{device: "lo", field: "src", fieldAt: 12, queue: n.queue}
+	down := shaper{device: "downlinks", field: "dst", fieldAt: 16, queue: n.queue}
 	for _, l := range links {
 		up.add(l.Addr, l.Up)
 		down.add(l.Addr, l.Down)
 	}
-	n.capped, n.queue = links, queue
-	return tc(up.script() + down.script() + `qdisc add dev lo ingress
-		filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlinks`)
+	n.capped = links
+	return up.script() + down.script()
 }
 
 // Recap changes the rates of a link that [Network.Cap] has limited both ways,

@@ -6,12 +6,13 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 )
 
 const (
 	// lanes is how many queues the kernel spreads connections over, each with
-	// its own two goroutines.
+	// its own goroutines.
 	lanes = 4
 	// laneLength is a second of packets at 200 Mbit/s. More wait in the device.
 	laneLength = 16 << 10
@@ -27,7 +28,7 @@ func (n *Network) Delay(roundTrip time.Duration) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnsupported, err)
 		}
-		go delay(lane, roundTrip/2)
+		go n.delay(lane, roundTrip/2)
 	}
 	// The kernel must take loopback addresses from a device that is not loopback.
 	for setting, value := range map[string]string{"far/route_localnet": "1", "far/accept_local": "1", "far/rp_filter": "0", "all/rp_filter": "0"} {
@@ -46,32 +47,51 @@ func (n *Network) Delay(roundTrip time.Duration) error {
 		filter add dev lo ingress prio 2 protocol ip u32 match u32 0 0 action mirred egress redirect dev far`)
 }
 
+// Late holds all that some addresses send for longer than [Network.Delay] does. It replaces the last call.
+func (n *Network) Late(addrs Addrs, by time.Duration) { n.late.Store(&lateness{addrs, by}) }
+
+type lateness struct {
+	addrs Addrs
+	by    time.Duration
+}
+
+type packet struct {
+	bytes []byte
+	due   time.Time
+}
+
 // delay gives each IPv4 packet back to the device, in order, after a time. A
 // machine's talk with itself takes none.
-func delay(device io.ReadWriter, by time.Duration) {
-	type packet struct {
-		bytes []byte
-		due   time.Time
-	}
-	line := make(chan packet, laneLength)
+func (n *Network) delay(device io.ReadWriter, by time.Duration) {
+	line, lateLine := newLine(device), newLine(device)
 	defer close(line)
+	defer close(lateLine)
+	for buf := make([]byte, mtu); ; {
+		size, err := device.Read(buf)
+		if err != nil {
+			return
+		}
+		from, to := netip.AddrFrom4([4]byte(buf[12:])), netip.AddrFrom4([4]byte(buf[16:]))
+		if from == to {
+			device.Write(buf[:size])
+		} else if late := n.late.Load(); late != nil && slices.Contains(late.addrs, from) {
+			lateLine <- packet{bytes.Clone(buf[:size]), time.Now().Add(by + late.by)}
+		} else {
+			line <- packet{bytes.Clone(buf[:size]), time.Now().Add(by)}
+		}
+	}
+}
+
+// newLine writes packets in order, each when it is due, until it is closed.
+func newLine(device io.Writer) chan<- packet {
+	line := make(chan packet, laneLength)
 	go func() {
 		for p := range line {
 			time.Sleep(time.Until(p.due))
 			device.Write(p.bytes) // One that is refused is a lost packet.
 		}
 	}()
-	for buf := make([]byte, mtu); ; {
-		n, err := device.Read(buf)
-		if err != nil {
-			return
-		}
-		if from, to := buf[12:16], buf[16:20]; bytes.Equal(from, to) {
-			device.Write(buf[:n])
-		} else {
-			line <- packet{bytes.Clone(buf[:n]), time.Now().Add(by)}
-		}
-	}
+	return line
 }
 
 // SpeakAs gives a source address to programs that choose none, except in their

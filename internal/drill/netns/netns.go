@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,7 @@ type Network struct {
 
 	capped []Link
 	queue  time.Duration
+	late   atomic.Pointer[lateness]
 }
 
 // Packets are dropped on arrival, as a sender would notice a drop on the way
