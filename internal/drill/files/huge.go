@@ -32,7 +32,7 @@ func Huge(ctx context.Context, s *swarm.Swarm, rng *rand.Rand, size unit.Size) (
 		cmd.Stdout = &printed
 		used, err := swarm.Run(cmd)
 		return Result{
-			Name: name, Files: 1, Bytes: f.Size, Wall: used.Wall, P99: used.Wall,
+			Name: name, Files: 1, Bytes: f.Size, Wall: used.Wall, Median: used.Wall, P99: used.Wall,
 			CPU: s.CPU() - cpu + used.CPU, ClientMemory: used.PeakMemory,
 		}, err
 	}

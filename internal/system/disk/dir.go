@@ -145,6 +145,8 @@ func (f *file) NextData(off int64) (int64, error) {
 	return nextData(f.File, off)
 }
 
+func (f *file) StartSync(off, n int64) { startSync(f.File, off, n) }
+
 func (f *file) Scatter() { scatter(f.File) }
 
 func (f *file) Size() (int64, error) {

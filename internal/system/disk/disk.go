@@ -34,6 +34,9 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	// StartSync advises that a range is finished, so that the disk can write it now and a later
+	// Sync has less to wait for. It makes nothing durable.
+	StartSync(off, n int64)
 	Truncate(size int64) error
 	// Punch makes a range read as zeros, and gives its space back.
 	Punch(off, n int64) error

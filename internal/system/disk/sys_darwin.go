@@ -11,6 +11,8 @@ func punch(f *os.File, off, n int64) error {
 	return os.NewSyscallError("fcntl", unix.FcntlFstore(f.Fd(), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: off, Length: n}))
 }
 
+func startSync(*os.File, int64, int64) {}
+
 func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }
 
 func uncache(*os.File) {}

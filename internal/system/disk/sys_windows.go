@@ -96,6 +96,8 @@ func HasOtherNames(f *os.File) bool {
 func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
 
 // Windows takes such advice only when a file is opened.
+func startSync(*os.File, int64, int64) {}
+
 func scatter(*os.File) {}
 
 func uncache(*os.File) {}

@@ -181,6 +181,8 @@ func (f *file) NextData(off int64) (next int64, err error) {
 	return next, err
 }
 
+func (f *file) StartSync(_, _ int64) {}
+
 func (f *file) Scatter() {}
 
 func (f *file) Size() (int64, error) {
