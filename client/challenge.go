@@ -163,7 +163,7 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 
 // callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy
 // with other operators or with a handover.
-func callWhileBusy[Req any](ctx context.Context, c *Client, call rpc.Call[Req, api.Answer], host rpc.Peer, req Req) (api.Answer, error) {
+func callWhileBusy[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Reply], host rpc.Peer, req Req) (Reply, error) {
 	for tries := 0; ; tries++ {
 		answer, err := call.Do(ctx, c.rpc, host, req)
 		if CodeOf(err) != Busy || !pause.For(ctx, c.timing().backoff(tries, RetryAfter(err))) {

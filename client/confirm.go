@@ -152,12 +152,16 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 }
 
 // accept counts a copy whose hosts have passed the challenge, once a second keeper has it in its catalog.
-// The hosts may all belong to whoever has the first keeper's key.
+// The hosts may all belong to whoever has the first keeper's key. A version's hosts save its commit note meanwhile.
 func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, sent bool) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timing.call)
 	defer cancel()
-	if err := api.AskWitness(ctx, s.client.keepers, keeper.ID, c); err != nil {
-		return s.doubt(keeper, because(err, Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
+	awaitNote := s.beginCommitNote(ctx, keeper, c)
+	unwitnessed := api.AskWitness(ctx, s.client.keepers, keeper.ID, c)
+	if err := awaitNote(); unwitnessed != nil {
+		return s.doubt(keeper, because(unwitnessed, Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
+	} else if err != nil {
+		return err
 	}
 	s.confirmed.add(c, sent)
 	return nil

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -20,8 +18,8 @@ import (
 // history finds a name's versions by their numbers.
 //
 // Several signed versions can have one number, since hosts keep one whose writer or keeper failed before the commit.
-// The winner is the head, or the parent of any later version. Failing both, it is the only one that can be found.
-// A number above the head has no winner, whatever hosts hold, since a later write can still take it.
+// The winner is the head, or the parent of a later version, or the one that has a [slot.CommitNote]. No other is
+// given under its bare number, even if it is the only one to be found: the winner may be away, or yet to be written.
 type history struct {
 	name *Name
 	head slot.VersionRef // zero unless the keepers have a quorum, and know of no loss since it. They then know of all its ancestors since the last resume
@@ -29,15 +27,21 @@ type history struct {
 
 func (h history) isAboveHead(number uint32) bool { return h.head.Number > 0 && number > h.head.Number }
 
+// foundVersion is a version whose signature holds, and where it was seen.
+type foundVersion struct {
+	slot.VersionStatement
+	locations []api.Location // the latest first
+}
+
 // rivals are the versions that were found with one number.
 type rivals struct {
-	parents map[Root]slot.VersionRef // of those that are signed
-	unread  map[Root]bool            // that the keepers know of, and whose signatures could not be read
-	err     error                    // why there are no more
+	signed map[Root]foundVersion
+	unread map[Root]bool // that the keepers know of, and whose signatures could not be read
+	err    error         // why there are no more
 }
 
 func (r rivals) roots() []Root {
-	return slices.SortedFunc(maps.Keys(r.parents), func(a, b Root) int { return slices.Compare(a[:], b[:]) })
+	return slices.SortedFunc(maps.Keys(r.signed), func(a, b Root) int { return slices.Compare(a[:], b[:]) })
 }
 
 var errLookFurther = errors.New("there may be other versions with this number")
@@ -45,15 +49,16 @@ var errLookFurther = errors.New("there may be other versions with this number")
 // rivalsAt reads the statements of all the versions that have a number.
 func (h history) rivalsAt(ctx context.Context, number uint32) rivals {
 	c, id := h.name.client, h.name.id.Version(number).ID()
-	r := rivals{parents: map[Root]slot.VersionRef{}, unread: map[Root]bool{}}
-	read := func(ctx context.Context, loc api.Location) (bool, error) {
+	r := rivals{signed: map[Root]foundVersion{}, unread: map[Root]bool{}}
+	read := func(ctx context.Context, loc api.Location) (_ bool, err error) {
 		root := loc.Place.Entry.Root
-		if _, known := r.parents[root]; known {
-			return false, errLookFurther
+		v, known := r.signed[root]
+		if !known {
+			v.VersionStatement, err = c.gatherer.Statement(ctx, loc, c.trust().Network())
 		}
-		statement, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
 		if err == nil {
-			r.parents[root] = statement.Parent
+			v.locations = slices.Insert(slices.DeleteFunc(v.locations, func(old api.Location) bool { return covers(loc, old) }), 0, loc)
+			r.signed[root] = v
 			delete(r.unread, root)
 		} else if h.head.Number > 0 && !errors.Is(err, gather.ErrFalse) {
 			r.unread[root] = true
@@ -65,64 +70,93 @@ func (h history) rivalsAt(ctx context.Context, number uint32) rivals {
 			_, _ = read(ctx, loc) // The search below tries those that fail again.
 		}
 	}
-	if len(r.parents) == 0 || len(r.unread) > 0 {
+	if len(r.signed) == 0 || len(r.unread) > 0 {
 		r.err = c.newSearch(id).run(WithoutRetries(ctx), read)
 	}
 	return r
 }
 
-// winner returns the version with a number that was, or may have been, the name's head.
-func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, error) {
-	if ref, ok := h.confirmed(ctx, number); ok {
-		return ref, nil
-	}
-	return h.only(ctx, pin{number: number})
+// noted returns the roots of those rivals that have commit notes.
+func (h history) noted(ctx context.Context, r rivals) []Root {
+	return slices.DeleteFunc(r.roots(), func(root Root) bool { return !h.name.client.hasCommitNote(ctx, r.signed[root]) })
 }
 
-// confirmed returns the winner of a number, if the head or a successor says which that is.
-func (h history) confirmed(ctx context.Context, number uint32) (_ slot.VersionRef, ok bool) {
+// winner returns the version with a number that was the name's head.
+func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, error) {
 	if number == h.head.Number {
-		return h.head, true
-	} else if h.isAboveHead(number) {
+		return h.head, nil
+	} else if ref, ok := h.parentOfNext(ctx, number); ok {
+		return ref, nil
+	}
+	r := h.rivalsAt(ctx, number)
+	if len(r.signed) == 0 || len(r.unread) > 0 {
+		return slot.VersionRef{}, h.errMissing(ctx, number, r)
+	} else if h.isAboveHead(number) { // A note there is of a forgotten resume's successor.
+		return slot.VersionRef{}, h.errUndecided(number, r, fmt.Sprintf("the keepers have it at version %d, so a later write can still take that number", h.head.Number))
+	}
+	switch noted := h.noted(ctx, r); {
+	case ctx.Err() != nil:
+		return slot.VersionRef{}, interrupted(ctx, errUnfinished)
+	case len(noted) == 1:
+		return slot.VersionRef{Number: number, Root: noted[0]}, nil
+	}
+	return slot.VersionRef{}, h.errUndecided(number, r, "nothing in reach says which write, if any, was committed under that number")
+}
+
+// parentOfNext returns the winner of a number, if a successor says which that is.
+func (h history) parentOfNext(ctx context.Context, number uint32) (_ slot.VersionRef, ok bool) {
+	if h.isAboveHead(number) {
 		return slot.VersionRef{}, false
 	}
-	next := h.rivalsAt(ctx, number+1)
-	maps.DeleteFunc(next.parents, func(_ Root, parent slot.VersionRef) bool { return parent.Number != number })
-	parents := slices.Compact(slices.Collect(maps.Values(next.parents)))
-	if len(parents) == 1 && len(next.unread) == 0 {
-		return parents[0], true
-	} else if len(parents) > 0 { // They can differ only if a resume was itself forgotten, and its numbers were used again.
-		if successor, err := h.winner(ctx, number+1); err == nil && next.parents[successor.Root].Number == number {
-			return next.parents[successor.Root], true
+	next, parents := h.rivalsAt(ctx, number+1), map[Root]slot.VersionRef{}
+	for root, v := range next.signed {
+		if v.Parent.Number == number {
+			parents[root] = v.Parent
+		}
+	}
+	if distinct := slices.Compact(slices.Collect(maps.Values(parents))); len(distinct) == 1 && len(next.unread) == 0 {
+		return distinct[0], true
+	} else if len(distinct) > 0 { // They can differ only if a resume was itself forgotten, and its numbers were used again.
+		if successor, err := h.winner(ctx, number+1); err == nil {
+			ref, ok := parents[successor.Root]
+			return ref, ok
 		}
 	}
 	return slot.VersionRef{}, false
 }
 
-// only returns the one version that matches a pin.
-func (h history) only(ctx context.Context, p pin) (slot.VersionRef, error) {
+// find returns the version that a pin stands for.
+func (h history) find(ctx context.Context, p pin) (slot.VersionRef, error) {
+	if p.root == "" {
+		return h.winner(ctx, p.number)
+	}
 	r := h.rivalsAt(ctx, p.number)
-	roots := slices.DeleteFunc(r.roots(), func(root Root) bool { return !strings.HasPrefix(root.String(), p.root) })
-	undecided := p.root == "" && h.isAboveHead(p.number)
-	switch {
-	case ctx.Err() != nil:
-		return slot.VersionRef{}, interrupted(ctx, errUnfinished)
-	case len(roots) == 0 || len(r.unread) > 0 && p.root == "":
-		return slot.VersionRef{}, rpc.Errorf(Unavailable, "version %d of %q cannot be found now: %v", p.number, h.name.id.Label, cmp.Or(r.err, errOtherVersion))
-	case len(roots) == 1 && !undecided:
+	maps.DeleteFunc(r.signed, func(root Root, _ foundVersion) bool { return !strings.HasPrefix(root.String(), p.root) })
+	switch roots := r.roots(); len(roots) {
+	case 0:
+		return slot.VersionRef{}, h.errMissing(ctx, p.number, r)
+	case 1:
 		return slot.VersionRef{Number: p.number, Root: roots[0]}, nil
 	}
-	var choices []string
-	for _, root := range roots {
-		choices = append(choices, pinByRoot(h.name.id, slot.VersionRef{Number: p.number, Root: root}))
+	return slot.VersionRef{}, h.errUndecided(p.number, r, "several roots begin so")
+}
+
+func (h history) errMissing(ctx context.Context, number uint32, r rivals) error {
+	if ctx.Err() != nil {
+		return interrupted(ctx, errUnfinished)
 	}
-	why := fmt.Sprintf("%d writes tried to be version %d, and nothing that is left says which was committed", len(roots), p.number)
-	if undecided {
-		why = fmt.Sprintf("the keepers have %q at version %d, so a later write can still become version %d", h.name.id.Label, h.head.Number, p.number)
+	return rpc.Errorf(Unavailable, "version %d of %q cannot be found now: %v", number, h.name.id.Label, cmp.Or(r.err, errOtherVersion))
+}
+
+// errUndecided refuses a number, and says how to read each of the versions that have it.
+func (h history) errUndecided(number uint32, r rivals, why string) error {
+	var choices []string
+	for _, root := range r.roots() {
+		choices = append(choices, pinByRoot(h.name.id, slot.VersionRef{Number: number, Root: root}))
 	}
 	err := *errAmbiguous
-	err.Message = fmt.Sprintf("%s. What hosts have can be read as %s", why, strings.Join(choices, " and "))
-	return slot.VersionRef{}, &err
+	err.Message = fmt.Sprintf("version %d of %q is in doubt: %s. What hosts have can be read as %s", number, h.name.id.Label, why, strings.Join(choices, " and "))
+	return &err
 }
 
 var errAmbiguous = &rpc.Error{Code: Unavailable, Cause: "ambiguous_version"}
@@ -140,29 +174,14 @@ func (n *Name) pinnedSnapshot(ctx context.Context) (*Snapshot, error) {
 	return history{n, state.Head}.snapshot(ctx, n.pinned)
 }
 
+// snapshot reads the version that a pin stands for. It looks for that until ctx's deadline, if it has one.
 func (h history) snapshot(ctx context.Context, p pin) (*Snapshot, error) {
-	ref, confirmed, err := h.resolve(ctx, p)
-	if err != nil {
-		return nil, err
-	}
-	s, err := h.name.client.snapshotAt(ctx, h.name.id, ref)
-	if err == nil {
-		s.unconfirmed = !confirmed && p.root == "" && h.head.Number == 0
-	}
-	return s, err
-}
-
-// resolve finds the version that a pin stands for, until ctx's deadline if it has one.
-func (h history) resolve(ctx context.Context, p pin) (_ slot.VersionRef, confirmed bool, _ error) {
 	c := h.name.client
 	for retry := newPatience(ctx, c).unlessHurried(c.timing().untilDeadline(ctx)); ; {
-		if p.root == "" {
-			if ref, ok := h.confirmed(ctx, p.number); ok {
-				return ref, true, nil
-			}
-		}
-		if ref, err := h.only(ctx, p); err == nil || errors.Is(err, errAmbiguous) || !retry(ctx) {
-			return ref, false, err
+		if ref, err := h.find(ctx, p); err == nil {
+			return c.snapshotAt(ctx, h.name.id, ref)
+		} else if errors.Is(err, errAmbiguous) || !retry(ctx) {
+			return nil, err
 		}
 	}
 }
@@ -170,59 +189,4 @@ func (h history) resolve(ctx context.Context, p pin) (_ slot.VersionRef, confirm
 // pinByRoot returns the text that opens one version and no other.
 func pinByRoot(name slot.Name, ref slot.VersionRef) string {
 	return fmt.Sprintf("%v@%d.%.16s", name, ref.Number, ref.Root)
-}
-
-// Highest returns the highest version that can be found, by asking for one number after another. It is for when
-// [Name.Snapshot] has failed with [ErrNoKeeper]. It may be older than the latest, or one that was never acknowledged.
-func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
-	var highest uint32
-	for ctx.Err() == nil {
-		higher := n.highestAmong(ctx, numbersAbove(highest))
-		if higher == 0 {
-			break
-		}
-		highest = higher
-	}
-	if highest == 0 || ctx.Err() != nil {
-		return nil, interrupted(ctx, fmt.Errorf("%w, and no host that answered has a version of %q", ErrNoKeeper, n.id.Label))
-	}
-	return history{name: n}.snapshot(ctx, pin{number: highest})
-}
-
-// numbersAbove returns, in order, about a hundred numbers to look for once one has been found. They lie ever further apart,
-// so that each round leaves an eighth of the way to go, and the last are those at which the name may have been resumed.
-func numbersAbove(found uint32) (numbers []uint32) {
-	const resumes = 4
-	step := uint64(found) / slot.ResumeStep * slot.ResumeStep
-	for ahead := uint64(1); uint64(found)+ahead < min(step+slot.ResumeStep, math.MaxUint32); ahead += max(ahead/8, 1) {
-		numbers = append(numbers, found+uint32(ahead))
-	}
-	for i := uint64(1); i <= resumes && step+i*slot.ResumeStep <= math.MaxUint32; i++ {
-		numbers = append(numbers, uint32(step+i*slot.ResumeStep))
-	}
-	return numbers
-}
-
-// highestAmong returns the highest of some numbers that a signed version has, or zero.
-func (n *Name) highestAmong(ctx context.Context, numbers []uint32) uint32 {
-	c, found := n.client, make([]uint32, len(numbers)+1)
-	ids := make([]ContentID, len(numbers))
-	for i, number := range numbers {
-		ids[i] = n.id.Version(number).ID()
-	}
-	defer c.Expect(ids)()
-	var searches sync.WaitGroup
-	for i, number := range numbers {
-		searches.Go(func() {
-			err := c.newSearch(ids[i]).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
-				_, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
-				return false, err
-			})
-			if err == nil {
-				found[i] = number
-			}
-		})
-	}
-	searches.Wait()
-	return slices.Max(found)
 }

@@ -61,16 +61,19 @@ func (n *Name) resumeOnce(ctx context.Context) (Resumed, error) {
 	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest()}, nil
 }
 
-// highestReadable returns the version to go on from. If it has rivals, and no successor says which of them
+// highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
 func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, []listing.Row, error) {
+	h := history{name: n}
 	var winner slot.VersionRef
 	for _, highest := range found {
 		for number := highest; number >= max(highest-highest%slot.ResumeStep, 1); number-- {
-			r := history{name: n}.rivalsAt(ctx, number)
+			r := h.rivalsAt(ctx, number)
 			roots := r.roots()
 			if winner.Number == number {
 				roots = []Root{winner.Root}
+			} else if noted := h.noted(ctx, r); len(noted) > 0 {
+				roots = noted
 			}
 			readable, err := n.readEach(ctx, number, roots)
 			if ctx.Err() != nil || errors.Is(r.err, ErrNoKeeper) {
@@ -78,7 +81,7 @@ func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, 
 			} else if err != nil {
 				return nil, nil, err
 			} else if len(roots) > 0 {
-				winner = r.parents[roots[0]]
+				winner = r.signed[roots[0]].Parent
 			}
 			if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)

@@ -17,16 +17,10 @@ type Snapshot struct {
 	name   slot.Name
 	ref    slot.VersionRef
 	record listing.Record
-
-	unconfirmed bool
 }
 
 // Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.
 func (s *Snapshot) Version() uint32 { return s.ref.Number }
-
-// Unconfirmed reports whether the version was found by its number, and neither keepers nor a later version could say that
-// it was committed. If it was not, a later write can take its number. Only [Snapshot.String] is then sure to give it again.
-func (s *Snapshot) Unconfirmed() bool { return s.unconfirmed }
 
 // String returns NAME@N.ROOT, by which [Client.OpenName] opens this version and no other.
 func (s *Snapshot) String() string { return pinByRoot(s.name, s.ref) }

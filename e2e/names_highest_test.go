@@ -30,18 +30,17 @@ func TestWithNoKeeperLsNamesAHighestVersionThatItCannotList(t *testing.T) {
 	}
 }
 
-func TestWithNoKeeperTheHighestVersionIsMarkedAsUnconfirmed(t *testing.T) {
+// B946.
+func TestTheVersionThatPutPrintedNeedsNoKeeper(t *testing.T) {
 	t.Parallel()
 	d, files := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: time.Minute}), fileTree{"a": "1"}
 	pinned := d.named(done, "put", "--name", "blocks", files.write(t))[1].Name + "@1"
 	d.kill(d.Keepers()...)
-	for _, args := range [][]string{{"ls", pinned}, {"get", "--name", pinned, "--into", t.TempDir()}} {
-		if got := want(t, done, append(args, "--config", d.Config)...); !strings.Contains(got.stderr.String(), pinned+".") {
-			t.Error(got)
-		}
-	}
+	d.wantRestored(pinned, files)
 	reply, err := http.Head(d.Gateway + "/names/" + pinned + "/a")
 	check(t, err)
 	defer reply.Body.Close()
-	d.wantRestored(reply.Header.Get("Holdfast-Unconfirmed"), files)
+	if reply.StatusCode != http.StatusOK {
+		t.Error(reply.Status)
+	}
 }

@@ -59,6 +59,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Only a catalog that was never lost says `not_found`](not-found-only-if-never-lost.md) | After a loss nobody can prove that a file is absent, so one rule replaced many conditions. |
 | [Writing a lost catalog's seats together](writing-seats-together.md) | One write for each seat would take over half an hour at the target. |
 | [Names: which version is the latest](names-after-a-loss.md) | After a loss a name is unavailable until its operator resumes it. |
+| [Names: how hosts can say that a version was committed](commit-notes.md) | The writer signs a note, hosts save it before the acknowledgement, and rebuilds copy it. |
 | [Reads without keepers](reads-without-keepers.md) | A reader asks every host, and finds them by signed pages. |
 
 ## Formats and disks

@@ -9,6 +9,7 @@
 //	prove     prove.go, prooflimit.go, verify.go, check.go, scrub.go
 //	read      read.go, and for readers who reach no keeper locate.go, roster.go
 //	repair    rebuild.go
+//	names     commitnotes.go, notefiles.go
 //	handover  handover.go, successor.go, trash.go
 //	memory    limits.go
 //	keepers   join.go, presence.go, state.go, voucher.go
@@ -80,6 +81,7 @@ type Host struct {
 	store   *shelf.Store
 	state   *savedState
 	roster  *savedRoster
+	notes   *noteFiles
 	link    *link.Link
 	traffic traffic.Meter
 	client  *rpc.Client
@@ -109,6 +111,7 @@ type Host struct {
 	checker    *checker
 	handovers  *handovers
 	suspects   chan slotAt
+	rebuilt    chan rebuiltShelf
 	trashNeeds trashNeeds
 	trashDue   chan struct{}
 	scrubDue   chan struct{}
@@ -136,6 +139,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		state:     loadState(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
 		roster:    loadRoster(fsys, cfg.Self.Trust()),
+		notes:     &noteFiles{fs: fsys},
+		rebuilt:   make(chan rebuiltShelf, maxRebuiltShelves),
 		locates:   newLocateLimiter(),
 		uploads:   newUploadLimiter(),
 		proving:   newProofLimiter(),
@@ -170,7 +175,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.keepers = api.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
-	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log})
+	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log, Sealed: h.wantCommitNotes})
 	h.checker = newChecker(h.diskInUse)
 	h.route()
 	return h, nil
@@ -186,6 +191,8 @@ func (h *Host) route() {
 	api.Prove.Handle(h.server, h.proveToKeeper)
 	api.Verify.Handle(h.server, h.verify)
 	api.Confirm.Handle(h.server, h.confirm)
+	api.SaveCommitNote.Handle(h.server, h.saveCommitNote)
+	api.ShowCommitNotes.Handle(h.server, h.showCommitNotes)
 	api.OpenShelf.Handle(h.server, h.openShelf)
 	api.PutSlot.Handle(h.server, h.putSlot)
 	api.SealShelf.Handle(h.server, h.sealShelf)
@@ -220,7 +227,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
 		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints, h.expirePermits,
-		h.indexShelves,
+		h.indexShelves, h.fetchCommitNotes,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}
@@ -232,7 +239,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-// housekeep saves the host's state, at once when that is urgent.
+// housekeep saves the host's state, at once when that is urgent, and clears away the commit notes of shelves that have gone.
 func (h *Host) housekeep(ctx context.Context) {
 	for {
 		select {
@@ -240,6 +247,7 @@ func (h *Host) housekeep(ctx context.Context) {
 			return
 		case <-h.state.urgent:
 		case <-time.After(h.deadline().Grace()):
+			h.notes.prune(h.store)
 		}
 		h.save()
 	}

@@ -64,7 +64,7 @@ func (s *swarm) leaveUncommitted(keys ...listing.Key) signedVersion {
 // sendUncommitted has hosts keep the next version, as if its writer had died before the commit.
 func (s *swarm) sendUncommitted(keys ...listing.Key) signedVersion {
 	op := s.byHand(s.operator)
-	state, err := api.ReadName.Do(s.Context(), op.c, s.keeper.peer(), api.NameRequest{Name: slot.Name{Owner: s.operator.ID(), Label: "n"}})
+	state, err := api.ReadName.Do(s.Context(), op.c, s.keeper.peer(), api.NameRequest{Name: slot.Name{Owner: s.operator.ID(), Label: "n"}, ToWrite: true})
 	s.must(err)
 	v := s.signVersion(s.operator, state.Head.Number+1, state.Head, keys...)
 	offer, err := s.offerVersion(s.operator, v)
@@ -212,12 +212,31 @@ func TestAKeeperWithAnOldDiskNeverGivesAnOldHead(t *testing.T) {
 	}
 }
 
-func TestAResumeKeepsTheKeysOfBothRivalsForTheHighestNumber(t *testing.T) {
+// B901.
+func TestAResumeGoesOnFromTheRivalThatWasAcknowledged(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		s.leaveUncommitted("a", "both", "loser")
+		s.write(s.name("n"), contents{"both": "acknowledged"})
+		s.loseCatalogWithout()
+		s.wantContents("n@2", contents{"a": "", "both": "acknowledged"})
+		s.resume(2)
+		s.wantContents("n", contents{"a": "", "both": "acknowledged"})
+	})
+}
+
+func TestAResumeKeepsTheKeysOfBothRivalsIfEveryCommitNoteIsLost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.write(s.name("n"), contents{"a": ""})
 		loser := s.leaveUncommitted("a", "loser")
 		s.write(s.name("n"), contents{"winner": "acknowledged"})
+		for _, h := range s.hosts {
+			for _, name := range s.noteFilesOf(h) {
+				s.must(h.files().Remove(name))
+			}
+		}
 		s.loseCatalogWithout()
 		choice := fmt.Sprintf("@2.%.16s", loser.head.Root)
 		if _, err := s.name("n@2").Snapshot(t.Context()); client.CodeOf(err) != client.Unavailable || !strings.Contains(err.Error(), choice) {

@@ -3,13 +3,14 @@ package keeper_test
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -58,23 +59,133 @@ func TestANumberAboveTheHeadIsNotReadWhileKeepersWaitForHosts(t *testing.T) {
 	})
 }
 
+// stopKeeperOnceHostsHaveTheRoster leaves a swarm in which clients can find hosts only through one another.
+func (s *swarm) stopKeeperOnceHostsHaveTheRoster() {
+	s.awaitWhole(s.put(1000))
+	time.Sleep(s.deadline.Grace())
+	s.keeper.stop()
+}
+
+// readWithNoKeeper returns the keys of the name "n" at a version such as "@2", or at the highest if that is empty.
+func (s *swarm) readWithNoKeeper(version string) (keys string, _ error) {
+	n, err := s.newReader(s.hosts...).OpenName(s.name("n").String() + version)
+	s.must(err)
+	read := n.Highest
+	if n.IsPinned() {
+		read = n.Snapshot
+	}
+	snapshot, err := read(s.Context())
+	if err != nil {
+		return "", err
+	}
+	for object, err := range snapshot.List(s.Context(), client.ListOptions{}) {
+		s.must(err)
+		keys += object.Key + " "
+	}
+	return strings.TrimSpace(keys), nil
+}
+
+func (s *swarm) wantWithNoKeeper(version, keys string) {
+	s.Helper()
+	if got, err := s.readWithNoKeeper(version); got != keys || err != nil {
+		s.Errorf("n%s has %q, and should have %q: %v", version, got, keys, err)
+	}
+}
+
+func (s *swarm) wantOnlyByRootWithNoKeeper(loser signedVersion, keys string) {
+	s.Helper()
+	byRoot := fmt.Sprintf("@%d.%.16s", loser.head.Param, loser.head.Root)
+	if got, err := s.readWithNoKeeper(fmt.Sprint("@", loser.head.Param)); client.CodeOf(err) != client.Unavailable || !strings.Contains(err.Error(), byRoot) {
+		s.Errorf("a version that was never committed gave %q, %v", got, err)
+	}
+	s.wantWithNoKeeper(byRoot, keys)
+}
+
+// B946.
 func TestAVersionThatIsReadWithNoKeeperNeverChanges(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		n := s.name("n")
 		s.write(n, contents{"a": ""})
-		s.leaveUncommitted("a", "loser")
-		time.Sleep(s.deadline.Beat())
-		s.keeper.stop()
-		pinned, err := s.newReader(s.hosts[0]).OpenName(n.String() + "@2")
-		s.must(err)
-		_, refusal := pinned.Snapshot(t.Context())
+		loser := s.leaveUncommitted("a", "loser")
+		s.stopKeeperOnceHostsHaveTheRoster()
+		s.wantOnlyByRootWithNoKeeper(loser, "a loser")
+		s.wantWithNoKeeper("", "a")
 
 		s.start(s.keeper)
-		var changed error
-		if s.write(n, contents{"b": ""}) == 2 && refusal == nil {
-			changed = errors.New("version 2 was read before the write that became version 2")
+		s.write(n, contents{"b": ""})
+		s.keeper.stop()
+		s.wantWithNoKeeper("@2", "a b")
+		s.wantWithNoKeeper("", "a b")
+	})
+}
+
+// B946.
+func TestAFirstVersionThatWasNeverCommittedIsReadOnlyByItsRoot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		loser := s.leaveUncommitted("a", "loser")
+		away := s.holders(s.put(1000))[s.code.K:]
+		s.stopKeeperOnceHostsHaveTheRoster()
+		s.wantOnlyByRootWithNoKeeper(loser, "a loser")
+		if got, err := s.readWithNoKeeper(""); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("the highest version has %q, %v", got, err)
 		}
-		knownbug.Shows(t, "B946", changed)
+
+		stop(away...)
+		s.start(s.keeper)
+		time.Sleep(s.deadline.Grace())
+		if _, err := s.name("n").Snapshot(t.Context()); !errors.Is(err, api.ErrNamesUnsure) {
+			t.Fatalf("the keeper should be waiting for hosts: %v", err)
+		}
+		s.wantOnlyByRoot(loser)
+	})
+}
+
+// B946.
+func TestALoserIsNotReadInPlaceOfAWinnerWhoseHostsAreAway(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		s.write(n, contents{"a": ""})
+		loser := s.leaveUncommitted("a", "loser")
+		time.Sleep(s.deadline.Grace())
+		first := slices.Clone(s.hosts)
+		stop(first...)
+		s.addHosts(5)
+		time.Sleep(s.deadline.Grace())
+		s.write(n, contents{"b": ""})
+		s.write(n, contents{"c": ""})
+		s.keeper.stop()
+		stop(s.hosts[len(first):]...)
+		for _, h := range first {
+			s.start(h)
+		}
+		s.wantOnlyByRootWithNoKeeper(loser, "a loser")
+	})
+}
+
+func (s *swarm) noteFilesOf(h *node) []string {
+	files, err := h.files().List()
+	s.must(err)
+	return slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name string) bool { return !strings.HasSuffix(name, ".commits") })
+}
+
+func TestTheLatestVersionNeedsNoKeeperOnceAllItsHostsHaveBeenReplaced(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(3)
+		s.write(s.name("n"), contents{"a": ""})
+		neighbour := s.put(1000)
+		first := s.awaitWhole(neighbour)
+		for i, h := range first {
+			if len(s.noteFilesOf(h)) != 1 {
+				t.Fatal("the file should share the version's hosts")
+			}
+			h.stop()
+			s.awaitWhole(neighbour, first[:i+1]...)
+		}
+		s.stopKeeperOnceHostsHaveTheRoster()
+		s.wantWithNoKeeper("@1", "a")
 	})
 }

@@ -141,9 +141,6 @@ func TestANameIsReadWhileEveryKeeperIsDown(t *testing.T) {
 			s.must(err)
 			snapshot, err := open(theirs, t.Context())
 			s.must(err)
-			if isHighest := suffix == ""; snapshot.Unconfirmed() != isHighest {
-				t.Errorf("%v is unconfirmed: %v", snapshot, !isHighest)
-			}
 			tip, err := snapshot.Stat(t.Context(), "tip")
 			s.must(err)
 			var got bytes.Buffer

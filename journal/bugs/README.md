@@ -346,7 +346,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
 | [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **limit** |
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning | **limit** |
-| [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | **limit** |
+| [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper or after a lost catalog, hostile hosts can show versions that a revoked operator's key has signed | **limit** |
 | [B905](b905-late-shares-in-a-storm.md) | a host can lose a shelf because a storm's rebuilders fill its queue | **open** |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
@@ -354,7 +354,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |
 | [B940](b940-guests-on-both-sides-of-a-partition.md) | guests that answered both sides of a partition had an acknowledged file denied | fixed |
 | [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |
-| [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | **open** |
+| [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | fixed |
 | [B947](b947-ls-hid-why-the-highest-version-failed.md) | with no keeper, `ls` did not name a highest version that it had found but could not list | fixed |
 | [B948](b948-a-file-that-changed-between-its-parts.md) | a file that changed between two of its parts was acknowledged as a mix of both states | fixed |
 | [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changes during `put`, but keeps its size and time, is stored as it was read | **limit** |

@@ -27,8 +27,7 @@ func newLs() *cobra.Command {
 A NAME is LABEL~OWNER, as "holdfast put --name" prints it. For one of your own the LABEL
 is enough. NAME@N is version N, which never changes and can be read with no keeper.
 
-If no keeper answers, the highest version that hosts have is listed, with a warning.
-If its write was never acknowledged, a later write can still take its number.`,
+If no keeper answers, the highest committed version that hosts have is listed, with a warning.`,
 		Example: `  holdfast ls
   holdfast ls mainnet-era@12/mainnet-018`,
 		Args: cobra.MaximumNArgs(1),
@@ -70,7 +69,6 @@ func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg st
 		skipped, _ := name.Skipped(client.WithoutRetries(ctx)) // Only keepers can tell, and the listing is good without them.
 		tellSkipped(cmd, name.String(), skipped)
 	}
-	tellUnconfirmed(cmd, version)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
@@ -114,13 +112,12 @@ func printObject(w io.Writer, version *client.Snapshot, object client.Object, as
 		return err
 	}
 	return writeJSON(w, struct {
-		Path        string           `json:"path"`
-		RawPath     []byte           `json:"raw_path,omitempty"`
-		Size        int64            `json:"size"`
-		CID         client.ContentID `json:"cid,omitzero"`
-		Version     uint32           `json:"version"`
-		Unconfirmed bool             `json:"unconfirmed,omitempty"`
-	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version(), version.Unconfirmed()})
+		Path    string           `json:"path"`
+		RawPath []byte           `json:"raw_path,omitempty"`
+		Size    int64            `json:"size"`
+		CID     client.ContentID `json:"cid,omitzero"`
+		Version uint32           `json:"version"`
+	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version()})
 }
 
 // printable quotes a key that could break a line or steer a terminal.
@@ -129,12 +126,6 @@ func printable(key string) string {
 		return strconv.Quote(key)
 	}
 	return key
-}
-
-func tellUnconfirmed(cmd *cobra.Command, version *client.Snapshot) {
-	if version.Unconfirmed() {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: no keeper can confirm that version %d was committed. If it was not, a later write can take its number. This one is always %v\n", version.Version(), version)
-	}
 }
 
 func tellSkipped(cmd *cobra.Command, name string, skipped []client.VersionRange) {

@@ -63,7 +63,6 @@ func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	} else if err != nil {
 		return err
 	}
-	tellUnconfirmed(cmd, version)
 	items, err := bulk.ItemsOf(ctx, c, version, prefix)
 	if err = cmp.Or(err, checkMatched(version, prefix, int64(len(items)))); err != nil {
 		return err

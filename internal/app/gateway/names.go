@@ -24,9 +24,6 @@ func (g *Gateway) serveName(w http.ResponseWriter, r *http.Request) {
 	name, key, hasSlash := strings.Cut(strings.TrimPrefix(r.URL.Path, namesPrefix), "/")
 	g.inTurn(w, r, func() error {
 		version, err := g.snapshot(r.Context(), name)
-		if err == nil && version.Unconfirmed() {
-			w.Header().Set("Holdfast-Unconfirmed", version.String())
-		}
 		switch {
 		case err != nil:
 			return err

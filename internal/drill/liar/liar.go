@@ -102,6 +102,8 @@ func New(config Config) *Host {
 	passOr(h, api.ReadProbe, accuseOthers)
 	pass(h, api.AskLoad)
 	pass(h, api.Verify)
+	pass(h, api.SaveCommitNote)
+	pass(h, api.ShowCommitNotes)
 	handle(h, api.AwaitRebuild, h.awaitRebuild, falseProgress)
 	handle(h, api.Prove, h.prove, nil)
 	handle(h, api.Confirm, h.confirm, nil)

@@ -109,7 +109,11 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			return gather.Gaps{}, err
 		}
 		if starved := yield && len(gaps.Holes) > len(gaps.Miscoded); !starved && j.close(o) {
-			if err := sh.Seal(o.Seal, o.List); err != nil || taken == 0 {
+			err := sh.Seal(o.Seal, o.List)
+			if err == nil && cfg.Sealed != nil {
+				cfg.Sealed(j.shelf, o.places, o.Sources)
+			}
+			if err != nil || taken == 0 {
 				return gaps, err
 			}
 			// This host can never fill those places, so fail, and let the shelf go to another host.

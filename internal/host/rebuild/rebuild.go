@@ -30,6 +30,8 @@ type Config struct {
 	Deadline func() settings.Deadline
 	Down     func() int64 // the link, in bytes a second; zero if unknown
 	Log      *slog.Logger
+	// Sealed, unless it is nil, is told of each shelf that has been rebuilt, and from where. It must not block.
+	Sealed func(group.ShelfID, group.List, []api.Source)
 }
 
 // Rebuilder takes keepers' orders to rebuild shelves. It is safe for concurrent use.

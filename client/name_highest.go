@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// Highest returns the highest committed version that can be found, by asking for one number after another. It is for when
+// [Name.Snapshot] has failed with [ErrNoKeeper]. It may be older than the latest.
+func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
+	var highest uint32
+	for ctx.Err() == nil {
+		higher := n.highestAmong(ctx, numbersAbove(highest))
+		if higher == 0 {
+			break
+		}
+		highest = higher
+	}
+	if highest == 0 || ctx.Err() != nil {
+		return nil, interrupted(ctx, fmt.Errorf("%w, and no host that answered has a version of %q", ErrNoKeeper, n.id.Label))
+	}
+	h := history{name: n}
+	s, err := h.snapshot(ctx, pin{number: highest})
+	if errors.Is(err, errAmbiguous) { // Its write may have been under way when the keepers failed.
+		if r := h.rivalsAt(ctx, highest); len(r.signed) > 0 {
+			if before := r.signed[r.roots()[0]].Parent.Number; before > 0 {
+				return h.snapshot(ctx, pin{number: before})
+			}
+		}
+	}
+	return s, err
+}
+
+// numbersAbove returns, in order, about a hundred numbers to look for once one has been found. They lie ever further apart,
+// so that each round leaves an eighth of the way to go, and the last are those at which the name may have been resumed.
+func numbersAbove(found uint32) (numbers []uint32) {
+	const resumes = 4
+	step := uint64(found) / slot.ResumeStep * slot.ResumeStep
+	for ahead := uint64(1); uint64(found)+ahead < min(step+slot.ResumeStep, math.MaxUint32); ahead += max(ahead/8, 1) {
+		numbers = append(numbers, found+uint32(ahead))
+	}
+	for i := uint64(1); i <= resumes && step+i*slot.ResumeStep <= math.MaxUint32; i++ {
+		numbers = append(numbers, uint32(step+i*slot.ResumeStep))
+	}
+	return numbers
+}
+
+// highestAmong returns the highest of some numbers that a signed version has, or zero.
+func (n *Name) highestAmong(ctx context.Context, numbers []uint32) uint32 {
+	c, found := n.client, make([]uint32, len(numbers)+1)
+	ids := make([]ContentID, len(numbers))
+	for i, number := range numbers {
+		ids[i] = n.id.Version(number).ID()
+	}
+	defer c.Expect(ids)()
+	var searches sync.WaitGroup
+	for i, number := range numbers {
+		searches.Go(func() {
+			err := c.newSearch(ids[i]).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+				_, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
+				return false, err
+			})
+			if err == nil {
+				found[i] = number
+			}
+		})
+	}
+	searches.Wait()
+	return slices.Max(found)
+}
