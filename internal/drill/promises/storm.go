@@ -65,7 +65,8 @@ type storm struct {
 
 	slow, victims []*node
 	liar          *node
-	mask          *liar.Host // in front of it
+	mask          *liar.Host  // in front of it
+	healed        record.Time // see [record.Storm]
 }
 
 // play runs a storm on a swarm that holds an archive, and judges its record in dir.
@@ -130,7 +131,7 @@ func (s *storm) measure(ctx context.Context) (wrong, err error) {
 
 	calm := s.p.deadlines(s.p.Calm)
 	s.log.Printf("warming up, then calm for %v", calm.Round(time.Second))
-	terms := record.Storm{Title: s.p.String(), Deadline: s.p.Deadline, Link: s.p.Link, SlotScale: s.p.slotScale()}
+	terms := record.Storm{Title: s.p.String(), Deadline: s.p.Deadline, Link: s.p.Link, SlotScale: s.p.slotScale(), RepairCost: s.p.code().RepairCost()}
 	// At first connections are being made, and a restore reads megabytes ahead.
 	if terms.Calm, err = s.pass(ctx, calm/2); err != nil {
 		return nil, err
@@ -145,6 +146,7 @@ func (s *storm) measure(ctx context.Context) (wrong, err error) {
 	} else if terms.End, err = s.readMeters(); err != nil {
 		return nil, err
 	}
+	terms.Healed = s.healed
 	s.Record.Write(record.Record{Storms: []record.Storm{terms}})
 	stop()
 	operators.Wait()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -122,11 +123,14 @@ func (p Storm) allLinks() float64 { return float64(p.Hosts) * float64(p.Link) / 
 // fileShare is the part of all slots' bytes that is not parity.
 func (p Storm) fileShare() float64 { return float64(p.K) / float64(p.N) }
 
-// slotScale is how many times longer a slot is than a kth of its file. p must be valid.
-func (p Storm) slotScale() float64 {
+// code is that of the swarm's files. p must be valid.
+func (p Storm) code() erasure.Code {
 	network, _ := p.settings().Network()
-	return network.Code.DiskCost() * p.fileShare()
+	return network.Code
 }
+
+// slotScale is how many times longer a slot is than a kth of its file.
+func (p Storm) slotScale() float64 { return p.code().DiskCost() * p.fileShare() }
 
 // slotBytes is what the full swarm holds, if a slot is a kth of its file.
 func (p Storm) slotBytes() float64 { return p.allLinks() * p.deadlines(p.Weight).Seconds() }

@@ -27,6 +27,7 @@ func TargetStorm() Storm {
 	// A private network has carried at most about 31 MB/s, and then lost packets. These links add up to 25.
 	p.Deadline, p.Link = 2*time.Minute, 2*unit.Mbit
 	p.MeanSize, p.LargeShare = 192*unit.KiB, 0.95
+	p.Calm = 1 // 400 fetches, after a warm-up in which slow hosts work off the proofs that a keeper asks for when it starts
 	p.Scaled, p.SlowUntold, p.Liar = true, true, true
 	return p
 }

@@ -120,7 +120,10 @@ func (s *storm) ask(ctx context.Context, cids []string) (news []string, _ error)
 // to give up. Its first result is what it gave up on.
 func (s *storm) awaitHealing(ctx context.Context, allLeft *atomic.Bool) (unfinished, err error) {
 	start, told, deadline := time.Now(), time.Now(), s.p.Deadline
-	end := ending{losses: s.losses, rollCall: func() error { return s.rollCall(ctx) }}
+	end := ending{losses: s.losses, rollCall: func() (err error) {
+		s.healed, err = s.readMeters()
+		return errors.Join(err, s.rollCall(ctx))
+	}}
 	waitingFor := errors.New("the last hosts to leave")
 	err = s.watch(ctx, func() bool {
 		if allLeft.Load() {

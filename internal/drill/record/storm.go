@@ -15,10 +15,12 @@ type Storm struct {
 	Link     unit.Rate     `json:",omitempty"` // of a host and of a restore, if they were capped
 	Calm     Time          `json:",omitempty"`
 	End      Time          `json:",omitempty"` // if the drill itself took the hosts away
+	Healed   Time          `json:",omitempty"` // when it read the meters after the last heal, before the roll call that ends a storm
 
-	SlotScale float64       `json:",omitempty"` // how many times longer a slot is than a kth of its file; zero for one
-	Forecast  time.Duration `json:",omitempty"` // the keepers', as the calm ended, for a loss of 5% at once
-	Full      bool          `json:",omitempty"` // they were refusing stores by then
+	SlotScale  float64       `json:",omitempty"` // how many times longer a slot is than a kth of its file; zero for one
+	RepairCost float64       `json:",omitempty"` // bytes of shares for each byte of a slot; zero for one
+	Forecast   time.Duration `json:",omitempty"` // the keepers', as the calm ended, for a loss of 5% at once
+	Full       bool          `json:",omitempty"` // they were refusing stores by then
 }
 
 // Meter names something that the drill counts.

@@ -49,8 +49,9 @@ func JudgeStorm(r *record.Record) (*Storm, error) {
 	s := &Storm{record: r, liars: map[string]bool{}}
 	for _, part := range r.Storms {
 		s.Title, s.Deadline, s.Link = cmp.Or(part.Title, s.Title), cmp.Or(part.Deadline, s.Deadline), cmp.Or(part.Link, s.Link)
-		s.Calm, s.End = cmp.Or(part.Calm, s.Calm), cmp.Or(part.End, s.End)
-		s.SlotScale, s.Forecast, s.Full = cmp.Or(part.SlotScale, s.SlotScale), cmp.Or(part.Forecast, s.Forecast), part.Full || s.Full
+		s.Calm, s.End, s.Healed = cmp.Or(part.Calm, s.Calm), cmp.Or(part.End, s.End), cmp.Or(part.Healed, s.Healed)
+		s.SlotScale, s.RepairCost = cmp.Or(part.SlotScale, s.SlotScale), cmp.Or(part.RepairCost, s.RepairCost)
+		s.Forecast, s.Full = cmp.Or(part.Forecast, s.Forecast), part.Full || s.Full
 	}
 	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	slices.SortStableFunc(r.Seats, func(a, b record.Seats) int { return cmp.Compare(a.To, b.To) })
@@ -184,9 +185,14 @@ func (s *Storm) rises(meter record.Meter, during record.Span) (rises []int64) {
 	return rises
 }
 
-// rise returns by how much all the meters of one kind rose during the storm.
+// repairing is the storm without its last roll call, during which the links carry a liar's shelves, or nothing.
+func (s *Storm) repairing() record.Span {
+	return record.Span{From: s.During.From, To: cmp.Or(s.Healed, s.During.To)}
+}
+
+// rise returns by how much all the meters of one kind rose until the last heal.
 func (s *Storm) rise(meter record.Meter) (total int64) {
-	for _, each := range s.rises(meter, s.During) {
+	for _, each := range s.rises(meter, s.repairing()) {
 		total += each
 	}
 	return total

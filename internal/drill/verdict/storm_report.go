@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
-// Print writes one figure a line, with the heal time last. It leaves out those for
+// Print writes one figure a line, and last the heal time and whether it counts. It leaves out those for
 // which the record has nothing.
 func (s *Storm) Print(w io.Writer) {
 	line := func(name, format string, args ...any) {
@@ -21,9 +21,6 @@ func (s *Storm) Print(w io.Writer) {
 	}
 	status := s.lastReport()
 	line("swarm", "%s", cmp.Or(s.Title, fmt.Sprintf("%d hosts, %d files in %d groups, deadline %v", s.Hosts, status.Files, status.Groups, s.Deadline)))
-	if lost := s.rises(record.Overruns, record.Span{From: s.Calm, To: s.During.To}); len(lost) > 0 && lost[0] > 0 {
-		line("warning", "this machine was too busy, and lost %d packets that the links would have carried", lost[0])
-	}
 	if perHost := s.Held / int64(max(s.Hosts, 1)); s.Link > 0 {
 		line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(s.Link.In(s.Deadline))), s.onDisk(perHost)/1e6)
 	}
@@ -35,6 +32,11 @@ func (s *Storm) Print(w io.Writer) {
 	s.printHarm(line)
 	s.printCosts(line)
 	s.printHealing(line)
+	if broken := s.Broken(); len(broken) > 0 {
+		line("counts", "no: %s", strings.Join(broken, "; "))
+	} else {
+		line("counts", "yes")
+	}
 }
 
 // line writes one figure.
@@ -74,13 +76,13 @@ func (s *Storm) printHarm(line line) {
 }
 
 func (s *Storm) printCosts(line line) {
-	seconds := s.During.Length().Seconds()
-	if cpu := s.rises(record.CPU, s.During); len(cpu) > 0 {
+	seconds := s.repairing().Length().Seconds()
+	if cpu := s.rises(record.CPU, s.repairing()); len(cpu) > 0 {
 		line("peak host memory", "%.1f MiB anonymous", ratio(s.peak(record.HostMemory), int64(unit.MiB)))
 		line("peak keeper memory", "%.1f MiB anonymous", ratio(s.peak(record.KeeperMemory), int64(unit.MiB)))
 		line("CPU", "%.0f CPU-s in %.0f s", time.Duration(cpu[0]).Seconds(), seconds)
 	}
-	if wire := s.rises(record.Wire, s.During); len(wire) > 0 {
+	if wire := s.rises(record.Wire, s.repairing()); len(wire) > 0 {
 		line("repair traffic", "%.2f of all hosts' upload", float64(wire[0])/(float64(s.Hosts)*float64(s.Link)/8*seconds))
 		line("wire bytes per lost byte", "%.2f", ratio(wire[0], s.onDisk(s.HealedBytes)))
 	}
@@ -103,9 +105,10 @@ func (s *Storm) printUploads(line line) {
 	if all == 0 || shares <= 0 {
 		return
 	}
-	links := int64(s.Hosts-s.Left) * int64(s.Link.In(s.During.Length()))
-	line("uploads", "%.2f to hosts, %.2f to keepers, %.2f to operators, %.2f unused",
-		ratio(wire, links), ratio(keepers, links), ratio(all-wire-keepers, links), ratio(links-all, links))
+	needed := int64(float64(s.onDisk(s.HealedBytes)) * cmp.Or(s.RepairCost, 1))
+	links := int64(s.Hosts-s.Left) * int64(s.Link.In(s.repairing().Length()))
+	line("uploads", "%.2f in shares that were needed, %.2f more to hosts, %.2f to keepers, %.2f to operators, %.2f unused",
+		ratio(needed, links), ratio(wire-needed, links), ratio(keepers, links), ratio(all-wire-keepers, links), ratio(links-all, links))
 	line("helpers", "sent %.2f bytes per lost byte, and read %.2f for each", ratio(shares, s.onDisk(s.HealedBytes)), ratio(s.rise(record.HelpersRead), shares))
 }
 

@@ -44,6 +44,12 @@ func TestJudgingAStorm(t *testing.T) {
 			r.Readings = append(r.Readings, record.Reading{At: at(t), Meter: meter, Of: of, Value: value})
 		}
 	}
+	serve := func(r *record.Record, secondsInStorm float64) {
+		heal(r)
+		for range minFetches {
+			r.Fetches = append(r.Fetches, record.Fetch{Span: span(11, 12)}, record.Fetch{Span: span(30, 30+secondsInStorm)})
+		}
+	}
 	for _, c := range []struct {
 		name, timeline string
 		tell           func(*record.Record)
@@ -109,9 +115,22 @@ func TestJudgingAStorm(t *testing.T) {
 				read(r, meter, "", map[float64]int64{20: 1e6, 70: 1e6 + bytes})
 			}
 		}, []string{
-			"per lost byte: 2.50", "0.50 to hosts, 0.15 to keepers, 0.25 to operators, 0.10 unused",
+			"per lost byte: 2.50", "0.20 in shares that were needed, 0.30 more to hosts, 0.15 to keepers, 0.25 to operators, 0.10 unused",
 			"sent 1.50 bytes per lost byte, and read 4.00", "at once: 0.45 of the deadline", "33.3% of the bytes",
 		}, ""},
+		{"the meters stop at the last heal", lossOfA, func(r *record.Record) {
+			endAt70(r, "d")
+			r.Storms[0].Healed = at(61)
+			read(r, record.Wire, "", map[float64]int64{20: 0, 61: 2e6, 70: 5e6})
+		}, []string{"per lost byte: 2.00"}, ""},
+		{"a storm counts if fetches took twice as long", lossOfA, func(r *record.Record) { serve(r, 2) }, []string{"counts: yes"}, ""},
+		{"but no longer, and not with other harm", lossOfA, func(r *record.Record) {
+			serve(r, 2.1)
+			r.Stores = []record.Store{{Span: span(22, 23), Outcome: failed(record.Busy)}}
+			r.Seats = append(r.Seats, group(61, "d e c"))
+			read(r, record.Restored, "slow", map[float64]int64{20: 0, 60: 19000})
+		}, []string{"counts: no: fetch p99 was over 2 times calm; a restore kept under 0.5 of its link; under 0.25 of the stores were acknowledged; honest hosts were robbed"}, ""},
+		{"a storm with few fetches does not count", lossOfA, heal, []string{"counts: no: a p99 of under 200"}, ""},
 		{"only hosts that stay must be proved, and a keeper that forgets shortens no wait", lossOfA, func(r *record.Record) {
 			heal(r)
 			for t, proved := range map[float64]float64{11: 0, 70: 60, 130: -50, 140: 135} {
