@@ -141,7 +141,7 @@ func WithHosts(addrs ...string) Option {
 func WithKeepersOnly() Option { return func(o *options) { o.keepersOnly = true } }
 
 // WithRate limits the bytes a second that all stores together send (slots, so
-// three times the files' size by default), and that all fetches together
+// 3.84 times the files' size by default), and that all fetches together
 // deliver. Zero is no limit.
 func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = bytesPerSecond } }
 

@@ -13,7 +13,7 @@ import (
 // The first loss leaves every helper, the second needs some to stand in, and the third leaves too few.
 func TestAfterAChangeToTheLaneCodeAFileOfTwoTilesIsStoredRebuiltAndFetched(t *testing.T) {
 	t.Parallel()
-	d, files := startDev(t, swarm.Options{Hosts: n + 16, Deadline: deadline}), someFiles(6, 33<<20+1, 300<<10, 1, 0)
+	d, files := startDev(t, swarm.Options{Hosts: n + 16, Deadline: deadline, Code: "msr"}), someFiles(6, 33<<20+1, 300<<10, 1, 0)
 	earlier := someFiles(7, 1<<20)
 	d.put(earlier...)
 	if got := want(t, done, "code", "--dir", filepath.Dir(d.config), "lanes"); !strings.Contains(got.stdout.String(), "stored as lanes 8-of-24 d=16") {

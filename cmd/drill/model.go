@@ -14,7 +14,7 @@ import (
 )
 
 func newModel(c *common) *cobra.Command {
-	p, kind := model.Target(), "msr"
+	p, kind := model.Target(), "lanes"
 	var likeStorm, likeTrueWeight bool
 	cmd := &cobra.Command{
 		Use:     "model",

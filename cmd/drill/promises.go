@@ -76,7 +76,7 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	f.IntVar(&o.Swarm.Hosts, "hosts", o.Swarm.Hosts, "number of hosts")
 	f.IntVar(&o.Swarm.Keepers, "keepers", 0, "number of keepers (default: one for every fourth seed, else three)")
 	f.DurationVar(&o.Swarm.Deadline, "deadline", o.Swarm.Deadline, "the swarm's repair deadline")
-	f.StringVar(&o.Swarm.Code, "code", "", "rs, msr or lanes (default: the product's)")
+	f.StringVar(&o.Swarm.Code, "code", "", "rs, msr or lanes (default: the product's, to which an odd seed changes from msr)")
 	f.IntVar(&o.Swarm.K, "k", o.Swarm.K, "slots that give a file back")
 	f.IntVar(&o.Swarm.N, "n", o.Swarm.N, "slots of a file")
 	addLoadFlags(cmd, &o)

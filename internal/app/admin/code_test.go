@@ -18,13 +18,13 @@ func TestANetworksFilesNameItsHelpers(t *testing.T) {
 
 func TestANetworkKeepsHelpersThatAreNotTheDefault(t *testing.T) {
 	dir, settings := t.TempDir(), config.DefaultSettings
-	settings.Helpers = 15
+	settings.Helpers = 18
 	must(Init(dir, settings, []string{"a"}, 0))
 	n := must(Open(dir))
 	wantHelpers := func(when string, keeper int) {
 		t.Helper()
-		if got := must(must(config.LoadKeeper(n.KeeperDir(keeper))).Settings.Network()).Code.D; got != 15 {
-			t.Errorf("%s: %d helpers, want 15", when, got)
+		if got := must(must(config.LoadKeeper(n.KeeperDir(keeper))).Settings.Network()).Code.D; got != 18 {
+			t.Errorf("%s: %d helpers, want 18", when, got)
 		}
 	}
 	wantHelpers("a keeper added to it", must(n.AddKeeper("b")))

@@ -121,7 +121,7 @@ key can go on writing to them too, until it is revoked.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	var quota unit.Size
-	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as 4KiB times k (default no limit)")
+	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as up to 4KiB times k (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
 	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name or config file, or the OWNER in LABEL~OWNER")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {

@@ -44,7 +44,7 @@ type Params struct {
 
 // Target is a month in the life of the network that Holdfast was designed for.
 func Target() Params {
-	code, _ := erasure.UsualCode(erasure.Regenerating, 8, 24)
+	code, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	return Params{
 		Days: 30, Deadline: time.Duration(settings.DefaultDeadline), Code: code,
 		Hosts: 40_000, Regions: 20, Groups: 1_000_000, Keepers: 4,

@@ -31,6 +31,9 @@ import (
 // the drill itself failed; whether the swarm did is for the verdict to say.
 func Run(ctx context.Context, o Options) (err error) {
 	o.Swarm.Keepers = cmp.Or(o.Swarm.Keepers, keepersFor(o.Seed, o.Faults))
+	if o.Swarm.Code == "" && o.Seed%2 == 1 {
+		o.mixCodes()
+	}
 	p := &processes{network: o.Network, ownMounts: o.OwnMounts}
 	if err := p.start(ctx, o.Swarm); err != nil {
 		return err

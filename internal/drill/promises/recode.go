@@ -5,10 +5,19 @@ import (
 	"errors"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
 // filesUnderEarlierCode are stored before a run changes its network's code.
 const filesUnderEarlierCode = 8
+
+// mixCodes has a run begin under the code of the first release, and change to the lane code, if both allow its k and n.
+func (o *Options) mixCodes() {
+	_, errFirst := erasure.UsualCode(erasure.Regenerating, o.Swarm.K, o.Swarm.N)
+	if next, err := erasure.UsualCode(erasure.Lanes, o.Swarm.K, o.Swarm.N); err == nil && errFirst == nil {
+		o.Swarm.Code, o.NextCode = erasure.Regenerating.String(), next
+	}
+}
 
 // changeCode stores some files, and then has the admin change to the run's next code. So the faults meet groups of
 // both. Those files are not stored again, since the record names each store by its root under the newest code.

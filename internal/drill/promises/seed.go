@@ -146,7 +146,7 @@ func (s Simulation) forAWeek() Simulation {
 	return s
 }
 
-// drawCode gives a tenth of the seeds the default code. The others are narrower, and so quicker.
+// drawCode gives a tenth of the seeds the default k and n. The others are narrower, and so quicker.
 func drawCode(rng *rand.Rand) erasure.Code {
 	kind, shape := pick(rng, []erasure.Kind{erasure.ReedSolomon, erasure.Regenerating}), pick(rng, [][2]int{{2, 6}, {3, 8}, {3, 9}, {4, 10}})
 	if rng.IntN(10) == 0 {

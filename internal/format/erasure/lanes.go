@@ -37,9 +37,9 @@ func usualLanes(k, n int) int {
 func (c Code) validateLanes() error {
 	switch {
 	case c.D < c.K || c.D >= c.N || c.N%(c.N-c.D) != 0:
-		return fmt.Errorf("code %v: needs k <= d < n, where n-d divides n, as in 8 of 24 with 16 helpers", c)
+		return fmt.Errorf("code %v: needs k <= d < n, where n-d divides n, as in 8 of 24 with 16 helpers; msr allows other shapes", c)
 	case c.D > maxLanes || c.N > maxLanesN:
-		return fmt.Errorf("code %v: needs d <= %d and n <= %d; choose a lower n", c, maxLanes, maxLanesN)
+		return fmt.Errorf("code %v: needs d <= %d and n <= %d; choose a lower n, or msr", c, maxLanes, maxLanesN)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 // Cost returns what a file counts against a quota: all that its n slots take on
 // the hosts, divided by the code's [erasure.Code.DiskCost]. For a large file that is
-// about its size. A small one counts with its padding, 32 KiB at least at 8 of 24.
+// about its size. A small one counts with its padding, 25 KiB at least under the default code.
 func Cost(e slot.Entry) int64 {
 	return e.Layout().Span() * int64(e.Code.DataSymbols()) / int64(e.Code.Symbols())
 }
