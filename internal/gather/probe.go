@@ -60,10 +60,10 @@ func (t *prober) finding(ctx context.Context) api.Finding {
 		return api.Wrong
 	case ctx.Err() != nil, t.silent && !t.answers(ctx):
 		return api.Unreachable
-	case t.sharesLate && !t.withheld:
-		return api.SharesLate
 	case t.silent || t.withheld:
 		return api.Withheld
+	case t.sharesLate:
+		return api.SharesLate
 	}
 	return api.Served
 }
@@ -96,7 +96,7 @@ type prober struct {
 
 	wrong, withheld bool
 	silent          bool // a read failed, and it may be our own doing or the network's
-	sharesLate      bool // that read was the rebuilder's
+	sharesLate      bool // the rebuilder's read failed
 	failed          bool // a read ended in any error but that of a missing shelf
 }
 
@@ -109,7 +109,7 @@ func (t *prober) readAll(ctx context.Context) {
 	unproved := [][]*row{t.ask(ctx, asReader, batch)}
 	if !t.silent && (t.Permit != nil || !t.code.SharesAreSymbols()) {
 		unproved = append(unproved, t.ask(rpc.WithClass(ctx, rpc.Repair), asRebuilder, t.batchAround(asRebuilder)))
-		t.sharesLate = t.silent
+		t.sharesLate, t.silent = t.silent, false // A storm excuses late shares, so they must not hide what the proofs would show.
 	}
 
 	for _, proof := range t.askProofs(ctx, batch) {

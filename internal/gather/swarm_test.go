@@ -60,6 +60,8 @@ type host struct {
 	silent bool  // drops packets
 	// lag is added to the round trip of each of its replies.
 	lag time.Duration
+	// sharesLag is added to that of a reply of shares, as by a queue of rebuilders.
+	sharesLag time.Duration
 	// lie may change a piece, or return nil to withhold it.
 	lie func(req api.ReadRequest, offset, stripe int64, piece []byte) []byte
 	// unsigned has a liar keep the signature of the true shares.
@@ -273,6 +275,8 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 	s.mu.Unlock()
 	if err := s.reach(ctx, h); err != nil {
 		return nil, err
+	} else if req.Form == api.Shares && h.sharesLag > 0 && sleep(ctx, h.sharesLag) != nil {
+		return nil, ctx.Err()
 	}
 	if h.shelf == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "no such shelf")

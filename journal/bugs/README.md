@@ -348,9 +348,9 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning | **limit** |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper or after a lost catalog, hostile hosts can show versions that a revoked operator's key has signed | **limit** |
-| [B905](b905-late-shares-in-a-storm.md) | a host can lose a shelf because a storm's rebuilders fill its queue | **open** |
+| [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
-| [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refuses an out-of-date rebuild order is backed off as if it had failed | **open** |
+| [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
 | [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |
 | [B940](b940-guests-on-both-sides-of-a-partition.md) | guests that answered both sides of a partition had an acknowledged file denied | fixed |
 | [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |

@@ -1,20 +1,17 @@
-# B925: a host that refuses an out-of-date rebuild order is backed off as if it had failed
+# B925: a host that refused an out-of-date rebuild order was backed off as if it had failed
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
-A resumed rebuild order can be refused with "the shelf has a later label". A test on fake time, with a mock host that gives that answer, shows that the host is then blamed.
-How often that happens on real processes has not been measured.
+A resumed rebuild order can be refused with "the shelf has a later label". A test on fake time, with a mock host that gives that answer, showed that the host was then blamed.
 
 ## Cause
 When a group changes keepers, an order that was signed from an older record can reach a host after a newer one. The host rightly refuses it. `orderFailed` in `repair/move.go`
-takes that for the host's failure, though a keeper's own trouble must count against nobody (P33).
+took that for the host's failure, though a keeper's own trouble must count against nobody (P33).
 
-## What a fix needs
-The refusal is only the host's word, so to excuse it always would let a liar have its move resumed for ever. The host could send the later label with its refusal, for the keeper to check.
+## Fix
+The refusal is only the host's word, so the keeper asks for its signed orders. It blames nobody if one is for that shelf, and names a version of the group's record that is later than
+the refused order's and that the catalog has reached (`wasOvertaken`). The next order is at least as late, so a liar cannot use the same label twice.
 
 ## Tests
-`TestAHostIsNotBlamedForRefusingAnOrderThatWasOvertaken` in `repair` is the expected failure.
-
-## Known issue
-If a group changes keepers during a repair, an honest host may be passed over for rebuilds for a while, and its shelf may be rebuilt again elsewhere. It loses no seat, and is not banned.
+`TestAHostIsNotBlamedForRefusingAnOrderThatWasOvertaken` and `TestAHostThatOnlyClaimsALaterOrderIsBlamed`, in `repair`.

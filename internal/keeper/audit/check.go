@@ -288,8 +288,10 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 			}
 			found.excusable = true // It may be hiding from readers, or have only just gone down.
 		case api.SharesLate:
-			if s.loadedByRepair(host.Num) {
-				return end(judge.Void) // A link keeps a part for readers, but all rebuilders share one queue.
+			// A link keeps a part for readers, but all rebuilders share one queue, which a storm can fill at any host.
+			// The complaint stays open, and rebuilds do without this host's shares meanwhile.
+			if s.load.InStorm() || s.loadedByRepair(host.Num) {
+				return end(judge.Void)
 			}
 		}
 		if time.Since(began) >= req.Within {

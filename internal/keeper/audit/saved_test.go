@@ -2,8 +2,9 @@ package audit
 
 import (
 	"context"
-	"encoding/binary"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -29,12 +33,19 @@ import (
 type slowHost struct{ rig }
 
 func newSlowHost(t *testing.T, serve func(rig)) slowHost {
-	k := newRig(t)
+	return complainedOfInAStorm(t, api.Slow, serve)
+}
+
+// oneSlot is what such a host holds.
+var oneSlot = shelftest.New(nil, identity.ID{}, 1000).Slots[0]
+
+func complainedOfInAStorm(t *testing.T, as api.Standing, serve func(rig)) slowHost {
+	k, list := newRig(t), group.List{oneSlot.Place}
 	k.Deadline = settings.Deadline(30 * time.Second)
-	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+	k.CreateGroup(group.NewID(), shelftest.Index, list.Contents(), list)
 	serve(k)
 	k.View().Session, _ = k.Catalog.Session()
-	k.SetStanding(k.Host, api.Slow)
+	k.SetStanding(k.Host, as)
 	k.Load.NoteStorm()
 	_, err := k.complain(t.Context(), rpc.Caller{}, api.Complaint{Host: k.Host.Peer.ID, Group: k.Rec.ID})
 	check(t, err)
@@ -68,7 +79,7 @@ func (k slowHost) expect(t *testing.T, when string, want standing) {
 	var report api.SwarmReport
 	k.ReportComplaints(k.View(), &report)
 	warned := slices.ContainsFunc(report.Warnings, func(w string) bool { return strings.Contains(w, "without a verdict") })
-	if got := (standing{len(h.Complaints), seats.FaultOf(rec, 0).Kind == group.Lost, warned}); got != want {
+	if got := (standing{len(h.Complaints), seats.FaultOf(rec, shelftest.Index).Kind == group.Lost, warned}); got != want {
 		t.Errorf("%s: got %+v, want %+v", when, got, want)
 	}
 }
@@ -84,30 +95,37 @@ func TestAStormExcusesAHostThatFailsItsReadersOnlyOnce(t *testing.T) {
 }
 
 // queueRebuilders has the host serve readers at once, and never get to a rebuilder.
-func queueRebuilders(k rig) {
+func queueRebuilders(t *testing.T, k rig) {
+	disk, err := os.Create(filepath.Join(t.TempDir(), "shelf"))
+	check(t, err)
+	t.Cleanup(func() { disk.Close() })
+	check(t, slot.Write(disk, 0, oneSlot.Head, shelftest.Index, oneSlot.Reader()))
 	api.Echo.Handle(k.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
-	api.ReadShelf.Handle(k.Server, func(ctx context.Context, from rpc.Caller, _ api.ReadRequest, w io.Writer) error {
+	api.ReadShelf.Handle(k.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 		if from.Class == rpc.Repair {
 			<-ctx.Done()
 			return ctx.Err()
 		}
-		_, _, _, size := keepertest.OneFile[0].Entry.Layout().Stripe(0)
-		reply := binary.BigEndian.AppendUint32(make([]byte, len(api.Load{})), uint32(size))
-		_, err := w.Write(append(reply, make([]byte, size)...))
-		return err
+		reply := gather.Reply{Slot: func(at int64) (*slot.Stored, error) { return slot.Open(disk, at) }}
+		return reply.Send(w, req)
 	})
 }
 
-func TestASlowHostThatServesItsReadersKeepsItsSeatThroughAStormAndStatusWarns(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		k := newSlowHost(t, queueRebuilders)
-		k.pass(2.4, true)
-		k.expect(t, "in the time that a check may take", standing{complaints: 1})
-		k.pass(6, true)
-		k.expect(t, "after several void checks", standing{complaints: 1, warned: true})
-		k.pass(5, false)
-		k.expect(t, "after the storm and a verdict", standing{lost: true})
-	})
+// B905: only a slow host was excused.
+func TestAHostThatServesItsReadersKeepsItsSeatThroughAStormAndStatusWarns(t *testing.T) {
+	for _, as := range []api.Standing{api.Slow, api.Good} {
+		t.Run(string(as), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				k := complainedOfInAStorm(t, as, func(k rig) { queueRebuilders(t, k) })
+				k.pass(2.4, true)
+				k.expect(t, "in the time that a check may take", standing{complaints: 1})
+				k.pass(6, true)
+				k.expect(t, "after several void checks", standing{complaints: 1, warned: true})
+				k.pass(5, false)
+				k.expect(t, "after the storm and a verdict", standing{lost: true})
+			})
+		})
+	}
 }
 
 // countRoutineProbes returns how many probes a keeper that has run for uptime sends to its host in a further time.

@@ -226,6 +226,8 @@ func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
 	switch {
 	case (rpc.CodeOf(err) == rpc.Busy || occupied) && !mv.Resumed:
 		return err
+	case rpc.CodeOf(err) == rpc.Conflict && s.wasOvertaken(ctx, mv):
+		return errCancelled // The host works under the later order, which the planner will resume.
 	case mv.inPlace() && !refused && !s.hostStalled(ctx, mv.to, err):
 		return errCancelled // This keeper's network may be at fault, and blame would cost the holder its seat.
 	}

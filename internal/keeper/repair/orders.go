@@ -54,3 +54,13 @@ func (s *Service) checkOrders(ctx context.Context, h catalog.Host) (orders []pla
 	}
 	return orders, err
 }
+
+// wasOvertaken reports whether a move's host shows a later order for its shelf than the move's own. That order must name
+// a version that the group's record has reached, so the next order is as late, and no host has the same excuse twice.
+func (s *Service) wasOvertaken(ctx context.Context, mv *move) bool {
+	orders, _ := s.checkOrders(ctx, mv.to)
+	rec, known := s.Catalog.Group(mv.Shelf.Group)
+	return known && slices.ContainsFunc(orders, func(o planner.Order) bool {
+		return o.Shelf == mv.Shelf && mv.labelOrder < o.Version && o.Version <= rec.Version
+	})
+}
