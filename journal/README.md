@@ -141,6 +141,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |
 | [Costs that show only at the target's counts](costs-at-the-target.md) | Six faults that small swarms hid. |
+| [The target's counts on many machines](the-target-on-many-machines.md) | What 40,000 real hosts, a million groups and 32 keepers showed that one machine could not. |
 
 ## Testing, and the shape of the code
 | entry | in short |

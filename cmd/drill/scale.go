@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +19,8 @@ func newScale(c *common) *cobra.Command {
 holdfast of the drill's own version. docs/performance.md has the results.`,
 	}
 	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
-	cmd.AddCommand(newScaleJoins(c), newScaleGrowth(c), newScalePack())
+	cmd.AddCommand(newScaleJoins(c), newScaleSwarm(c), newScaleGrowth(c))
+	cmd.AddCommand(newScalePack(c), newScaleFollow(c), newScaleSeats(c))
 	return cmd
 }
 
@@ -99,45 +99,5 @@ func newScaleHost(c *common) *cobra.Command {
 	f.IntVar(&p.Slots, "slots", 36_000, "that it holds")
 	f.Var(&p.Size, "size", "of each file")
 	f.DurationVar(&p.For, "for", 3*time.Minute, "how long to watch it")
-	return cmd
-}
-
-func newScaleJoins(c *common) *cobra.Command {
-	p := &scale.Joins{}
-	cmd := benchmarkCommand(c, "joins", "Start 40,000 hosts at once, packed into a few processes (15 GB of memory)", p)
-	cmd.Flags().IntVar(&p.Hosts, "hosts", 40_000, "number of hosts")
-	addPackFlags(cmd, &p.Keepers, &p.PackArgv)
-	return cmd
-}
-
-func newScaleGrowth(c *common) *cobra.Command {
-	p := &scale.Growth{}
-	cmd := benchmarkCommand(c, "growth", "Run joins and catalog at a quarter of the size and at the whole, and compare them", p)
-	addSizeFlags(cmd, &p.Size)
-	addPackFlags(cmd, &p.Keepers, &p.PackArgv)
-	return cmd
-}
-
-// addPackFlags is for the benchmarks that start this program again, as packs of hosts.
-func addPackFlags(cmd *cobra.Command, keepers *int, packArgv *[]string) {
-	cmd.Flags().IntVar(keepers, "keepers", 8, "number of keepers that the hosts join; each needs two open files for each of its hosts")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		drill, err := os.Executable()
-		*packArgv = []string{drill, "scale", "pack"}
-		return err
-	}
-}
-
-func newScalePack() *cobra.Command {
-	var p scale.Pack
-	cmd := &cobra.Command{
-		Use: "pack", Short: "Run many hosts in this process", Hidden: true, Args: cobra.NoArgs, Annotations: withoutHoldfast,
-		RunE: func(cmd *cobra.Command, _ []string) error { return p.Run(cmd.Context()) },
-	}
-	f := cmd.Flags()
-	f.StringVar(&p.Invitation, "join", "", "the invitation's file")
-	f.Uint8Var(&p.Subnet, "subnet", 100, "second byte of the hosts' loopback addresses")
-	f.IntVar(&p.First, "first", 0, "number of the first host")
-	f.IntVar(&p.Count, "count", 1, "number of hosts")
 	return cmd
 }

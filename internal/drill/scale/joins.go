@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,85 +10,127 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Joins starts all of a swarm's hosts at once, and times them until the keepers call them all good. The hosts
-// are real, and each has an address of its own. But many share a process, and their disks are in memory.
+// are real, and each has an address of its own. But many share a process: see [Pack].
 type Joins struct {
 	Hosts, Keepers int
 	// PackArgv is the command that runs [Pack.Run], without the flags that name a pack.
 	PackArgv []string
 }
 
-// hostsPerPack need about a core for three seconds to join, and 4,000 open files.
-const hostsPerPack = 750
+// emptyHostsPerPack need about a core for three seconds to join, and 4,000 open files.
+const emptyHostsPerPack = 750
 
 // Run returns the time for the joins, and what the swarm then costs a keeper.
 func (p Joins) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
-	if p.Hosts < 1 || p.Hosts > maxPackedHosts || p.Keepers < 3 || p.Keepers > firstHost {
-		return nil, fmt.Errorf("there must be 1 to %d hosts, and 3 to %d keepers", maxPackedHosts, firstHost)
-	}
-	r, err := newRig(b, config.DefaultSettings, p.Keepers, 3)
+	r, err := p.newRig(b, config.DefaultSettings, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = r.close(err) }()
-	if err := start(r.keepers...); err != nil {
-		return nil, err
-	} else if _, err := r.awaitStatus(ctx, "the keepers", func(s api.SwarmReport) bool { return s.Keepers == p.Keepers }); err != nil {
+	if err := r.start(ctx, emptyHostsPerPack, p.PackArgv); err != nil {
 		return nil, err
 	}
-
-	r.Log.Printf("starting %d hosts", p.Hosts)
 	began, peak := time.Now(), watchMemory(ctx, r.keepers[0])
-	if err := p.startPacks(r); err != nil {
-		return nil, err
-	} else if err := p.awaitGood(ctx, r); err != nil {
+	if _, err := r.await(ctx, "the hosts", func(c census) bool { return c.good == p.Hosts }); err != nil {
 		return nil, err
 	}
-	each := time.Duration(p.Keepers)
-	figures = []Figure{seconds("all hosts are good after", time.Since(began)), seconds("a keeper's CPU until then", cpuOf(r.keepers...)/each)}
-
-	const rest = 15 * time.Second
-	cpu := cpuOf(r.keepers...)
-	if err := load.Sleep(ctx, rest); err != nil {
-		return figures, err
-	}
-	atRest := Figure{"a keeper's CPU at rest", 100 * float64((cpuOf(r.keepers...)-cpu)/each) / float64(rest), "% of a core"}
-	return append(figures, atRest, mebibytes("a keeper's most memory", peak())), nil
+	figures = []Figure{seconds("all hosts are good after", time.Since(began)), seconds("a keeper's CPU until then", r.keeperCPU())}
+	atRest, err := r.atRest(ctx)
+	return append(figures, atRest, mebibytes("a keeper's most memory", peak())), err
 }
 
-func (p Joins) startPacks(r *rig) error {
-	for first := 0; first < p.Hosts; first += hostsPerPack {
-		pack := &swarm.Node{Role: swarm.Host, Dir: filepath.Join(r.dir, fmt.Sprint("pack-", first)), Argv: slices.Concat(p.PackArgv, []string{
-			"--join", filepath.Join(r.dir, "network", "guest-invitation.txt"),
-			"--subnet", fmt.Sprint(r.block[0] - 100), "--first", fmt.Sprint(first), "--count", fmt.Sprint(min(hostsPerPack, p.Hosts-first)),
+// packedRig is a closed network with packed hosts.
+type packedRig struct {
+	*rig
+	*Observer
+	stopped []*swarm.Node // on purpose
+}
+
+func (p Joins) newRig(b Bench, s config.Settings, shelves int) (*packedRig, error) {
+	if p.Keepers < 3 || p.Keepers > firstHost {
+		return nil, fmt.Errorf("there must be 3 to %d keepers", firstHost)
+	}
+	r, err := newRigBy(admin.Init, b, s, p.Keepers, 3)
+	if err != nil {
+		return nil, err
+	}
+	o, err := Observe(r.networkDir(), Layout{Hosts: p.Hosts, Shelves: shelves, Seed: b.Seed, Subnet: r.block[0] - 100})
+	if err != nil {
+		return nil, r.close(err)
+	}
+	return &packedRig{rig: r, Observer: o}, nil
+}
+
+func (r *packedRig) close(failure error) error {
+	r.Observer.Close()
+	return r.rig.close(failure)
+}
+
+// start returns as the hosts begin to join. If they have shelves, no pack has hosts of two regions.
+func (r *packedRig) start(ctx context.Context, perPack int, argv []string) error {
+	l := r.layout
+	r.Log.Printf("making %d hosts, with %d shelves each", l.Hosts, l.Shelves)
+	for first, count := 0, 0; first < l.Hosts; first += count {
+		if count = min(perPack, l.Hosts-first); l.Shelves > 0 {
+			count = min(count, l.Hosts/regions-first%(l.Hosts/regions))
+		}
+		pack := &swarm.Node{Role: swarm.Host, Region: l.region(first), Dir: filepath.Join(r.dir, fmt.Sprint("pack-", first)), Argv: slices.Concat(argv, []string{
+			"--network", r.networkDir(), "--hosts", fmt.Sprint(l.Hosts), "--shelves", fmt.Sprint(l.Shelves), "--seed", fmt.Sprint(l.Seed),
+			"--subnet", fmt.Sprint(l.Subnet), "--first", fmt.Sprint(first), "--count", fmt.Sprint(count),
 		})}
 		r.hosts = append(r.hosts, pack)
-		if err := os.Mkdir(pack.Dir, 0o700); err != nil {
+		if err := errors.Join(os.Mkdir(pack.Dir, 0o700), start(pack)); err != nil {
 			return err
 		}
 	}
-	return start(r.hosts...)
+	for _, pack := range r.hosts {
+		var said []byte
+		err := await(ctx, "the packs", func() bool {
+			said, _ = os.ReadFile(pack.LogFile())
+			return bytes.Contains(said, []byte(packReady)) || !pack.Running()
+		})
+		if err != nil || !pack.Running() {
+			return errors.Join(err, fmt.Errorf("%v: %s", pack, said))
+		}
+	}
+	if err := start(r.keepers...); err != nil {
+		return err
+	}
+	return awaitKeepers(ctx, r.admin.Invitation())
 }
 
-// awaitGood asks seldom, since a report of 40,000 hosts is itself work.
-func (p Joins) awaitGood(ctx context.Context, r *rig) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(r.settings.Deadline))
+// await returns the first keeper's first census that is done. It waits for two deadlines at most.
+func (r *packedRig) await(ctx context.Context, what string, done func(census) bool) (census, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Duration(r.settings.Deadline))
 	defer cancel()
-	for good := 0; good < p.Hosts; r.Log.Printf("%d hosts are good", good) {
-		if err := load.Sleep(ctx, r.settings.Deadline.Beat()); err != nil {
-			return fmt.Errorf("wait for the hosts: %w", err)
-		} else if slices.ContainsFunc(slices.Concat(r.keepers, r.hosts), func(n *swarm.Node) bool { return !n.Running() }) {
-			return errors.New("a keeper or a pack of hosts has died")
+	c, err := r.follow(ctx, 0, r.Log, func(c census) (bool, error) {
+		for _, n := range slices.Concat(r.keepers, r.hosts) {
+			if !n.Running() && !slices.Contains(r.stopped, n) {
+				return false, fmt.Errorf("%v has died", n)
+			}
 		}
-		report, _ := api.Status.Do(ctx, r.client, r.peer(0), rpc.None{})
-		good = len(slices.DeleteFunc(report.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good }))
+		return done(c), nil
+	})
+	if err != nil {
+		return c, fmt.Errorf("wait for %s: %w", what, err)
 	}
-	return nil
+	return c, nil
+}
+
+// keeperCPU returns the mean of what they have used.
+func (r *packedRig) keeperCPU() time.Duration {
+	return cpuOf(r.keepers...) / time.Duration(len(r.keepers))
+}
+
+func (r *packedRig) atRest(ctx context.Context) (Figure, error) {
+	rest, cpu := 3*r.settings.Deadline.Beat(), r.keeperCPU()
+	err := load.Sleep(ctx, rest)
+	return Figure{"a keeper's CPU at rest", 100 * float64(r.keeperCPU()-cpu) / float64(rest), "% of a core"}, err
 }

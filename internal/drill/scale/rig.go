@@ -44,7 +44,7 @@ type Figure struct {
 	Unit  string
 }
 
-func (f Figure) String() string { return fmt.Sprintf("%-44s %12.2f %s", f.Name, f.Value, f.Unit) }
+func (f Figure) String() string { return fmt.Sprintf("%-56s %12.2f %s", f.Name, f.Value, f.Unit) }
 
 func mebibytes(name string, bytes int64) Figure {
 	return Figure{name, float64(bytes) / (1 << 20), "MiB"}
@@ -65,7 +65,12 @@ type rig struct {
 }
 
 // newRig makes a network whose first few keepers are etcd's members.
-func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error) {
+func newRig(b Bench, s config.Settings, keepers, members int) (*rig, error) {
+	return newRigBy(admin.InitOpen, b, s, keepers, members)
+}
+
+// newRigBy is [newRig] for a network that is made by [admin.Init] or [admin.InitOpen].
+func newRigBy(create func(string, config.Settings, []string, int) (*admin.Network, error), b Bench, s config.Settings, keepers, members int) (_ *rig, err error) {
 	r := &rig{Bench: b, block: [2]byte{200 + rand.N[byte](50), 8 * rand.N[byte](32)}}
 	if r.settings, err = s.Network(); err != nil {
 		return nil, err
@@ -82,7 +87,7 @@ func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error
 	for i := range addrs {
 		addrs[i] = r.addr(i).String()
 	}
-	if r.admin, err = admin.InitOpen(filepath.Join(r.dir, "network"), s, addrs, members); err != nil {
+	if r.admin, err = create(r.networkDir(), s, addrs, members); err != nil {
 		return nil, err
 	}
 	for i := range keepers {
@@ -95,6 +100,8 @@ func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error
 	r.client = rpc.NewClient(r.stranger(), rpc.ClientOptions{})
 	return r, nil
 }
+
+func (r *rig) networkDir() string { return filepath.Join(r.dir, "network") }
 
 // firstHost is the number of the first node that is no keeper.
 const firstHost = 100

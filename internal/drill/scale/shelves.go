@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -18,20 +19,19 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// encodedGroup is a group's worth of files, encoded. Every group gets the same, which
-// saves time and changes nothing in a proof.
+// encodedGroup is a group's worth of files, encoded.
 type encodedGroup struct {
 	list   group.List
 	heads  []slot.Head
 	bodies [][][]byte // by file, then index
 }
 
-// pack keeps only the slots with an index below seats.
-func (r *rig) pack(files int, size int64, seats int) (c encodedGroup, err error) {
+// encodeGroup keeps only the slots with an index below seats.
+func encodeGroup(code erasure.Code, seats int, files ...load.File) (c encodedGroup, err error) {
 	var offset int64
-	for i := range uint64(files) {
+	for _, file := range files {
 		bodies := make([][]byte, seats)
-		head, err := slot.Encode(r.settings.Code, load.NewFile(r.Seed+i, size).Reader(), size, func(blocks [][]byte) error {
+		head, err := slot.Encode(code, file.Reader(), file.Size, func(blocks [][]byte) error {
 			for index := range bodies {
 				bodies[index] = append(bodies[index], blocks[index]...)
 			}
@@ -48,10 +48,15 @@ func (r *rig) pack(files int, size int64, seats int) (c encodedGroup, err error)
 
 // fillHosts makes hosts whose disks hold sealed groups of files of one size. The
 // keepers find them as they would after losing the catalog. With fewer than n
-// hosts, the other seats are vacant.
+// hosts, the other seats are vacant. Every group gets the same files, which
+// saves time and changes nothing in a proof.
 func (r *rig) fillHosts(ctx context.Context, hosts, groups, files int, size int64) error {
 	seats := min(hosts, r.settings.Code.N)
-	c, err := r.pack(files, size, seats)
+	contents := make([]load.File, files)
+	for i := range contents {
+		contents[i] = load.File{Seed: r.Seed + uint64(i), Size: size}
+	}
+	c, err := encodeGroup(r.settings.Code, seats, contents...)
 	if err != nil {
 		return err
 	}
@@ -75,14 +80,17 @@ func (r *rig) fillHosts(ctx context.Context, hosts, groups, files int, size int6
 		if err != nil {
 			return err
 		}
-		return load.Each(ctx, held[i], 4, func(_ context.Context, _ int, id group.ShelfID) error { return r.stock(store, key.ID(), id, c) })
+		return load.Each(ctx, held[i], 4, func(_ context.Context, _ int, id group.ShelfID) error {
+			return c.stock(store, r.keys[0], group.Label{Shelf: id, Host: key.ID(), Assigned: true})
+		})
 	})
 }
 
-func (r *rig) stock(store *shelf.Store, host identity.ID, id group.ShelfID, c encodedGroup) error {
-	mark := group.Mark{Generation: 1, Revision: 1}
-	label := group.Label{Mark: mark, Shelf: id, Code: r.settings.Code, Host: host, Assigned: true}
-	if err := store.Create(identity.Sign(r.keys[0], label)); err != nil {
+// stock writes one sealed shelf of the group. It gives the label its code and its mark, which is of a catalog that no keeper has.
+func (c encodedGroup) stock(store *shelf.Store, keeper *identity.Self, label group.Label) error {
+	id, mark := label.Shelf, group.Mark{Generation: 1, Revision: 1}
+	label.Mark, label.Code = mark, c.list[0].Entry.Code
+	if err := store.Create(identity.Sign(keeper, label)); err != nil {
 		return err
 	}
 	sh, err := store.Get(id)
@@ -98,5 +106,5 @@ func (r *rig) stock(store *shelf.Store, host identity.ID, id group.ShelfID, c en
 			return err
 		}
 	}
-	return sh.Seal(identity.Sign(r.keys[0], group.Seal{Mark: mark, Group: id.Group, Contents: c.list.Contents()}), c.list.Encode())
+	return sh.Seal(identity.Sign(keeper, group.Seal{Mark: mark, Group: id.Group, Contents: c.list.Contents()}), c.list.Encode())
 }
