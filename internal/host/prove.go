@@ -111,7 +111,7 @@ func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64, prove prover) (*s
 	}
 	proof, err := prove(stored, c.Seed, offset)
 	if err == nil && c.Abridged {
-		proof = slot.Abridge(stored.Entry, stored.Index, proof)
+		proof = slot.Abridge(stored.Entry, stored.Index, c.Seed, offset, proof)
 	}
 	return stored, proof, err
 }

@@ -67,7 +67,7 @@ func (s stored) holdNothing(index int) (answered *atomic.Int32) {
 		}
 		proof, err := made.Prove(c.Seed, 0)
 		if c.Abridged {
-			proof = slot.Abridge(made.Entry, index, proof)
+			proof = slot.Abridge(made.Entry, index, c.Seed, 0, proof)
 		}
 		answer := api.Answer{Proofs: slices.Repeat([][]byte{proof}, len(c.Offsets))}
 		if c.List {

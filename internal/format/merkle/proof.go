@@ -72,6 +72,20 @@ func (t Tree) AppendProof(dst []byte, cell int64) ([]byte, error) {
 	return dst, nil
 }
 
+// AppendProofReads appends the ranges that [Tree.AppendProof] reads, if size bytes of data and their
+// outboard lie at the given places of one file.
+func AppendProofReads(reads []Range, size, dataAt, outboardAt, cell int64) []Range {
+	s, leaf := shape(size), cell*CellSize/leafSize
+	offset, length := s.leaf(leaf)
+	reads = append(reads, Range{dataAt + offset, dataAt + offset + int64(length)})
+	for level := range s.levels() {
+		page, _ := above(leaf, level)
+		offset, length := s.page(level, page)
+		reads = append(reads, Range{outboardAt + offset, outboardAt + offset + int64(length)})
+	}
+	return reads
+}
+
 // appendSiblings climbs through a leaf or page of the given length, from the
 // cell or node of width bytes that starts at at.
 func appendSiblings(dst []byte, at, width, length int, hash func(from, to int) [HashSize]byte) []byte {

@@ -207,7 +207,7 @@ func TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough(t *testing.T) {
 		cells := merkle.Cells(l.Body())
 		parts := max(2, min(16, 1+l.Body()>>24))
 		for seed := range byte(200) {
-			drawn := slices.Sorted(challenge{seed: Seed{seed}}.bodyCells(l))
+			drawn := slices.Sorted(slices.Values(challenge{seed: Seed{seed}}.appendBodyCells(nil, l)))
 			for i, cell := range append(drawn[1:], drawn[0]+cells) {
 				if missed := cell - drawn[i] - 1; missed*parts >= cells {
 					t.Fatalf("a file of %d bytes: %d cells in a row are missed, of %d", size, missed, cells)

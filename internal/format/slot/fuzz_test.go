@@ -87,15 +87,15 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
-func FuzzCheckAbridged(f *testing.F) {
+func FuzzAbridgedRoot(f *testing.F) {
 	sample := vectorFile(rs(2, 4), 600_000)
-	good := Abridge(sample.Entry, 1, must(must(Open(sample.shelve(f, 1), shelfStart)).Prove(vectorSeed, 0)))
+	good := Abridge(sample.Entry, 1, vectorSeed, 0, must(must(Open(sample.shelve(f, 1), shelfStart)).Prove(vectorSeed, 0)))
 	f.Add(good)
 	f.Add(good[:len(good)-1])
-	f.Add(AbridgedRoots(good)[1:])
+	f.Add(sample.Roots[1][:])
 	f.Fuzz(func(t *testing.T, proof []byte) {
-		err := CheckAbridged(sample.Entry, 1, vectorSeed, 0, proof)
-		if passed := err == nil && bytes.Equal(AbridgedRoots(proof), AbridgedRoots(good)); passed != bytes.Equal(proof, good) {
+		root, err := AbridgedRoot(sample.Entry, 1, vectorSeed, 0, proof)
+		if passed := err == nil && root == sample.Roots[1]; passed != bytes.Equal(proof, good) {
 			t.Errorf("wrong verdict: %v", err)
 		}
 	})

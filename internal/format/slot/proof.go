@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -32,15 +32,15 @@ const (
 	bodyDraw, treeDraw = 0, 255
 )
 
-// cells returns how many cells of the body a challenge asks for.
-func (l Layout) cells() int {
-	return int(min(max(1+l.Body()/bytesPerCell, minCells), maxCells, merkle.Cells(l.Body())))
+// cellsAsked returns how many cells of a body a challenge asks for.
+func cellsAsked(body int64) int64 {
+	return min(max(1+body/bytesPerCell, minCells), maxCells, merkle.Cells(body))
 }
 
 // ProofSize returns the length of the longest proof for a valid entry.
 func ProofSize(e Entry) int {
 	l := e.Layout()
-	return int(l.roots()) + merkle.HashSize + l.cells()*merkle.MaxProofSize(l.Body()) + merkle.MaxProofSize(l.tree())
+	return int(l.roots()) + merkle.HashSize + int(cellsAsked(l.Body()))*merkle.MaxProofSize(l.Body()) + merkle.MaxProofSize(l.tree())
 }
 
 // challenge is all that the choice of cells depends on. One seed thus serves a
@@ -63,39 +63,35 @@ func (c challenge) draw(draw int, n int64) int64 {
 	return merkle.Draw(c.root, append(message, byte(c.index), byte(draw)), n)
 }
 
-// bodyCells yields the cells of the body that are asked for. They are evenly spaced from one
-// drawn start, going round, so that of m cells one lies in every mth part of the body.
-func (c challenge) bodyCells(l Layout) iter.Seq[int64] {
+// appendBodyCells appends the cells of the body that are asked for.
+func (c challenge) appendBodyCells(cells []int64, l Layout) []int64 {
 	if c.everyLane && l.code.SharesAreSymbols() && l.size > 0 {
-		return c.laneCells(l)
+		return c.appendLaneCells(cells, l)
 	}
-	return func(yield func(int64) bool) {
-		m, all := int64(l.cells()), merkle.Cells(l.Body())
-		if m == 0 {
-			return
-		}
-		start := c.cell(bodyDraw, l.Body())
-		for j := range m {
-			if !yield((start + j*all/m) % all) {
-				return
-			}
-		}
-	}
+	return c.appendSpacedCells(cells, l.Body())
 }
 
-// laneCells yields the cell of a random byte of each lane, unless that is the cell before.
-func (c challenge) laneCells(l Layout) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		last, symbol := int64(-1), int64(l.code.Symbol)
-		for lane := range l.code.Symbols() {
-			at := c.draw(bodyDraw+lane, l.Body()/int64(l.code.Symbols()))
-			cell := (l.laneRange(lane, at/symbol, at/symbol+1).From + at%symbol) / merkle.CellSize
-			if cell != last && !yield(cell) {
-				return
-			}
-			last = cell
-		}
+// appendSpacedCells spaces the cells evenly from one drawn start, going round, so that of m
+// cells one lies in every mth part of the body.
+func (c challenge) appendSpacedCells(cells []int64, body int64) []int64 {
+	if body == 0 {
+		return cells
 	}
+	m, all, start := cellsAsked(body), merkle.Cells(body), c.cell(bodyDraw, body)
+	for j := range m {
+		cells = append(cells, (start+j*all/m)%all)
+	}
+	return cells
+}
+
+// appendLaneCells takes the cell of a random byte of each lane, unless that is the cell before.
+func (c challenge) appendLaneCells(cells []int64, l Layout) []int64 {
+	symbol := int64(l.code.Symbol)
+	for lane := range l.code.Symbols() {
+		at := c.draw(bodyDraw+lane, l.Body()/int64(l.code.Symbols()))
+		cells = append(cells, (l.laneRange(lane, at/symbol, at/symbol+1).From+at%symbol)/merkle.CellSize)
+	}
+	return slices.Compact(cells)
 }
 
 // Prove answers a challenge to the slot at the given offset in its group. It
@@ -122,15 +118,29 @@ func (s *Stored) proveChecked(c challenge) ([]byte, error) {
 	return proof, nil
 }
 
-func (s *Stored) prove(c challenge) (_ []byte, err error) {
-	l, shelf := s.Entry.Layout(), prefetched{s}
+func (s *Stored) prove(c challenge) ([]byte, error) {
+	l := s.Entry.Layout()
+	cells := c.appendBodyCells(nil, l)
+	reads := append(make([]merkle.Range, 0, 16), merkle.Range{From: s.at + rootsAt, To: s.at + l.treeAt()})
+	for _, cell := range cells {
+		reads = merkle.AppendProofReads(reads, l.Body(), s.at+l.bodyAt(), s.at+l.bodyOutboardAt(), cell)
+	}
+	if l.tree() > 0 {
+		reads = merkle.AppendProofReads(reads, l.tree(), s.at+l.treeAt(), s.at+l.treeOutboardAt(), c.cell(treeDraw, l.tree()))
+	}
+	shelf, err := s.readInOrder(reads)
+	if err != nil {
+		return nil, err
+	}
+	defer shelf.release()
+
 	proof := make([]byte, l.roots(), ProofSize(s.Entry))
 	if err := merkle.ReadAt(shelf, proof, s.at+rootsAt); err != nil {
 		return nil, err
 	}
 	proof = append(proof, s.treeHash[:]...)
 	body := s.bodyTree(shelf)
-	for cell := range c.bodyCells(l) {
+	for _, cell := range cells {
 		if proof, err = body.AppendProof(proof, cell); err != nil {
 			return nil, err
 		}
@@ -172,13 +182,14 @@ func (c challenge) answeredBy(e Entry, proof []byte) bool {
 		return false
 	}
 	roots, tree, rest := proof[:l.roots()], Hash(proof[l.roots():]), proof[l.roots()+merkle.HashSize:]
-	return e.rootOver(roots, tree) == e.Root && c.cellsLeadTo(l, Hash(roots[c.index*merkle.HashSize:]), tree, rest)
+	return e.rootOver(roots, tree) == e.Root && c.cellsLeadTo(l, RootInProof(c.index, roots), tree, rest)
 }
 
 // cellsLeadTo checks the rest of a proof against its slot's root and its tree's hash.
 func (c challenge) cellsLeadTo(l Layout, root, tree Hash, rest []byte) bool {
 	ok, body := true, l.Body()
-	for cell := range c.bodyCells(l) {
+	var room [maxCells]int64
+	for _, cell := range c.appendBodyCells(room[:0], l) {
 		if rest, ok = merkle.CheckProof(root, body, cell, rest); !ok {
 			return false
 		}

@@ -153,7 +153,7 @@ func TestAHandoverDrawsACellInEveryLane(t *testing.T) {
 			} else if size == 0 {
 				continue
 			}
-			cells := slices.Collect(challenge{f.Root, Seed{seed}, Align, 9, true}.bodyCells(f.Layout()))
+			cells := challenge{f.Root, Seed{seed}, Align, 9, true}.appendBodyCells(nil, f.Layout())
 			for lane, at := range f.Layout().laneRanges(0, f.Layout().Stripes()) {
 				if !slices.ContainsFunc(cells, func(cell int64) bool { return cell*1024 < at.To && at.From < (cell+1)*1024 }) {
 					t.Errorf("%d bytes: none of the cells %v is in lane %d", size, cells, lane)

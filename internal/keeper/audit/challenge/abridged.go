@@ -5,21 +5,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-// One routine challenge in fullEvery, at random, asks for full proofs even if the shelf's roots
-// are known. That shows that the host has kept the other slots' roots too.
-const fullEvery = 8
+// mayBeAbridged leaves some routine challenges, at random, to ask for full proofs even if the shelf's roots are known.
+// Those show that the host has kept the slots' heads too. It goes by the seed, so that a host cannot change the answer by stalling.
+func (q Question) mayBeAbridged() bool { return q.Routine && q.Seed[0]%slot.FullEvery > 0 }
 
-// mayBeAbridged goes by the seed, so that a host cannot change the answer by stalling.
-func (q Question) mayBeAbridged() bool { return q.Routine && q.Seed[0]%fullEvery > 0 }
-
-// rootDigests remembers, for each shelf, one digest of the [slot.AbridgedRoots] of its slots,
-// taken from full proofs. Later proofs can then be abridged, which saves a third of their bytes.
-// The roots themselves would take 3 GB a keeper at the target. A forgotten digest costs one full
+// rootDigests remembers, for each shelf, one digest of the roots of its slots, taken from
+// full proofs. Later proofs can then be abridged, which saves over a quarter of their bytes.
+// The roots themselves would take 1.5 GB a keeper at the target. A forgotten digest costs one full
 // proof.
 type rootDigests struct {
 	mu       sync.Mutex
@@ -42,17 +38,15 @@ func (q Question) subject() uint64 {
 	return h.Sum64()
 }
 
-// digest hashes the roots of some good proofs together with the files that they belong to. Full
-// proofs are abridged in place first.
-func (q Question) digest(proofs []codec.Borrowed, abridged bool) rootDigest {
-	all := append(make([]byte, 0, 1+3*merkle.HashSize*len(proofs)), byte(q.Shelf.Index))
-	for i, p := range q.Places {
-		if !abridged {
-			proofs[i] = slot.Abridge(p.Entry, q.Shelf.Index, proofs[i])
-		}
-		all = append(append(all, p.Entry.Root[:]...), slot.AbridgedRoots(proofs[i])...)
-	}
-	sum := merkle.Sum(all)
+// slotRoots collects the roots that some proofs lead to, each with the file that it belongs to.
+type slotRoots []byte
+
+func (r slotRoots) add(file, slot slot.Hash) slotRoots {
+	return append(append(r, file[:]...), slot[:]...)
+}
+
+func (r slotRoots) digest() rootDigest {
+	sum := merkle.Sum(r)
 	return rootDigest(sum[:])
 }
 

@@ -51,7 +51,7 @@ func TestAnAbridgedProofPassesOnlyWithTheRootsOfAFullOne(t *testing.T) {
 		defer mu.Unlock()
 		proof, err := held.Prove(c.Seed, 0)
 		if abridged = append(abridged, c.Abridged); c.Abridged {
-			proof = slot.Abridge(held.Entry, 0, proof)
+			proof = slot.Abridge(held.Entry, 0, c.Seed, 0, proof)
 		}
 		return api.Answer{Proofs: [][]byte{proof}}, err
 	})

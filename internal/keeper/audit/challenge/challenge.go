@@ -157,13 +157,13 @@ func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
 	if len(reply.Proofs) != len(q.Places) {
 		return Answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.Places))
 	}
-	a, check := Answer{Slots: judge.Passed, Fingerprint: slices.Clone(reply.Fingerprint)}, slot.Check
-	if abridged {
-		check = slot.CheckAbridged
-	}
+	a := Answer{Slots: judge.Passed, Fingerprint: slices.Clone(reply.Fingerprint)}
+	roots := append(make(slotRoots, 0, 1+2*len(slot.Hash{})*len(q.Places)), byte(q.Shelf.Index))
 	for i, p := range q.Places {
-		outcome := outcomeOf(reply.Proofs[i], check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, reply.Proofs[i]))
-		if a.Slots = max(a.Slots, outcome); outcome == judge.Passed && !q.Routine {
+		root, err := q.slotRoot(p, reply.Proofs[i], abridged)
+		outcome := outcomeOf(reply.Proofs[i], err)
+		a.Slots, roots = max(a.Slots, outcome), roots.add(p.Entry.Root, root)
+		if outcome == judge.Passed && !q.Routine {
 			a.passed = append(a.passed, p)
 		}
 	}
@@ -171,9 +171,19 @@ func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
 		a.List = outcomeOf(reply.List, group.CheckList(*q.List, q.Seed, reply.List))
 	}
 	if a.Slots == judge.Passed && q.Routine {
-		a.roots = q.digest(reply.Proofs, abridged)
+		a.roots = roots.digest()
 	}
 	return a, nil
+}
+
+// slotRoot returns the root of the slot that a proof is of. Only that of a full proof has been checked.
+func (q Question) slotRoot(p group.Place, proof []byte, abridged bool) (slot.Hash, error) {
+	if abridged {
+		return slot.AbridgedRoot(p.Entry, q.Shelf.Index, q.Seed, p.Offset, proof)
+	} else if err := slot.Check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, proof); err != nil {
+		return slot.Hash{}, err
+	}
+	return slot.RootInProof(q.Shelf.Index, proof), nil
 }
 
 func outcomeOf(proof []byte, check error) judge.Outcome {
