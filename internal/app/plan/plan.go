@@ -22,8 +22,8 @@ const (
 	month = 30 * day
 	year  = 365 * day
 
-	// proofsPerKeeper, a second, is two fifths of a core and about a gigabit of link.
-	proofsPerKeeper = 27_000
+	// proofBytesPerKeeper, a second, is most of a gigabit. Checking them takes about one core.
+	proofBytesPerKeeper = 0.95e9 / 8
 	// leastKeepers is the smallest quorum that survives the loss of one.
 	leastKeepers = 3
 	// most keeps every product of the inputs inside an int64.
@@ -99,8 +99,8 @@ func (n Network) Figures() (Figures, error) {
 	f.StormHeal, f.Admitted = heal.Seconds(), forecast.Admits(n.Network, held)
 
 	f.Proofs = float64(held.Slots) / n.ProofPeriod().Seconds()
-	f.Keepers = max(leastKeepers, 1+int(math.Ceil(f.Proofs/proofsPerKeeper))) // and one to lose
-	proofTraffic := f.Proofs * float64(slot.ProofSize(n.file()))
+	proofTraffic := f.Proofs * slot.RoutineProofSize(n.file())
+	f.Keepers = max(leastKeepers, 1+int(math.Ceil(proofTraffic/proofBytesPerKeeper))) // and one to lose
 	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
 	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
 	f.RepairBytes = float64(f.HostBytes) * n.Churn * month / day * n.Code.RepairCost()

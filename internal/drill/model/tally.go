@@ -80,7 +80,7 @@ func (w *world) usage(h *host) usage {
 	w.hold(h, 0)
 	file := slot.Entry{Code: w.Code, Size: int64(math.Round(float64(w.ShelfSize)*float64(w.Code.N)/w.Code.DiskCost())) / int64(w.Files)}
 	proofs := h.slotTime * float64(w.Files) / settings.Network{Deadline: w.deadline}.ProofPeriod().Seconds()
-	u := usage{sent: w.links[h.num].sent + proofs*float64(slot.ProofSize(file)), received: w.links[h.num].received, stay: w.now - h.joined}
+	u := usage{sent: w.links[h.num].sent + proofs*slot.RoutineProofSize(file), received: w.links[h.num].received, stay: w.now - h.joined}
 	if h.left {
 		u.stay = h.downSince - h.joined
 	}

@@ -55,7 +55,7 @@ func scale(d time.Duration, times float64) unit.Duration {
 
 // proofsAgainstTarget returns the bytes that prove all of a host's slots, as a share of those at the target.
 func (p Storm) proofsAgainstTarget(code erasure.Code) float64 {
-	proof := func(size float64) float64 { return float64(slot.ProofSize(slot.Entry{Code: code, Size: int64(size)})) }
+	proof := func(size float64) float64 { return slot.RoutineProofSize(slot.Entry{Code: code, Size: int64(size)}) }
 	var bytes float64
 	for _, part := range p.archiveParts() {
 		bytes += part.bytes / part.mix.Mean() * proof(part.mix.Mean())
