@@ -17,9 +17,6 @@ const (
 	costDoubtful = 4
 	costChance   = 0.4 // at most, at random, so that readers spread over equals
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
-	// costOfLane favours a helper that reads only its share over one that must read a whole block for it,
-	// until it seems three or four times as slow. With less, the noise in scores has helpers read 4 bytes for each that they send.
-	costOfLane = -1.6
 )
 
 // reviewEvery is the longest between two reviews of a race.
@@ -67,6 +64,7 @@ func (r *run) fill(ctx context.Context, q query, rows []*row) {
 	for i, source := range sources {
 		c.candidates = append(c.candidates, &candidate{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(rows))})
 	}
+	c.favourLanes()
 	defer c.finish(ctx)
 
 	started := time.Now()
@@ -112,7 +110,7 @@ func (c *race) costOf(s api.Source, remembered float64) float64 {
 	case s.Index >= c.code.K && c.plainRead() && !spread:
 		return cost + costParity
 	case c.form == api.Shares && hasLane:
-		return cost - costChance*chance + costOfLane // All who have a lane are wanted, so there is nothing to spread.
+		return cost - costChance*chance // All who have a lane are wanted, so there is nothing to spread.
 	}
 	return cost
 }

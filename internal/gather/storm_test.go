@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -20,10 +19,15 @@ import (
 )
 
 var (
-	stormHosts = flag.Int("storm.hosts", 40, "hosts in the simulated storm, of which one in 20 is slow")
-	stormLink  = flag.Float64("storm.mbit", 1.5, "their links")
-	stormFiles = flag.Int("storm.files", 3, "files of 1 MiB on each shelf")
-	stormEach  = flag.Int("storm.shelves", 9, "shelves to rebuild, for each host")
+	stormHosts  = flag.Int("storm.hosts", 40, "hosts in the simulated storm, of which one in 20 is slow")
+	stormLink   = flag.Float64("storm.mbit", 1.5, "their links")
+	stormFiles  = flag.Int("storm.files", 3, "files on each shelf")
+	stormSize   = flag.Int("storm.mib", 1, "the size of each")
+	stormEach   = flag.Int("storm.shelves", 9, "shelves to rebuild, for each host")
+	stormGone   = flag.Float64("storm.gone", 0, "share of a shelf's helpers that are gone")
+	stormTold   = flag.Bool("storm.told", true, "slow hosts know that they are")
+	stormAtOnce = flag.Int("storm.atonce", 3, "rebuilds that a host runs at once")
+	stormPiece  = flag.Int("storm.piece", burst, "bytes that a host sends in one turn")
 )
 
 // peer is a host in a storm: a helper of others, and a rebuilder itself. All
@@ -34,6 +38,7 @@ type peer struct {
 	up, down link
 	reads    atomic.Int32
 	sent     atomic.Int64
+	saidUp   int64
 }
 
 type storm struct {
@@ -48,7 +53,7 @@ func (*peer) name() identity.Network { return identity.Network{} }
 
 func (p *peer) answers(context.Context, rpc.Peer) bool { return true }
 
-func (p *peer) ownLoad() api.Load { return api.NewLoad(int(p.reads.Load()), int64(p.up.rate)) }
+func (p *peer) ownLoad() api.Load { return api.NewLoad(int(p.reads.Load()), p.saidUp) }
 
 func (p *peer) load(ctx context.Context, to rpc.Peer) (api.Load, error) {
 	helper := p.storm.peers[to.ID]
@@ -63,13 +68,13 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	helper := p.storm.peers[to.ID]
 	helper.sent.Add(overhead)
 	var out flushed
-	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad()}
+	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad(), Permitted: true}
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
 	helper.reads.Add(1)
 	done := sync.OnceFunc(func() { helper.reads.Add(-1) })
-	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], burst))
+	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], *stormPiece))
 	if out.at > 0 {
 		chunks = slices.Insert(chunks, 0, out.Bytes()[:out.at])
 	}
@@ -107,17 +112,12 @@ func (a *arrival) Read(p []byte) (int, error) {
 }
 
 // Every host rebuilds three shelves at a time, or one if it is slow, while it helps the others. The
-// flags scale it up, for the figures in journal/choosing-sources.md.
+// flags scale it up, for the figures in journal/choosing-sources.md and journal/what-helpers-read.md.
 func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		code, err := erasure.NewCode(erasure.Regenerating, 8, 24)
-		must(t, err)
-		s := &storm{swarm: newSwarm(t, code), peers: map[identity.ID]*peer{}}
+	shapes := []erasure.Code{{Kind: erasure.Regenerating, D: 15}, laneShapes[0]}
+	simulateUnder(t, shapes, slices.Repeat([]int{*stormSize * mib}, *stormFiles), func(t *testing.T, files *swarm) {
+		s := &storm{swarm: files, peers: map[identity.ID]*peer{}}
 		s.delay = 30 * time.Millisecond
-		for range *stormFiles {
-			s.store(mib, nil)
-		}
 		var ids []identity.ID
 		var links float64
 		for i := range *stormHosts {
@@ -126,6 +126,9 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 				rate /= 5
 			}
 			p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}}
+			if p.saidUp = int64(rate); !*stormTold {
+				p.saidUp = int64(*stormLink * mbit)
+			}
 			s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
 		}
 
@@ -136,7 +139,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 		started := time.Now()
 		for id, p := range s.peers {
 			g := over(p, Options{})
-			for range max(int(3*p.down.rate/(*stormLink*mbit)), 1) {
+			for range max(int(float64(*stormAtOnce)*p.down.rate/(*stormLink*mbit)), 1) {
 				work.Go(func() {
 					for taken.Add(1) <= int64(shelves) {
 						gaps, err := g.Rebuild(t.Context(), s.jobAmong(ids, id))
@@ -154,12 +157,15 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 		took := time.Since(started)
 		s.settle()
 
-		lost, sent := float64(shelves**stormFiles*mib/code.K), 0.0
+		lost, sent, read := float64(shelves**stormFiles)*float64(s.places[0].Entry.Layout().Body()), 0.0, 0.0
 		for _, p := range s.peers {
 			sent += float64(p.sent.Load())
 		}
+		for _, h := range s.hosts {
+			read += float64(h.shelf.read.Load())
+		}
 		floor := lost * s.floor() / links
-		t.Logf("%.3f bytes a byte; nine in ten after %.2f times their floor, all after %.2f", sent/lost, most.Seconds()/floor/0.9, took.Seconds()/floor)
+		t.Logf("%.3f bytes a byte, and %.2f read for each; nine in ten after %.2f times their floor, all after %.2f", sent/lost, read/sent, most.Seconds()/floor/0.9, took.Seconds()/floor)
 		if sent/lost > 1.1*s.floor() {
 			t.Errorf("%.3f bytes a byte: more than a tenth was wasted", sent/lost)
 		}
@@ -174,5 +180,6 @@ func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
 			sources = append(sources, api.Source{Index: 1 + len(sources), Peer: rpc.Peer{ID: ids[i]}})
 		}
 	}
+	sources = slices.DeleteFunc(sources, func(api.Source) bool { return rand.Float64() < *stormGone })
 	return Job{Shelf: new(memShelf), Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}}
 }

@@ -34,6 +34,9 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 				h.suspect(req.Shelf, offset)
 			}
 		}
+		if req.Form == api.Shares {
+			reply.Slot = sh.SlotForShares
+		}
 	} else if !errors.Is(err, shelf.ErrMissing) {
 		return refusal(err)
 	} else if trashed, err := h.store.GetTrashed(req.Shelf); err == nil {

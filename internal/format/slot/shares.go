@@ -32,7 +32,7 @@ func (l Layout) ProvesShares(helper, target int) bool {
 func (s *Stored) Shares(target int, from, to int64, proofs *[]byte) iter.Seq2[[]byte, error] {
 	l := s.Entry.Layout()
 	lane, ok := l.code.Lane(s.Index, target)
-	if !ok && l.tiled() && to-from > tileWindow {
+	if !ok && l.tiled() {
 		return s.summedShares(target, from, to)
 	} else if !ok {
 		return s.computedShares(target, from, to)
@@ -78,8 +78,8 @@ func (s *Stored) computedShares(target int, from, to int64) iter.Seq2[[]byte, er
 // summedSymbols bounds the symbols of the shares that are summed together: 164 KiB at 8 of 24.
 const summedSymbols = 64
 
-// summedShares is [Stored.computedShares] for many stripes of a tiled body. It reads one lane at a time,
-// so that its reads can be long without its holding all their blocks.
+// summedShares is [Stored.computedShares] for a tiled body. It reads a few lanes at a time, so that its reads can be
+// long without its holding all their blocks. Lanes that are read together share the leaves in which they meet.
 func (s *Stored) summedShares(target int, from, to int64) iter.Seq2[[]byte, error] {
 	l := s.Entry.Layout()
 	symbols, add := int64(l.code.ShareSymbols(target)), l.code.ShareByLanes(s.Index, target)
@@ -89,16 +89,20 @@ func (s *Stored) summedShares(target int, from, to int64) iter.Seq2[[]byte, erro
 		for i := range to - from {
 			shares[i] = make([]byte, symbols*l.laneRange(0, from+i, from+i+1).Len())
 		}
-		for lane, at := range l.laneRanges(from, to) {
-			run := s.bodyTree(prefetched{s}).Excerpt(root, []merkle.Range{at})
-			for i := range to - from {
-				if symbol, err := run.Bytes(l.laneRange(lane, from+i, from+i+1)); err != nil {
-					errs[i] = blockError(from+i, err)
-				} else {
-					add(shares[i], lane, symbol)
+		lane, together := 0, max(tileWindow*l.code.Symbols()/len(shares), 1)
+		for ranges := range slices.Chunk(l.laneRanges(from, to), together) {
+			runs := s.bodyTree(prefetched{s}).Excerpt(root, ranges)
+			for range ranges {
+				for i := range to - from {
+					if symbol, err := runs.Bytes(l.laneRange(lane, from+i, from+i+1)); err != nil {
+						errs[i] = blockError(from+i, err)
+					} else {
+						add(shares[i], lane, symbol)
+					}
 				}
+				lane++
 			}
-			run.Release()
+			runs.Release()
 		}
 		for i, share := range shares {
 			if !yield(share, errs[i]) {

@@ -32,10 +32,13 @@ const frontSize = 3 * Align
 // Open finds the slot that starts at at. It checks the header and no more. The
 // error is [ErrAbsent] if there is none, and [ErrDamaged] if it is spoiled or
 // was written for another position.
-func Open(r io.ReaderAt, at int64) (*Stored, error) {
+func Open(r io.ReaderAt, at int64) (*Stored, error) { return open(r, at, frontSize) }
+
+// open is [Open] with a first read of so many bytes, at most frontSize.
+func open(r io.ReaderAt, at int64, front int) (*Stored, error) {
 	buf := borrow(&frontBuffers, frontSize)
 	defer frontBuffers.Put(buf)
-	n, err := r.ReadAt(*buf, at)
+	n, err := r.ReadAt((*buf)[:front], at)
 	if err != nil && err != io.EOF && n < rootsAt {
 		return nil, err // A bad sector further on may be a neighbour's.
 	}
@@ -52,12 +55,19 @@ func Open(r io.ReaderAt, at int64) (*Stored, error) {
 }
 
 // Open is like the function [Open], but a slot is [ErrAbsent] unless k has tagged it.
-func (k Key) Open(r io.ReaderAt, at int64) (*Stored, error) {
-	s, err := Open(r, at)
+func (k Key) Open(r io.ReaderAt, at int64) (*Stored, error) { return k.own(Open(r, at)) }
+
+// OpenForShares is [Key.Open] for a caller that wants little of the body. It reads no more than a disk's block.
+func (k Key) OpenForShares(r io.ReaderAt, at int64) (*Stored, error) {
+	return k.own(open(r, at, Align))
+}
+
+// own passes on an opened slot, if k has tagged it.
+func (k Key) own(s *Stored, err error) (*Stored, error) {
 	if err != nil {
 		return nil, err
 	}
-	if want := k.tag(header{index: s.Index, tree: s.treeHash}, at, s.Entry); subtle.ConstantTimeCompare(want[:], s.tag[:]) == 0 {
+	if want := k.tag(header{index: s.Index, tree: s.treeHash}, s.at, s.Entry); subtle.ConstantTimeCompare(want[:], s.tag[:]) == 0 {
 		return nil, ErrAbsent
 	}
 	return s, nil

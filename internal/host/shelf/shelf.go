@@ -114,6 +114,11 @@ func (s *Shelf) Slot(offset int64) (*slot.Stored, error) {
 	return s.slotsIn(servedFile{s}).at(offset)
 }
 
+// SlotForShares is [Shelf.Slot] by [slot.Key.OpenForShares].
+func (s *Shelf) SlotForShares(offset int64) (*slot.Stored, error) {
+	return slots{servedFile{s}, s.ID.Index, s.key.OpenForShares}.at(offset)
+}
+
 // CountReads has the bytes that are read for slots added to total. Call it before any other use of s.
 func (s *Shelf) CountReads(total *atomic.Int64) { s.bytesRead = total }
 

@@ -1,0 +1,53 @@
+package gather
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+)
+
+// standIns returns how many hosts were asked for a share that is not one of their lanes.
+func (s *swarm) standIns() int {
+	var asked indexes
+	for _, req := range s.requests {
+		if _, hasLane := s.code.Lane(req.Shelf.Index, req.Target); req.Form == api.Shares && !hasLane {
+			asked.add(req.Shelf.Index)
+		}
+	}
+	return asked.count()
+}
+
+func TestAnIdleHostStandsInOnlyForAHelperThatIsFarBusierThanTheRest(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{4 * mib}, func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts[s.code.N-s.code.D:] {
+			h.load = 20
+		}
+		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 0 {
+			t.Errorf("%d hosts stood in for helpers that were equally busy", s.standIns())
+		}
+		s.forget()
+		s.hosts[12].load = 120
+		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
+			t.Errorf("%d hosts stood in for one crowded helper", s.standIns())
+		}
+	})
+}
+
+func TestSharesAreAskedForInAlignedRuns(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{64 * kib, 13 * mib, 17 * mib, 1}, func(t *testing.T, s *swarm) {
+		s.wantGaps(s.rebuild(0), nil, nil)
+		var runs [][2]int64
+		for _, req := range s.requests {
+			for _, span := range req.Spans {
+				if req.Form == api.Shares && req.Shelf.Index == 12 {
+					runs = append(runs, [2]int64{span.From, span.To})
+				}
+			}
+		}
+		slices.SortFunc(runs, func(a, b [2]int64) int { return int(a[1] - b[1]) })
+		if want := [][2]int64{{0, 1}, {0, 1}, {0, 52}, {0, 64}, {64, 68}}; !slices.Equal(runs, want) {
+			t.Errorf("a helper was asked for the stripes %v, want %v", runs, want)
+		}
+	})
+}
