@@ -93,9 +93,10 @@ type Client struct {
 	names      nameCaches
 	limiter    *ticketLimiter
 	uplink     *uplink
-	replies    replies
 	guestLies  guestLies
 	background backgroundCalls
+
+	keeperWatch keeperWatch
 
 	searches atomic.Int64 // under way
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
@@ -198,7 +199,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		timingOf:   timingOf,
 	}
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
-	c.keepers = api.NewKeepers(c.rpc, keepers)
+	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
 	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o, keepers)
 	c.locators = []locator{c.byKeepers, c.byHosts}

@@ -107,7 +107,6 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 		call, cancel := context.WithTimeout(ctx, lease)
 		_, err := api.Renew.Do(call, d.client.rpc, d.keeper, d.offer.ID)
 		cancel()
-		d.client.replies.note(d.keeper, err)
 		switch {
 		case err == nil:
 			renewed = time.Now()
@@ -252,6 +251,9 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 func (d *delivery) abandon(ctx context.Context, reason error, blamed []int) {
 	// The keeper blames whoever has a seat now, so those whose hosts have been replaced are left out.
 	blamed = slices.DeleteFunc(slices.Clone(blamed), func(i int) bool { return d.tried[i].ID != d.offer.Hosts[i].ID })
+	if d.client.rpc.Latency().Silent(d.keeper.ID) && CodeOf(reason) == Unavailable {
+		return
+	}
 	within := d.timing.silence
 	if ctx.Err() != nil || CodeOf(reason) == Unavailable {
 		within = flushTime // The caller is leaving, or the keeper is not likely to hear.

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -104,5 +103,5 @@ func TestAStoreUsesKeptConnections(t *testing.T) {
 }
 
 func TestAStoreGetsPastKeptConnectionsThatARouterHasDropped(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B787", storeAfterDrop(t, true)) })
+	simtest.Run(t, func(t *testing.T) { wantCode(t, storeAfterDrop(t, true), "") })
 }

@@ -311,22 +311,6 @@ func TestKeeperThatFallsSilentIsLeft(t *testing.T) {
 	})
 }
 
-func TestAKeeperThatAnswersOtherStoresIsNotSilent(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t, 1, 0)
-		c, keeper := s.client(patient), s.keepers[0].Peer
-		st := &store{client: c, timing: timing{silence: impatient, call: patient}}
-		api.Hello.Handle(s.keepers[0].Server, hang[rpc.None, api.Welcome])
-		if st.keeperAnswers(t.Context(), keeper) {
-			t.Fatal("a keeper that answers nobody lives")
-		}
-		st.timing.silence = patient
-		if _, err := callKeeper(t.Context(), st, keeper, api.Renew, api.TicketID{}); err != nil || !st.keeperAnswers(t.Context(), keeper) {
-			t.Fatalf("a keeper that has just answered (%v) is taken for silent", err)
-		}
-	})
-}
-
 func hang[Req, Reply any](ctx context.Context, _ rpc.Caller, _ Req) (reply Reply, _ error) {
 	<-ctx.Done()
 	return reply, ctx.Err()

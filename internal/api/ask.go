@@ -83,6 +83,7 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 	var lost error
 	for asked, heard := 0, 0; heard < len(keepers); {
 		var hedge <-chan time.Time
+		began := time.Now()
 		if asked < len(keepers) {
 			go func(i int) {
 				ctx, cancel := context.WithTimeout(asking, askTimeout)
@@ -96,7 +97,7 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 		select {
 		case <-hedge:
 			if asked < len(keepers) {
-				k.Failed(keepers[asked-1])
+				k.client.Latency().NoteMiss(keepers[asked-1].ID, began)
 			}
 		case a := <-answers:
 			refusal, refused := errors.AsType[*rpc.Error](a.err)

@@ -141,12 +141,12 @@ func (k *Keepers) Failed(keeper rpc.Peer) {
 
 // Follow calls a keeper to which another has referred us, even one that has just
 // failed, and reports whether it could act. One that could not is left alone for
-// a while.
+// a while, and so is one that is silent.
 func (k *Keepers) Follow(keeper rpc.Peer, call func() (acted bool)) bool {
 	k.mu.Lock()
 	at, misled := k.badReferrals[keeper.ID]
 	k.mu.Unlock()
-	if misled && time.Since(at) < failureBackoff || k.omitted(keeper) {
+	if misled && time.Since(at) < failureBackoff || k.omitted(keeper) || k.silent(keeper) {
 		return false
 	}
 	if call() {
@@ -162,6 +162,8 @@ func (k *Keepers) Follow(keeper rpc.Peer, call func() (acted bool)) bool {
 // omitted reports whether the signed set leaves a keeper out. It is never called.
 func (k *Keepers) omitted(keeper rpc.Peer) bool { return k.client.Self().Trust().Omits(keeper.ID) }
 
+func (k *Keepers) silent(keeper rpc.Peer) bool { return k.client.Latency().Silent(keeper.ID) }
+
 func (k *Keepers) answered(keeper rpc.Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -170,7 +172,7 @@ func (k *Keepers) answered(keeper rpc.Peer) {
 
 // Ranked returns every known keeper of the signed set, in the order in which to ask about key:
 // the working ones by [identity.Rank], then the others, and last those
-// that have just failed.
+// that have just failed, or are silent.
 func (k *Keepers) Ranked(key []byte) []rpc.Peer {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -178,7 +180,7 @@ func (k *Keepers) Ranked(key []byte) []rpc.Peer {
 	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds), rank(key, k.idle)) {
 		switch at, failed := k.failed[keeper.ID]; {
 		case k.omitted(keeper) || slices.Contains(first, keeper) || slices.Contains(last, keeper):
-		case failed && time.Since(at) < failureBackoff:
+		case failed && time.Since(at) < failureBackoff, k.silent(keeper):
 			last = append(last, keeper)
 		default:
 			first = append(first, keeper)

@@ -86,6 +86,13 @@ func WithReached(ctx context.Context, reached *netip.AddrPort) context.Context {
 	return context.WithValue(ctx, reachedKey{}, reached)
 }
 
+type newConnectionKey struct{}
+
+// WithNewConnection keeps the calls that are made in ctx from using kept connections, which a router may have dropped.
+func WithNewConnection(ctx context.Context) context.Context {
+	return context.WithValue(ctx, newConnectionKey{}, true)
+}
+
 // Self returns whom the client calls as.
 func (c *Client) Self() *identity.Self { return c.self }
 
@@ -159,7 +166,11 @@ func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response
 		conn.pool = nil // A kept one would hold on to a part of the relay's budget.
 		return conn.roundTrip(ctx, req)
 	}
-	if conn := c.idle.take(req.to, familyIn(ctx), time.Time{}); conn != nil {
+	var usedSince time.Time
+	if ctx.Value(newConnectionKey{}) != nil {
+		usedSince = time.Now()
+	}
+	if conn := c.idle.take(req.to, familyIn(ctx), usedSince); conn != nil {
 		res, err := conn.roundTrip(ctx, req)
 		if err == nil || req.spent || ctx.Err() != nil {
 			return res, err

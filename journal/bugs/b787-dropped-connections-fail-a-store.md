@@ -1,6 +1,6 @@
 # B787: after a router forgets a client's connections, its next store fails
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 Found by a tester who attacked the fix of [B760](b760-dropped-connections-held-up-a-read.md), on real processes. A router silently dropped a gateway's open connections, and let new ones through.
@@ -8,21 +8,15 @@ All three keepers were sound, yet a POST got 503 after 30 s, in two runs of two:
 With no drop it passed at once, and with only the connections to hosts dropped, in 45 s. 6c635dc gave the same 503, so B760's fix is not the cause, and should stay.
 
 ## Cause
-An offer and the `Hello` that checks on it both take kept connections, which are dead (`callKeeper` in `client/keeper.go`). So each keeper is given up after 10 s.
-B760's fix then closes its other connections. But three keepers have used up the 30 s that a store with no deadline has (`retryPolicy.refused`), and none is asked again.
+An offer and the `Hello` that checked on it both took kept connections, which were dead. So each keeper was given up after 10 s.
+B760's fix then closed its other connections. But three keepers had used up the 30 s that a store with no deadline has, and none was asked again.
 
 ## Fix
-None was tried: it was found too late to test one. The `Hello` could go on a new connection, or a store could ask once more after its idle connections have been closed.
+When a `Hello` is late, the client sends another on a new connection (`client/keeperwatch.go`). If only that one is answered, it closes all its idle connections, to hosts too, and asks the next keeper.
 
 ## Cost
-None.
+The first store after a drop still takes about eight seconds longer, as a late `Hello` may merely have lost packets. If the offer took the only kept connection to its keeper, the `Hello` finds nothing wrong,
+and the offer waits for its own time limit, as it did before. That takes a drop within ten seconds of the last store, since a later store begins with a `Hello`.
 
 ## Tests
-`TestAStoreGetsPastKeptConnectionsThatARouterHasDropped` in `client` is expected to fail. `TestAStoreUsesKeptConnections` is the same without the drop.
-
-## Attacked
-There is no fix to attack.
-
-## Known issue
-If a router silently drops the open connections of a gateway or another long-lived client, its next store can fail after 30 s with "no keeper could answer", though the keepers are sound.
-Nothing is lost, and the file is not acknowledged. Store it again.
+`TestAStoreGetsPastKeptConnectionsThatARouterHasDropped` in `client` fails without the fix. `TestAStoreUsesKeptConnections` is the same without the drop. The fix was not run on real processes.

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// minPatience is the least time that a keeper has for a Hello. A keeper is left after three times that.
+const minPatience = 400 * time.Millisecond
+
+var (
+	errSilent  = errors.New("it has gone silent")
+	errDropped = errors.New("our connections to it had been dropped")
+)
+
+// keeperWatch tells a keeper that is at work on a call from one that is silent. It leaves a keeper soon if another
+// answers meanwhile, as our own link or processor is then not the cause, and otherwise only after [timing.silence].
+type keeperWatch struct {
+	client *Client
+	checks singleflight.Group // by keeper: in a flood, a Hello for each store would be most of the calls
+}
+
+// patience is how long a keeper should need for a Hello on a new connection, which takes three round trips.
+func (w *keeperWatch) patience(keeper rpc.Peer) time.Duration {
+	return min(max(4*w.client.rpc.Latency().RoundTripTo(keeper.ID), minPatience), w.client.timing().silence/4)
+}
+
+// await returns once ctx has ended, or a call to the keeper is not worth waiting for. A call
+// that would take some time to do over outlasts a silence of that length, up to [timing.silence].
+func (w *keeperWatch) await(ctx context.Context, keeper rpc.Peer, redoing time.Duration) error {
+	heardWithin := func(d time.Duration) bool {
+		return w.client.rpc.Latency().AnsweredSince(keeper.ID, time.Now().Add(-d))
+	}
+	for began := time.Now(); ctx.Err() == nil; {
+		if !heardWithin(w.patience(keeper)) {
+			if err := w.sharedCheck(ctx, keeper); err == errDropped || err != nil && !heardWithin(min(redoing, w.client.timing().silence)) {
+				return err
+			}
+		}
+		pause.For(ctx, min(max(w.patience(keeper), time.Since(began)/4), w.client.timing().silence/2))
+	}
+	return ctx.Err()
+}
+
+func (w *keeperWatch) sharedCheck(ctx context.Context, keeper rpc.Peer) error {
+	select {
+	case result := <-w.checks.DoChan(keeper.String(), func() (any, error) { return nil, w.check(keeper) }):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// check returns nil if a keeper answers a Hello, or any other call meanwhile.
+func (w *keeperWatch) check(keeper rpc.Peer) error {
+	c, asked, patience := w.client, time.Now(), w.patience(keeper)
+	heard := func() bool { return c.rpc.Latency().AnsweredSince(keeper.ID, asked) }
+	ctx, cancel := context.WithTimeout(c.life, c.timing().silence*3/4)
+	defer cancel()
+	var answeredAnew atomic.Bool
+	late := time.AfterFunc(patience, func() {
+		if heard() {
+			cancel()
+			return
+		}
+		anew := rpc.WithNewConnection(ctx)
+		go func() { answeredAnew.Store(w.greets(anew, keeper) && time.Since(asked) < c.timing().silence/2) }()
+		if w.anotherAnswers(anew, keeper, patience) && !heard() {
+			cancel()
+		}
+	})
+	defer late.Stop()
+
+	switch {
+	case w.greets(ctx, keeper):
+		return nil
+	case answeredAnew.Load():
+		c.rpc.CloseIdle() // A router that has forgotten one of our connections has forgotten all.
+		return errDropped
+	case heard():
+		return nil
+	}
+	c.rpc.Latency().NoteMiss(keeper.ID, asked)
+	w.checks.DoChan("return of "+keeper.String(), func() (any, error) { w.awaitReturn(keeper); return nil, nil })
+	return errSilent
+}
+
+// anotherAnswers greets two keepers other than the given one, and reports whether either has
+// answered. By then the given one has had its patience, and twice the time that the other took.
+func (w *keeperWatch) anotherAnswers(ctx context.Context, keeper rpc.Peer, patience time.Duration) bool {
+	began := time.Now()
+	others := slices.DeleteFunc(w.client.keepers.Ranked(nil), func(p rpc.Peer) bool { return p.ID == keeper.ID })
+	others = others[:min(len(others), 2)]
+	answers := make(chan bool, len(others))
+	for _, other := range others {
+		go func() { answers <- w.greets(ctx, other) }()
+	}
+	for range others {
+		if <-answers {
+			return pause.For(ctx, max(patience-time.Since(began), time.Since(began)))
+		}
+	}
+	return false
+}
+
+// awaitReturn keeps a keeper marked as silent until it answers, so that no store has to find that out again.
+// Once its session has run out, no keeper names it anyway.
+func (w *keeperWatch) awaitReturn(keeper rpc.Peer) {
+	c := w.client
+	life, cancel := context.WithTimeout(c.life, 2*c.trust().Set().Deadline.Session())
+	defer cancel()
+	for c.rpc.Latency().Silent(keeper.ID) && pause.For(life, minPatience) {
+		asked := time.Now()
+		ctx, cancel := context.WithTimeout(life, minPatience+2*w.patience(keeper))
+		if !w.greets(ctx, keeper) {
+			c.rpc.Latency().NoteMiss(keeper.ID, asked)
+			<-ctx.Done() // A keeper that refuses connections is asked no more often.
+		}
+		cancel()
+	}
+}
+
+func (w *keeperWatch) greets(ctx context.Context, keeper rpc.Peer) bool {
+	_, err := api.Hello.Do(ctx, w.client.rpc, keeper, rpc.None{})
+	return answered(err)
+}
