@@ -303,7 +303,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | **open** |
 | [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | fixed |
 | [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | fixed |
-| [B787](b787-dropped-connections-fail-a-store.md) | after a router forgets a client's connections, its next store fails | **open** |
+| [B787](b787-dropped-connections-fail-a-store.md) | after a router forgets a client's connections, its next store fails | fixed |
 | [B790](b790-a-removal-that-is-cut-off.md) | a `keeper remove` that is cut off can leave the keeper at work | fixed |
 | [B791](b791-an-unrecorded-set-in-the-invitation.md) | a change of keepers that is killed half-way can take effect unrecorded | fixed |
 | [B792](b792-a-torn-first-page-in-untrash.md) | a power cut at the end of `untrash` could destroy a large purged slot | fixed |

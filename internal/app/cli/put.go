@@ -48,7 +48,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
   holdfast put --name mainnet-era era/`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	flags := addTransferFlags(cmd)
+	flags, source := addTransferFlags(cmd), addSourceFlag(cmd)
 	listPath := cmd.Flags().String("list", "", "also append each stored file's line to this `file`")
 	name := cmd.Flags().String("name", "", "add the files to the name with this `label`")
 	cmd.MarkFlagsMutuallyExclusive("list", "name")
@@ -79,7 +79,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 				return putName(ctx, cmd, c, job, paths, *name, flags.quiet)
 			}
 			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
-		})
+		}, client.WithSource(*source))
 	}
 	return cmd
 }

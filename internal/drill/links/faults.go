@@ -82,9 +82,9 @@ func (s *stage) loseKeeper(ctx context.Context, name string, strike func(*swarm.
 // unreachableHost cuts one host off from a long put alone. Keepers still hear it.
 func (s *stage) unreachableHost(ctx context.Context) error {
 	calls, err := s.measure(ctx, workload{longPut: true}, func(context.Context) error {
-		victim, err := s.network.LastSender(s.hostIPs(), commandsIP)
+		victim, err := s.network.LastSender(s.hostIPs(), longPutIP)
 		if err == nil {
-			_, err = s.network.Partition(netns.Addrs{victim}, netns.Addrs{commandsIP})
+			_, err = s.network.Partition(netns.Addrs{victim}, netns.Addrs{longPutIP})
 		}
 		return err
 	})

@@ -77,10 +77,10 @@ type stage struct {
 }
 
 // maxOperators is how many addresses have an operator's link. The first is that
-// of the holdfast commands.
+// of the holdfast commands, and the second that of a long put, which would make them wait behind it.
 const maxOperators = 250
 
-var commandsIP = swarm.OperatorIP(0)
+var commandsIP, longPutIP = swarm.OperatorIP(0), swarm.OperatorIP(1)
 
 // Run runs the cases, and writes a line to out for each figure.
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
@@ -159,7 +159,7 @@ type operator struct {
 
 // newOperator returns one that has met nobody.
 func (s *stage) newOperator(ctx context.Context) (*operator, error) {
-	ip := swarm.OperatorIP(1 + s.operators%(maxOperators-1))
+	ip := swarm.OperatorIP(2 + s.operators%(maxOperators-2))
 	s.operators++
 	node, err := s.swarm.StartGateway(ctx, ip)
 	if err != nil {

@@ -50,7 +50,7 @@ func (p *longPut) run(ctx context.Context, at phases, acked *ackedFiles) (got pa
 	ctx, cancel := context.WithDeadline(ctx, at.end)
 	defer cancel()
 	var complaints bytes.Buffer
-	put := p.swarm.Command(ctx, "put", "--quiet", p.dir)
+	put := p.swarm.Command(ctx, "put", "--quiet", "--source", longPutIP.String(), p.dir)
 	put.Stderr = &complaints
 	list, err := put.StdoutPipe()
 	if err != nil {
