@@ -18,7 +18,7 @@ Each of these was taken out once, and a test failed:
 | a random number in the statement | three writers made the same conditional change, so the same root, and all three won |
 | finding out whether an unheard commit won | a writer was told that its own key existed already |
 | writers of one number taking turns at the keeper | 18 versions left 20 files: hosts kept two losers for good |
-| looking for the version after next, once etcd has restarted | a keeper whose disk had gone back by a moment served an old head. What is left is [B900](bugs/b900-a-moments-rollback-hides-one-version.md) |
+| looking for the version after next, once etcd has restarted | a keeper whose disk had gone back by a moment served an old head. A single lost version is found by its [commit note](commit-notes.md) |
 
 A writer that has overtaken another is told so, and pauses for twice as long as its store took. By argument, the other could otherwise never catch up on a long link. That gain was not measured.
 
@@ -27,7 +27,7 @@ A writer that has overtaken another is told so, and pauses for twice as long as 
 |---|---|
 | reserve each number in etcd at the offer | numbers would have gaps, and with no keeper the highest is found by probing |
 | readers take the union | it breaks conditions and deletes |
-| **each version names its parent's root** | only a winner is built on, so any successor settles it with no keeper. The highest number can stay in doubt: [B901](bugs/b901-two-versions-with-the-highest-number.md) |
+| **each version names its parent's root** | only a winner is built on, so any successor settles it with no keeper. The highest number needs a [commit note](commit-notes.md) |
 
 ## After a loss
 The keeper reads every packing list once, and keeps each name's highest number in each group. Probing upwards would stop at the first version whose hosts are away.

@@ -187,6 +187,29 @@ func TestANameIsUnavailableAfterALossUntilItIsResumed(t *testing.T) {
 	})
 }
 
+// B900. No host has heard that the catalog came further than the copy.
+func TestAKeeperWhoseDiskLacksOnlyTheLatestVersionDoesNotGiveTheOneBefore(t *testing.T) {
+	for _, latest := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("version ", latest), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarm(t)
+				n := s.name("n")
+				if s.put(1000); latest > 1 {
+					s.must(n.Create(t.Context()))
+				}
+				restore := s.backup(s.keeper)
+				s.write(n, contents{"a": ""})
+				s.keeper.stop()
+				restore()
+				s.start(s.keeper)
+				s.awaitNeedsResume(fmt.Sprint("highest version found is ", latest))
+				s.resume(latest)
+				s.wantContents("n", contents{"a": ""})
+			})
+		})
+	}
+}
+
 func TestAKeeperWithAnOldDiskNeverGivesAnOldHead(t *testing.T) {
 	for name, restarts := range map[string]bool{"copied while it was stopped": true, "copied a moment ago": false} {
 		t.Run(name, func(t *testing.T) {

@@ -57,8 +57,7 @@ func (s *Service) statementOf(ctx context.Context, id slot.ContentID) (_ slot.Ve
 	if v, ok := s.statements.get(id); ok {
 		return v, true
 	}
-	unlisted := s.Catalog.FindUnlisted(id, 1)
-	for _, f := range append(s.Catalog.Find(id), unlisted...) {
+	for _, f := range s.copiesOf(id) {
 		if ctx.Err() != nil || !s.statements.unsigned.Get(f.Place.Entry).IsZero() || time.Since(s.statements.unread.Get(f)) < s.Deadline.Retry() {
 			continue
 		}
@@ -73,6 +72,33 @@ func (s *Service) statementOf(ctx context.Context, id slot.ContentID) (_ slot.Ve
 		}
 	}
 	return slot.VersionStatement{}, false
+}
+
+// hasNotedChild reports whether some host has the commit note of a version that was made from parent.
+func (s *Service) hasNotedChild(ctx context.Context, name slot.Name, parent slot.VersionRef) bool {
+	for _, f := range s.copiesOf(name.Version(parent.Number + 1).ID()) {
+		if time.Since(s.statements.unnoted.Get(f)) < s.Deadline.Retry() {
+			continue
+		} else if v, err := s.readStatement(ctx, f); err == nil && v.Parent == parent && s.showsNote(ctx, f, v.Signer) {
+			return true
+		} else if ctx.Err() == nil {
+			s.statements.unnoted.Set(f)
+		}
+	}
+	return false
+}
+
+// showsNote passes over silent hosts. A loser has no note, so each read of its name would wait for them.
+func (s *Service) showsNote(ctx context.Context, f catalog.Found, signer identity.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
+	defer cancel()
+	sources := slices.DeleteFunc(s.sourcesOf(f), func(source api.Source) bool { return source.Silent })
+	return len(api.FindCommitNotes(ctx, s.Client, f.Group, sources, api.Signers{f.Place.Entry.Root: signer})) > 0
+}
+
+func (s *Service) copiesOf(id slot.ContentID) []catalog.Found {
+	unlisted := s.Catalog.FindUnlisted(id, 1) // first, as files move from there into the lists
+	return append(s.Catalog.Find(id), unlisted...)
 }
 
 func (s *Service) readStatement(ctx context.Context, f catalog.Found) (slot.VersionStatement, error) {
@@ -96,6 +122,7 @@ const maxStatements = 1 << 16
 type statements struct {
 	unsigned recent.Times[slot.Entry]
 	unread   recent.Times[catalog.Found] // when no host last gave its head
+	unnoted  recent.Times[catalog.Found] // when no host last gave its commit note
 
 	mu     sync.Mutex
 	signed map[slot.ContentID]slot.VersionStatement

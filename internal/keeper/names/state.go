@@ -18,7 +18,14 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 	vouched := g.VouchesFor(head)
 	if (vouched || !g.History.Lost()) && !s.isSure(g) {
 		return state, seen, api.ErrNamesUnsure
-	} else if vouched && !s.isRefuted(ctx, name, head, g) {
+	}
+	if vouched && s.isOvertakenOnShelves(ctx, name, head, g) {
+		if !s.CatchUp(ctx) { // The later version may have been committed just now.
+			return state, seen, s.Unavailable()
+		}
+		vouched = s.Catalog.NameHead(name) != head
+	}
+	if vouched {
 		state.Head, state.NeverLost = head.Version, !g.History.Lost()
 		return state, seen, ctx.Err()
 	}
@@ -34,15 +41,14 @@ func (s *Service) isSure(g catalog.Generation) bool {
 	return founded && v.Phase == view.Complete && v.Generation.Number == g.Number && s.CheckSet() == nil && !s.Catalog.Damaged()
 }
 
-// isRefuted reports whether the shelves prove that a head was once further on. The version after a head may never have been
-// committed, but its owner signs the one after that only once it was. This finds a disk that went back by less time than
-// hosts take to hear of the catalog's progress.
-func (s *Service) isRefuted(ctx context.Context, name slot.Name, head catalog.NameHead, g catalog.Generation) bool {
+// isOvertakenOnShelves reports whether hosts can prove that a version after a head was committed: by its commit note, or by the
+// version after that. This finds a disk that went back by less time than hosts take to hear of the catalog's progress.
+func (s *Service) isOvertakenOnShelves(ctx context.Context, name slot.Name, head catalog.NameHead, g catalog.Generation) bool {
 	if g.UnbrokenSince(head.Written) {
 		return false
 	}
 	_, signed := s.statementOf(ctx, name.Version(head.Version.Number+2).ID())
-	return signed && s.Catalog.NameHead(name) == head
+	return signed || s.hasNotedChild(ctx, name, head.Version)
 }
 
 func (s *Service) lossOf(ctx context.Context, name slot.Name, head catalog.NameHead) (api.NameLoss, error) {
