@@ -28,7 +28,7 @@ func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 	}
 	h := history{name: n}
 	s, err := h.snapshot(ctx, pin{number: highest})
-	if errors.Is(err, errAmbiguous) { // Its write may have been under way when the keepers failed.
+	if errors.Is(err, ErrVersionInDoubt) { // Its write may have been under way when the keepers failed.
 		if r := h.rivalsAt(ctx, highest); len(r.signed) > 0 {
 			if before := r.signed[r.roots()[0]].Parent.Number; before > 0 {
 				return h.snapshot(ctx, pin{number: before})

@@ -154,12 +154,13 @@ func (h history) errUndecided(number uint32, r rivals, why string) error {
 	for _, root := range r.roots() {
 		choices = append(choices, pinByRoot(h.name.id, slot.VersionRef{Number: number, Root: root}))
 	}
-	err := *errAmbiguous
+	err := *ErrVersionInDoubt
 	err.Message = fmt.Sprintf("version %d of %q is in doubt: %s. What hosts have can be read as %s", number, h.name.id.Label, why, strings.Join(choices, " and "))
 	return &err
 }
 
-var errAmbiguous = &rpc.Error{Code: Unavailable, Cause: "ambiguous_version"}
+// ErrVersionInDoubt matches the refusal of NAME@N when hosts have such a version, and nothing says that it was committed. It is [Unavailable].
+var ErrVersionInDoubt = &rpc.Error{Code: Unavailable, Cause: "ambiguous_version"}
 
 // pinnedSnapshot asks the keepers for the head only once, as it can do without.
 func (n *Name) pinnedSnapshot(ctx context.Context) (*Snapshot, error) {
@@ -180,7 +181,7 @@ func (h history) snapshot(ctx context.Context, p pin) (*Snapshot, error) {
 	for retry := newPatience(ctx, c).unlessHurried(c.timing().untilDeadline(ctx)); ; {
 		if ref, err := h.find(ctx, p); err == nil {
 			return c.snapshotAt(ctx, h.name.id, ref)
-		} else if errors.Is(err, errAmbiguous) || !retry(ctx) {
+		} else if errors.Is(err, ErrVersionInDoubt) || !retry(ctx) {
 			return nil, err
 		}
 	}

@@ -130,7 +130,8 @@ var Kinds = []Kind{
 
 	{Name: "name-writers", Text: "two writers race on a name, and are killed in mid-write", inject: useName(1, nothingMore), lasts: 0.5, needs: simulator, added: true},
 	{Name: "name-keepers", Text: "and so is one keeper, or all, three times", inject: useName(3, killSomeKeepers), wide: true, needs: simulator, added: true},
-	{Name: "name-catalog-lost", Text: "or every keeper loses its disk in mid-write, and the name is resumed", inject: useName(5, keeperEmptyDisk(all)), wide: true, needs: simulator, added: true},
+	{Name: "name-outage", Text: "or every keeper is killed in mid-write, and the newest versions are read from the hosts", inject: useName(1, (*nameUser).readWithNoKeeper), wide: true, needs: simulator, added: true},
+	{Name: "name-catalog-lost", Text: "or every keeper loses its disk in mid-write, and the name is resumed", inject: useName(5, loseCatalog), wide: true, needs: simulator, added: true},
 
 	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
 	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,12 +19,14 @@ import (
 
 const (
 	nameRounds = 9
+	// versionsInRound is the most that a round makes: one for the raced key, and one for each writer's own.
+	versionsInRound = 3
 	// nameRound is about how long a round's writes take, so that a kill within it can fall between any two of their steps.
 	nameRound = 3 * time.Second
 )
 
 // useName returns a fault that runs that load, and sets off another fault in the midst of every so many rounds.
-func useName(every int, disturb func(*strike) error) func(*strike) error {
+func useName(every int, disturb func(*nameUser) error) func(*strike) error {
 	return func(s *strike) error {
 		u := &nameUser{strike: s, label: fmt.Sprintf("%s-%x", s.kind, s.rng.Uint32())}
 		s.oneSet.Lock()
@@ -40,10 +43,26 @@ func useName(every int, disturb func(*strike) error) func(*strike) error {
 	}
 }
 
-func nothingMore(*strike) error { return nil }
+func nothingMore(*nameUser) error { return nil }
 
-func killSomeKeepers(s *strike) error {
-	return s.silence(pick(s.rng, []which{one, one, all})(s), kill, moment)
+func killSomeKeepers(u *nameUser) error {
+	return u.silence(pick(u.rng, []which{one, one, all})(u.strike), kill, moment)
+}
+
+func loseCatalog(u *nameUser) error { return keeperEmptyDisk(all)(u.strike) }
+
+// readWithNoKeeper kills every keeper, and meanwhile reads each number that the round's writes may have tried for.
+// Later reads check that those which were given have not changed.
+func (u *nameUser) readWithNoKeeper() error {
+	first := slices.Max(append(u.seen, 1))
+	read := func() error {
+		for number := first; number <= first+versionsInRound; number++ {
+			u.read(client.WithoutRetries(u.ctx), record.NameRead{Pinned: true, Version: number})
+		}
+		return nil
+	}
+	stop, start := kill(u.strike, u.keepers)
+	return u.during(u.fault(u.keepers, record.Down), stop, read, start)
 }
 
 type nameUser struct {
@@ -58,9 +77,9 @@ type nameMachine struct {
 	kill func()
 }
 
-func (u *nameUser) newMachine(ctx context.Context) (context.Context, nameMachine) {
+func (u *nameUser) newMachine(ctx context.Context, options ...client.Option) (context.Context, nameMachine) {
 	sockets := u.swarm.(*simulated).swarm.NewMachine()
-	c, err := client.Open(u.swarm.config(), client.WithDialer(sockets.Dial))
+	c, err := client.Open(u.swarm.config(), append(options, client.WithDialer(sockets.Dial))...)
 	if err != nil {
 		panic(err) // The run's own clients have opened that config.
 	}
@@ -73,7 +92,7 @@ func (m nameMachine) close() {
 	m.kill()
 }
 
-func (u *nameUser) round(number int, disturbed bool, disturb func(*strike) error) (err error) {
+func (u *nameUser) round(number int, disturbed bool, disturb func(*nameUser) error) (err error) {
 	var writes sync.WaitGroup
 	var machines []nameMachine
 	for i := range 2 {
@@ -89,7 +108,7 @@ func (u *nameUser) round(number int, disturbed bool, disturb func(*strike) error
 		pick(u.rng, machines).kill()
 	}
 	if disturbed {
-		err = disturb(u.strike)
+		err = disturb(u)
 	}
 	writes.Wait()
 	for _, m := range machines {
@@ -115,7 +134,11 @@ func (u *nameUser) write(ctx context.Context, m nameMachine, key, value string) 
 
 // read makes and records the read that r describes. If the name needs a resume, it does as its operator would, and reads again.
 func (u *nameUser) read(ctx context.Context, r record.NameRead) {
-	ctx, m := u.newMachine(ctx)
+	var hosts []string
+	for _, host := range u.hosts() {
+		hosts = append(hosts, host.addr.String())
+	}
+	ctx, m := u.newMachine(ctx, client.WithHosts(hosts...))
 	defer m.close()
 	r.Name, r.From = u.label, record.Now()
 	err := readName(ctx, m.Client, &r)
@@ -124,6 +147,7 @@ func (u *nameUser) read(ctx context.Context, r record.NameRead) {
 			err = readName(ctx, m.Client, &r)
 		}
 	}
+	r.InDoubt = errors.Is(err, client.ErrVersionInDoubt)
 	if r.To, r.Outcome = record.Now(), operator.Outcome(ctx, err); err == nil {
 		u.seen = append(u.seen, r.Version)
 	}

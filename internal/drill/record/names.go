@@ -14,6 +14,7 @@ type NameRead struct {
 	Outcome
 	Name     string
 	Pinned   bool              `json:",omitempty"` // it asked for Version, and not for the latest
+	InDoubt  bool              `json:",omitempty"` // it was refused, since nothing said that Version was committed
 	Last     bool              `json:",omitempty"` // it came after the swarm had settled, and the name been resumed if need be
 	Version  uint32            `json:",omitempty"`
 	Contents map[string]string `json:",omitempty"`

@@ -212,14 +212,13 @@
 //
 // # Rule: names
 //
-//   - A read of a name's latest version has every key that was acknowledged before it began, with that value,
-//     and is of no lower a version than an earlier read. It never ends in not_found after an acknowledgement.
-//   - Two reads of one number agree, no value is one that nobody wrote, and one writer at most creates a key.
-//   - After a lost catalog a key may have the value of the writer that lost the race for it (B901).
-//   - None of this but the values is owed once the catalog has been lost and over n-k hosts have been at
-//     fault, since a resume may then pass over versions.
-//   - Once the swarm has settled the name can be read, after a resume if it asks for one, unless over n-k hosts
-//     have been at fault since its last acknowledged write began, or have lost data since its first began.
+//   - A read of a name's latest version has every key that was acknowledged or read before it began, with that value,
+//     and is of no lower a version than an earlier read. A read of version N has every key acknowledged up to N.
+//   - Two reads of one number agree, with or without keepers. No value is one that nobody wrote, and one writer at most creates a key.
+//   - Of these, only the values are owed by a resumed name if over n-k hosts lost data, or were out of reach after the
+//     catalog was lost, since the resume may then have passed over versions.
+//   - What was acknowledged is never not_found. Its number is not in doubt, and once the swarm has settled the name can be read, after
+//     a resume if it asks for one, unless over n-k hosts are out of reach or have lost data.
 //   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
 //
 // # Rule: settled

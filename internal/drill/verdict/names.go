@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 func checkNames(h *history, f *Finding) {
@@ -14,32 +15,51 @@ func checkNames(h *history, f *Finding) {
 			h.checkAgainstReads(f, r, h.NameReads[:i])
 			h.checkValues(f, r)
 		}
-		if !r.Pinned {
-			h.checkAgainstWrites(f, r)
-		}
+		h.checkAgainstWrites(f, r)
 	}
 	for i, w := range h.NameWrites {
 		for _, other := range h.NameWrites[:i] {
-			if w.OK() && other.OK() && w.Name == other.Name && w.Key == other.Key && !h.mayForgetVersions(record.Span{From: other.From, To: w.To}) {
+			between := record.Span{From: other.From, To: w.To}
+			if w.OK() && other.OK() && w.Name == other.Name && w.Key == other.Key && !h.mayForget(max(w.Version, other.Version), between, between) {
 				f.violate(w.Span, "two writers were told that they had created %s/%s, in versions %d and %d", w.Name, w.Key, other.Version, w.Version)
 			}
 		}
 	}
 }
 
-// checkAgainstReads compares a read that succeeded with those that ended before it.
+// checkAgainstReads compares a read that succeeded with those that ended before it. No key is ever replaced or deleted.
 func (h *history) checkAgainstReads(f *Finding, r record.NameRead, earlier []record.NameRead) {
+	sinceStart := record.Span{From: h.run.From, To: r.To}
 	for _, e := range earlier {
-		switch {
-		case !e.OK() || e.Name != r.Name || h.mayForgetVersions(record.Span{From: h.run.From, To: r.To}):
+		between := record.Span{From: e.From, To: r.To}
+		if e.Pinned { // It may have read a version that was forgotten already.
+			between = sinceStart
+		}
+		follows := !r.Pinned && e.To < r.From
+		switch key, lost := lostKey(e, r); {
+		case !e.OK() || e.Name != r.Name || h.mayForget(r.Version, between, sinceStart):
+			continue
 		case e.Version == r.Version && !maps.Equal(e.Contents, r.Contents):
 			f.violate(r.Span, "%s@%d has changed since it was read at %s", r.Name, r.Version, h.at(e.To))
-			return
-		case !r.Pinned && e.To < r.From && r.Version < e.Version:
+		case follows && r.Version < e.Version:
 			f.violate(r.Span, "%s went back to version %d from %d, which was read at %s", r.Name, r.Version, e.Version, h.at(e.To))
-			return
+		case follows && lost:
+			f.violate(r.Span, "%s@%d lacks what version %d had under %s at %s", r.Name, r.Version, e.Version, key, h.at(e.To))
+		default:
+			continue
+		}
+		return
+	}
+}
+
+// lostKey returns the first key of an earlier read that a later one lacks, or has with another value.
+func lostKey(earlier, later record.NameRead) (_ string, found bool) {
+	for _, key := range slices.Sorted(maps.Keys(earlier.Contents)) {
+		if later.Contents[key] != earlier.Contents[key] {
+			return key, true
 		}
 	}
+	return "", false
 }
 
 func (h *history) checkValues(f *Finding, r record.NameRead) {
@@ -50,17 +70,18 @@ func (h *history) checkValues(f *Finding, r record.NameRead) {
 	}
 }
 
-// checkAgainstWrites holds a read of the latest version to the writes that were acknowledged before it began.
+// checkAgainstWrites holds a read to the acknowledged writes that it must have: those of its version or
+// an earlier one, and if it is of the latest, all that were acknowledged before it began.
 func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 	for _, w := range h.NameWrites {
 		since := record.Span{From: w.From, To: r.To}
-		value, present := r.Contents[w.Key]
-		switch {
-		case !w.OK() || w.Name != r.Name || w.To >= r.From || h.mayForgetVersions(since):
+		precedes := w.To < r.From && (!r.Pinned || w.Version == r.Version)
+		switch value := r.Contents[w.Key]; {
+		case !w.OK() || w.Name != r.Name:
 			continue
-		case r.Code == record.NotFound || !r.OK() && r.Last && !h.manyHostsFailed(since) && !h.mayHaveDestroyedAKey(r):
-			f.violate(r.Span, "%s could not be read: %s: %s", r.Name, r.Code, r.Error)
-		case r.OK() && value != w.Value && !(present && h.catalogLost(since)):
+		case precedes && (r.Code == record.NotFound || h.shouldSucceed(r, since)):
+			f.violate(r.Span, "%s could not be read, though version %d was acknowledged: %s: %s", r.Name, w.Version, r.Code, r.Error)
+		case r.OK() && (precedes || w.Version <= r.Version) && value != w.Value && !h.mayForget(r.Version, since, since):
 			f.violate(r.Span, "%s@%d has %q under %s, but %q was acknowledged in version %d at %s", r.Name, r.Version, value, w.Key, w.Value, w.Version, h.at(w.To))
 		default:
 			continue
@@ -69,28 +90,41 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 	}
 }
 
-// mayForgetVersions reports whether, during s, a name may have been resumed without its latest version.
-func (h *history) mayForgetVersions(s record.Span) bool {
-	copied := slices.ContainsFunc(h.Faults, func(f record.Fault) bool { return f.Has(record.Copied) && f.Touches(s) })
-	return (copied || h.catalogLost(s)) && h.manyHostsFailed(s)
+// shouldSucceed reports whether a read failed with no excuse: at the end of the run, or for want of an acknowledged version's commit note.
+func (h *history) shouldSucceed(r record.NameRead, sinceWrite record.Span) bool {
+	return !r.OK() && (r.Last || r.InDoubt) && !h.manyHostsFailed(sinceWrite, r.Span) && !h.mayHaveDestroyedAKey(r)
 }
 
-// manyHostsFailed reports whether over n-k hosts were at fault at some time in s, so that a version may have had too few slots.
-func (h *history) manyHostsFailed(s record.Span) bool {
-	return h.manyHostsHad(s, record.Down, record.Forgets, record.Erased, record.Rotted, record.NoReads, record.Dishonest)
+// mayForget reports whether a version may come after a resume that passed over others. That takes a loss of the catalog
+// during one span, and too few hosts from then on, counting those that lost their data during the other.
+func (h *history) mayForget(version uint32, loss, damage record.Span) bool {
+	losses := h.catalogLosses().Plus(h.under(h.keepers[0], record.Copied))
+	first := slices.IndexFunc(losses, loss.Touches)
+	return version >= slot.ResumeStep && first >= 0 && h.manyHostsFailed(damage, record.Span{From: max(losses[first].From, loss.From), To: loss.To})
+}
+
+// manyHostsFailed reports whether over n-k hosts lost data during one span or were out of reach during another, so that a version may have had too few slots.
+func (h *history) manyHostsFailed(damage, away record.Span) bool {
+	return h.manyHostsHad(func(f record.Fault) bool {
+		return destroys(f, damage) || f.Has(record.Dishonest) && f.Touches(damage) || f.Has(record.Down, record.NoReads) && f.Touches(away)
+	})
+}
+
+func destroys(f record.Fault, during record.Span) bool {
+	return f.Has(record.Forgets, record.Erased, record.Rotted) && f.Touches(during)
 }
 
 // mayHaveDestroyedAKey reports whether faults have destroyed data on over n-k hosts since a name's first acknowledged write.
 // A read takes in every key, so it can then fail for good, however many writes succeed afterwards.
 func (h *history) mayHaveDestroyedAKey(r record.NameRead) bool {
 	return slices.ContainsFunc(h.NameWrites, func(w record.NameWrite) bool {
-		return w.OK() && w.Name == r.Name && h.manyHostsHad(record.Span{From: w.From, To: r.To}, record.Forgets, record.Erased, record.Rotted)
+		return w.OK() && w.Name == r.Name && h.manyHostsHad(func(f record.Fault) bool { return destroys(f, record.Span{From: w.From, To: r.To}) })
 	})
 }
 
-// manyHostsHad reports whether over n-k hosts had a fault with one of some effects during s. An erasure takes no time in
+// manyHostsHad reports whether over n-k hosts had a fault that matches. An erasure takes no time in
 // the simulator. Such faults add up only within one group, and count only if they may have hit a name's slots.
-func (h *history) manyHostsHad(s record.Span, effects ...record.Effect) bool {
+func (h *history) manyHostsHad(matches func(record.Fault) bool) bool {
 	groups := map[string]bool{"": true} // The empty one stands for those that no fault names.
 	for _, f := range h.Faults {
 		for _, group := range f.Groups {
@@ -99,7 +133,7 @@ func (h *history) manyHostsHad(s record.Span, effects ...record.Effect) bool {
 	}
 	for group := range groups {
 		counts := func(f record.Fault) bool {
-			return f.Has(effects...) && f.Touches(s) && (f.From < f.To || f.Covers(group) && !h.hitOnlyPlainFiles(f))
+			return matches(f) && (f.From < f.To || f.Covers(group) && !h.hitOnlyPlainFiles(f))
 		}
 		failed := 0
 		for _, host := range h.hosts {

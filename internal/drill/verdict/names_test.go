@@ -27,3 +27,11 @@ func (s *story) nameLostWith(hosts ...string) {
 	r := s.nameRead(0, nil)
 	r.Code, r.Last = record.Unavailable, true
 }
+
+// nameResumedWithHostsAway has the catalog lost at 25 seconds, and the name resumed without its acknowledged key.
+func (s *story) nameResumedWithHostsAway(from, to float64) {
+	s.fault("k", 25, 26, record.Forgets)
+	s.fault("x", from, to, down)
+	s.fault("y", from, to, down)
+	s.nameRead(1_000_000, nil)
+}

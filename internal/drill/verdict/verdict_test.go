@@ -59,6 +59,23 @@ var cases = []struct {
 		s.nameRead(2, withKey)
 		s.readName(40, 2, nil).Pinned = true
 	}},
+	{"a later version lacks what was read, though it was never acknowledged", "names", func(s *story) {
+		s.nameRead(2, withKey)
+		s.NameWrites[0].Code = record.Unavailable
+		s.readName(40, 3, nil)
+	}},
+	{"a number gives another write than the one that was acknowledged", "names", func(s *story) { s.nameRead(2, nil).Pinned = true }},
+	{"an acknowledged number is in doubt", "names", func(s *story) {
+		r := s.nameRead(2, nil)
+		r.Code, r.Pinned, r.InDoubt = record.Unavailable, true, true
+	}},
+	{"a resume passes over a version while its hosts are away", "", func(s *story) { s.nameResumedWithHostsAway(26, 31) }},
+	{"but they were back before the loss", "names", func(s *story) { s.nameResumedWithHostsAway(22, 23) }},
+	{"an outage that is over does not excuse the last read", "names", func(s *story) {
+		s.nameLostWith()
+		s.fault("x", 24, 25, down)
+		s.fault("y", 24, 25, down)
+	}},
 	{"two writers create one key", "names", func(s *story) {
 		s.writeName(20, 1, "key", "first")
 		s.writeName(20, 2, "key", "second")
