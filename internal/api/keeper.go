@@ -422,6 +422,8 @@ type SwarmReport struct {
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
 
 	Full bool `json:"full" cbor:"120,keyasint"` // stores are refused, and only because the swarm could not hold more or heal it in time
+	// FullIn is the seconds until then, at the mean rate of the last day. It is nil if the swarm has not grown, or would last 50 years.
+	FullIn *float64 `json:"full_in_seconds,omitempty" cbor:"161,keyasint,omitempty"`
 
 	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
 	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // the wait lasts until hosts come back, or the admin runs end-wait

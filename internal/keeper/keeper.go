@@ -240,6 +240,7 @@ func (k *Keeper) tick() *view.View {
 	guard.Run(func() { k.audit.Tick(v) })
 	guard.Run(func() { k.repair.Tick(v) })
 	guard.Run(func() { k.roster.Tick(v) })
+	guard.Run(func() { k.report.Tick(v) })
 	return v
 }
 

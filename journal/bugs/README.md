@@ -345,7 +345,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
 | [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **limit** |
-| [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning | **limit** |
+| [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper or after a lost catalog, hostile hosts can show versions that a revoked operator's key has signed | **limit** |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |

@@ -68,6 +68,7 @@ func describeSwarm(r client.SwarmReport) string {
 	} else {
 		fmt.Fprintln(table, "Stores\tare refused for now")
 	}
+	fmt.Fprintf(table, "Full\t%s\n", describeFullIn(r.FullIn))
 	if r.CatalogLost {
 		fmt.Fprintln(table, "Unknown IDs\tare unavailable, and never not_found, since the catalog was once lost")
 	}
@@ -81,6 +82,19 @@ func describeSwarm(r client.SwarmReport) string {
 		fmt.Fprintln(&text, "Warning:", warning)
 	}
 	return text.String()
+}
+
+func describeFullIn(seconds *float64) string {
+	const day, atThisRate = 24 * 60 * 60, ", at the present rate"
+	switch {
+	case seconds == nil:
+		return "not in sight" + atThisRate
+	case *seconds == 0:
+		return "now"
+	case *seconds < 2*day:
+		return fmt.Sprint("in about ", roundSeconds(*seconds), atThisRate)
+	}
+	return fmt.Sprintf("in about %.0f days%s", *seconds/day, atThisRate)
 }
 
 func roundSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }

@@ -67,6 +67,9 @@ func (r report) repair(o *api.SwarmOverview) {
 	r.gauge("swarm_hosts_overdue", "Hosts with a proof that has been due for over a quarter of the deadline.", float64(o.Report.HostsOverdue))
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
+	if o.Report.FullIn != nil {
+		r.gauge("swarm_full_in_seconds", "Time until stores are refused, at the mean rate of the last day.", *o.Report.FullIn)
+	}
 	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
 	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
 }

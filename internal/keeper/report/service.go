@@ -31,6 +31,7 @@ type Service struct {
 
 	overviews overviewCache
 	report    cachedReport
+	growth    growth
 	misplaced misplacedGroups
 }
 

@@ -112,6 +112,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	}
 	r.Storing = r.Storing && s.CanWrite(v)
 	r.Full = !r.Storing && s.CanWrite(v) && !v.RivalMayDeny() && !s.load.Behind(v.ProofLag) && s.intake.EnoughHostsButForRoom(v)
+	s.reportGrowth(v, &r)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)
 	s.reportLostLists(v, &r)
