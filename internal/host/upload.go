@@ -31,10 +31,11 @@ func (h *Host) putSlot(ctx context.Context, from rpc.Caller, req api.SlotUpload,
 	if err != nil {
 		return rpc.None{}, err
 	}
-	if !h.uploads.take(ctx, from.ID, uploadWait) {
+	turns := turnsFor(ticket.Places)
+	if !h.uploads.take(ctx, from.ID, turns, uploadWait) {
 		return rpc.None{}, &rpc.Error{Code: rpc.Busy, Message: "the host has too many uploads; try again", RetryAfter: uploadWait}
 	}
-	defer h.uploads.end(from.ID)
+	defer h.uploads.end(from.ID, turns)
 	id := group.ShelfID{Group: ticket.Group, Index: req.Index}
 	if slices.Contains(h.rebuilder.Building(), id) { // Its group is sealed, though the shelf is not yet.
 		return rpc.None{}, errBeingRebuilt

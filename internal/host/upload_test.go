@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -170,7 +172,7 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 
 func TestManyOperatorsTogetherHaveOnlySoManyUploads(t *testing.T) {
 	turns := newUploadLimiter()
-	take := func(operator int) bool { return turns.take(t.Context(), identity.ID{byte(operator)}, 0) }
+	take := func(operator int) bool { return turns.take(t.Context(), identity.ID{byte(operator)}, 1, 0) }
 	for operator := range maxUploads {
 		if !take(operator) {
 			t.Fatalf("upload %d was refused", operator)
@@ -179,7 +181,22 @@ func TestManyOperatorsTogetherHaveOnlySoManyUploads(t *testing.T) {
 	if take(maxUploads) {
 		t.Fatal("one more upload had a turn")
 	}
-	if turns.end(identity.ID{}); !take(maxUploads) {
+	if turns.end(identity.ID{}, 1); !take(maxUploads) {
 		t.Error("a turn that has ended is not given again")
+	}
+}
+
+func TestUploadsOfTilesStayWithinTheMemoryOfTheirTurns(t *testing.T) {
+	code := must(erasure.NewCode(erasure.Lanes, 8, 24))
+	small, large := group.List{{Entry: slot.Entry{Code: code, Size: 1 << 20}}}, group.List{{Entry: slot.Entry{Code: code, Size: 256 << 20}}}
+	turns, admitted := newUploadLimiter(), 0
+	for turns.take(t.Context(), identity.ID{byte(admitted)}, turnsFor(large), 0) {
+		admitted++
+	}
+	if turnsFor(small) != 1 || admitted != maxUploads/3 {
+		t.Errorf("a small upload takes %d turns, and %d large ones were admitted", turnsFor(small), admitted)
+	}
+	if turns.end(identity.ID{}, turnsFor(large)); !turns.take(t.Context(), identity.ID{}, turnsFor(large), 0) {
+		t.Error("turns that have ended are not given again")
 	}
 }

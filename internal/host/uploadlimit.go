@@ -6,36 +6,49 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 const (
-	// maxUploads bounds the memory of stores. Each holds 128 KiB of its body
+	// maxUploads bounds the memory of stores, in turns of turnBytes. Each upload holds 128 KiB of its body
 	// and its head, which is 1 KiB for a small file and 512 KiB for the largest.
 	maxUploads = 96
+	turnBytes  = 200 << 10
 	// operatorUploads is how many of them one operator may have, so that it cannot
 	// shut out the others with uploads that it never finishes.
 	operatorUploads = 64
 )
 
+// turnsFor returns how many turns an upload takes. Under the lane code a large slot takes three, for the leaves that it fills side by side.
+func turnsFor(places group.List) int {
+	var most int64
+	for _, p := range places {
+		most = max(most, p.Entry.Layout().HasherMemory())
+	}
+	return 1 + int(most/turnBytes)
+}
+
 // uploadLimiter bounds the uploads under way.
 type uploadLimiter struct {
 	mu         sync.Mutex
-	running    int
+	running    int // uploads
+	taken      int // turns
 	byOperator map[identity.ID]int
 	waiting    []*uploadWaiter
 }
 
 type uploadWaiter struct {
 	operator identity.ID
+	turns    int
 	admitted chan struct{}
 }
 
 func newUploadLimiter() *uploadLimiter { return &uploadLimiter{byOperator: map[identity.ID]int{}} }
 
-// take waits for a turn, and reports whether it got one. The caller must end it.
-func (t *uploadLimiter) take(ctx context.Context, operator identity.ID, wait time.Duration) bool {
-	w := &uploadWaiter{operator, make(chan struct{})}
+// take waits for some turns, and reports whether it got them. The caller must end them.
+func (t *uploadLimiter) take(ctx context.Context, operator identity.ID, turns int, wait time.Duration) bool {
+	w := &uploadWaiter{operator, turns, make(chan struct{})}
 	t.mu.Lock()
 	t.waiting = append(t.waiting, w)
 	t.admit()
@@ -55,11 +68,11 @@ func (t *uploadLimiter) take(ctx context.Context, operator identity.ID, wait tim
 	return at < 0 // It was admitted at the last moment.
 }
 
-func (t *uploadLimiter) end(operator identity.ID) {
+func (t *uploadLimiter) end(operator identity.ID, turns int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.running--
-	if t.byOperator[operator]--; t.byOperator[operator] == 0 {
+	t.running, t.taken = t.running-1, t.taken-turns
+	if t.byOperator[operator] -= turns; t.byOperator[operator] == 0 {
 		delete(t.byOperator, operator)
 	}
 	t.admit()
@@ -68,11 +81,11 @@ func (t *uploadLimiter) end(operator identity.ID) {
 // admit gives the free turns to those who have waited longest. It needs t.mu held.
 func (t *uploadLimiter) admit() {
 	t.waiting = slices.DeleteFunc(t.waiting, func(w *uploadWaiter) bool {
-		if t.running == maxUploads || t.byOperator[w.operator] == operatorUploads {
+		if t.taken+w.turns > maxUploads || t.byOperator[w.operator]+w.turns > operatorUploads {
 			return false
 		}
-		t.running++
-		t.byOperator[w.operator]++
+		t.running, t.taken = t.running+1, t.taken+w.turns
+		t.byOperator[w.operator] += w.turns
 		close(w.admitted)
 		return true
 	})

@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -27,18 +28,25 @@ type readPage struct {
 	err   error
 }
 
-var excerptBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// excerptBuffers has a pool for each power of two of leaves, so that a short excerpt, which may be
+// held while a slow caller reads it, does not get the buffer of a long one.
+var excerptBuffers [bits.UintSize]sync.Pool
+
+func (e *Excerpt) pool() *sync.Pool { return &excerptBuffers[bits.Len(uint(len(e.leaves)))] }
 
 // Excerpt reads the leaves under some ranges, and checks them against root. Leaves that
 // lie together take one read. The caller must release the excerpt.
 func (t Tree) Excerpt(root [HashSize]byte, ranges []Range) *Excerpt {
-	e := &Excerpt{tree: t, root: root, data: excerptBuffers.Get().(*[]byte), pages: map[pageID]readPage{}}
+	e := &Excerpt{tree: t, root: root, pages: map[pageID]readPage{}}
 	for _, r := range ranges {
 		for leaf := r.From / leafSize; leaf*leafSize < r.To; leaf++ {
 			e.leaves = append(e.leaves, leaf)
 		}
 	}
 	e.leaves = slices.Compact(e.leaves)
+	if e.data, _ = e.pool().Get().(*[]byte); e.data == nil {
+		e.data = new([]byte)
+	}
 	e.errs, *e.data = make([]error, len(e.leaves)), resize((*e.data)[:0], len(e.leaves)*leafSize)
 	for from, to := 0, 1; from < len(e.leaves); to++ {
 		if to == len(e.leaves) || e.leaves[to] != e.leaves[to-1]+1 {
@@ -55,7 +63,7 @@ func (t Tree) Excerpt(root [HashSize]byte, ranges []Range) *Excerpt {
 }
 
 // Release gives the excerpt's memory back. What [Excerpt.Bytes] has returned is then invalid.
-func (e *Excerpt) Release() { excerptBuffers.Put(e.data) }
+func (e *Excerpt) Release() { e.pool().Put(e.data) }
 
 // bytesOf returns e.leaves[from:to], which are neighbours.
 func (e *Excerpt) bytesOf(from, to int) []byte {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
 var benchSizes = []int{64 << 10, 256 << 10, 32 << 20}
@@ -58,4 +60,20 @@ func BenchmarkCheck(b *testing.B) {
 		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "proofs/s")
 		b.ReportMetric(float64(len(proof)), "B/proof")
 	})
+}
+
+// BenchmarkServe is a host's work for a reader's batch of eight stripes.
+func BenchmarkServe(b *testing.B) {
+	for _, code := range []erasure.Code{msr(8, 24, 16), laned(8, 24, 16)} {
+		b.Run(code.Kind.String(), func(b *testing.B) {
+			d := encode(code, randomBytes(32<<20)).shelve(b, 9)
+			b.ReportAllocs()
+			b.SetBytes(erasure.StripeSize)
+			for from := int64(0); b.Loop(); from = (from + 8) % 128 {
+				for block, err := range must(Open(d, shelfStart)).Blocks(from, from+8) {
+					must(block, err)
+				}
+			}
+		})
+	}
 }

@@ -6,20 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
-// tileWindow is how many stripes of a tile are read together. Each window takes a read for each lane, and
-// holds 0.6 MB at 8 of 24.
-const tileWindow = 8
+const (
+	// tileWindow is how many stripes of a tile are read together, in one read for each lane. Their blocks
+	// are held until they have been sent, and take 328 KiB at 8 of 24.
+	tileWindow = 8
+	// provedWindow is shorter, since proofs need the whole leaves that the blocks lie in: 420 KiB for this many.
+	provedWindow = 4
+)
 
 // Blocks yields the slot's block, or an error, for each stripe in [from, to). It checks them as a reader
 // would, so that an honest host never passes on its rot. Each is valid until the next.
 func (s *Stored) Blocks(from, to int64) iter.Seq2[[]byte, error] {
 	if s.Entry.Layout().tiled() {
-		return s.tiledBlocks(from, to, false)
+		return s.pieces(from, to, s.Entry.Layout().windowEnd(tileWindow), s.tiledBlocks)
 	}
 	return s.pieces(from, to, func(int64) int64 { return to }, s.flatBlocks)
 }
@@ -28,7 +33,7 @@ func (s *Stored) Blocks(from, to int64) iter.Seq2[[]byte, error] {
 // is what a [ProvedReader] reads for that one stripe.
 func (s *Stored) ProvedBlocks(from, to int64) iter.Seq2[[]byte, error] {
 	if s.Entry.Layout().tiled() {
-		return s.tiledBlocks(from, to, true)
+		return s.pieces(from, to, s.Entry.Layout().windowEnd(provedWindow), s.provedTiledBlocks)
 	}
 	return s.pieces(from, to, func(stripe int64) int64 { return stripe + 1 }, func(root Hash, stripe, _ int64, yield func([]byte, error) bool) bool {
 		return yield(s.provedFlatBlock(root, stripe))
@@ -85,25 +90,71 @@ func (s *Stored) provedFlatBlock(root Hash, stripe int64) ([]byte, error) {
 	return proved.Bytes(), blockError(stripe, merkle.NewRangeReader(bytes.NewReader(proved.Bytes()), root, l.Body(), start).Fill(make([]byte, length)))
 }
 
-func (s *Stored) tiledBlocks(from, to int64, proved bool) iter.Seq2[[]byte, error] {
-	l := s.Entry.Layout()
-	end := func(stripe int64) int64 { return min(stripe+tileWindow, l.tileEnd(stripe)) }
-	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
-		window, buf := s.bodyTree(prefetched{s}).Excerpt(root, l.laneRanges(from, to)), borrow(&blockBuffers, l.code.Block())
-		defer window.Release()
-		defer blockBuffers.Put(buf)
-		for stripe := from; stripe < to; stripe++ {
-			ranges := l.BlockRanges(stripe)
-			block, err := appendRanges((*buf)[:0], window, ranges)
-			if err == nil && proved {
-				block = window.AppendProof(block, ranges)
+// windowEnd returns where a stretch of at most some stripes ends, which must lie in one tile.
+func (l Layout) windowEnd(stripes int64) func(int64) int64 {
+	return func(from int64) int64 { return min(from+stripes, l.tileEnd(from)) }
+}
+
+// readSymbols checks the symbols of some stripes of one tile, and shows each good one to use, with its stripe's place
+// among them. It returns an error, or nil, for each stripe. It reads about a window's bytes at once, so
+// that the lanes of a short tile share the leaves in which they meet.
+func (s *Stored) readSymbols(root Hash, from, to int64, use func(i, lane int, symbol []byte)) []error {
+	l, errs := s.Entry.Layout(), make([]error, to-from)
+	lane, together := 0, max(tileWindow*l.code.Symbols()/len(errs), 1)
+	for ranges := range slices.Chunk(l.laneRanges(from, to), together) {
+		runs := s.bodyTree(prefetched{s}).Excerpt(root, ranges)
+		for _, run := range ranges {
+			for i := range errs {
+				at := run.From + int64(i*l.code.Symbol) // Only a file's last symbol can be shorter.
+				if symbol, err := runs.Bytes(merkle.Range{From: at, To: min(at+int64(l.code.Symbol), run.To)}); err != nil {
+					errs[i] = blockError(from+int64(i), err)
+				} else {
+					use(i, lane, symbol)
+				}
 			}
-			if !yield(block, blockError(stripe, err)) {
-				return false
-			}
+			lane++
 		}
-		return true
-	})
+		runs.Release()
+	}
+	return errs
+}
+
+var windowBuffers sync.Pool
+
+func (s *Stored) tiledBlocks(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+	l, pool := s.Entry.Layout(), &windowBuffers
+	start, end := l.BodyRange(from, to)
+	room := tileWindow * l.code.Block()
+	if to-from == 1 {
+		pool, room = &blockBuffers, l.code.Block()
+	}
+	buf := borrow(pool, room)
+	defer pool.Put(buf)
+	blocks := slices.Collect(slices.Chunk((*buf)[:end-start], l.code.Block()))
+	for i, err := range s.readSymbols(root, from, to, func(i, lane int, symbol []byte) { copy(blocks[i][lane*len(symbol):], symbol) }) {
+		if !yield(blocks[i], err) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Stored) provedTiledBlocks(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+	l := s.Entry.Layout()
+	window, buf := s.bodyTree(prefetched{s}).Excerpt(root, l.laneRanges(from, to)), borrow(&blockBuffers, l.code.Block())
+	defer window.Release()
+	defer blockBuffers.Put(buf)
+	for stripe := from; stripe < to; stripe++ {
+		ranges := l.BlockRanges(stripe)
+		block, err := appendRanges((*buf)[:0], window, ranges)
+		if err == nil {
+			block = window.AppendProof(block, ranges)
+		}
+		if !yield(block, blockError(stripe, err)) {
+			return false
+		}
+	}
+	return true
 }
 
 func appendRanges(dst []byte, from *merkle.Excerpt, ranges []merkle.Range) ([]byte, error) {

@@ -20,7 +20,7 @@ func (s *Stored) WriteProved(w io.Writer, from, to int64) error {
 		start, end := l.BodyRange(from, to)
 		return s.bodyTree(s.shelf).WriteRange(w, start, end)
 	}
-	for proved, err := range s.tiledBlocks(from, to, true) {
+	for proved, err := range s.ProvedBlocks(from, to) {
 		if err != nil {
 			return err
 		} else if _, err := w.Write(proved); err != nil {

@@ -78,32 +78,17 @@ func (s *Stored) computedShares(target int, from, to int64) iter.Seq2[[]byte, er
 // summedSymbols bounds the symbols of the shares that are summed together: 164 KiB at 8 of 24.
 const summedSymbols = 64
 
-// summedShares is [Stored.computedShares] for a tiled body. It reads a few lanes at a time, so that its reads can be
-// long without its holding all their blocks. Lanes that are read together share the leaves in which they meet.
+// summedShares is [Stored.computedShares] for a tiled body. It adds up a few lanes at a time, so that its reads can be
+// long without its holding all their blocks.
 func (s *Stored) summedShares(target int, from, to int64) iter.Seq2[[]byte, error] {
 	l := s.Entry.Layout()
 	symbols, add := int64(l.code.ShareSymbols(target)), l.code.ShareByLanes(s.Index, target)
-	end := func(stripe int64) int64 { return min(stripe+max(summedSymbols/symbols, tileWindow), l.tileEnd(stripe)) }
-	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
-		shares, errs := make([][]byte, to-from), make([]error, to-from)
+	return s.pieces(from, to, l.windowEnd(max(summedSymbols/symbols, tileWindow)), func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+		shares := make([][]byte, to-from)
 		for i := range to - from {
 			shares[i] = make([]byte, symbols*l.laneRange(0, from+i, from+i+1).Len())
 		}
-		lane, together := 0, max(tileWindow*l.code.Symbols()/len(shares), 1)
-		for ranges := range slices.Chunk(l.laneRanges(from, to), together) {
-			runs := s.bodyTree(prefetched{s}).Excerpt(root, ranges)
-			for range ranges {
-				for i := range to - from {
-					if symbol, err := runs.Bytes(l.laneRange(lane, from+i, from+i+1)); err != nil {
-						errs[i] = blockError(from+i, err)
-					} else {
-						add(shares[i], lane, symbol)
-					}
-				}
-				lane++
-			}
-			runs.Release()
-		}
+		errs := s.readSymbols(root, from, to, func(i, lane int, symbol []byte) { add(shares[i], lane, symbol) })
 		for i, share := range shares {
 			if !yield(share, errs[i]) {
 				return false
