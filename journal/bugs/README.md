@@ -254,7 +254,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
 | [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
-| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **partly fixed** |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **limit** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |

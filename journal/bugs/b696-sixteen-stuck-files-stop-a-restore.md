@@ -1,6 +1,6 @@
 # B696: 16 files on silent or very slow hosts hold up the rest of a list
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.
@@ -16,19 +16,21 @@ All hosts may be merely late, so the two oldest fetches stay, and the two second
 
 On real processes, with the list above, none of the 100 healthy files came in 30 s before the fix, and all after it. With no timeout, and the hosts woken after 25 s, all 160 came. Each was run once.
 
-## What is left
-Hosts that trickle keep the link from being idle, so their fetches do not give way. Nor does one whose hosts fall silent in the middle of a large file. To end fetches that are making progress was not tried:
-if all hosts are slow, it would throw away the start of every file.
+Two more causes were fixed later, and shown on fake time only:
+- Hosts that trickle kept the link from being idle, so their fetches did not give way. Now they do if all 16 bring under 64 KiB a second while a keeper answers as soon as on an idle link.
+- A file that failed was tried again only when every other file of its pass had ended. A checker saw this in seed 110009 of the check's `catalog-away` (P18): the keepers were down for two seconds, and three
+  restores ended 14 to 26 s later with errors from that outage. The next pass now begins once every file has had its turn (`bulk/restorerounds.go`).
 
-A file that failed is tried again only when every other file of its pass has ended, so one stuck file can keep it waiting until the timeout. A checker saw this in seed 110009 of the check's `catalog-away` (P18):
-the keepers were down for two seconds, and three restores ended 14 to 26 s later with errors from that outage. The cause was read from the code, and shown on fake time. Four scripts on real processes did not bring it about. No fix was tried.
+## Why the rest is a limit
+A fetch that has found its file, by reading its last stripe or all of a short one, does not give way. It is making progress, or else it fails by its own time limits. To end it would throw away the start of every
+large file when all hosts are slow, and to add places beside it would lift the bound on a restore's memory.
 
 ## Cost
 Each 13 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
 
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
-`TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` are expected to fail.
+`TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` fail without the two later fixes.
 A second reader found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
@@ -37,6 +39,6 @@ By a tester who did not write it, on real processes. Behind 60 files on paused h
 with or without two files on paused hosts. No host was called slow for a fetch that gave way. But after some fast files, two on silent hosts make all those on late hosts give way: that is [B785](b785-late-files-give-way-behind-two-silent-ones.md).
 
 ## Known issue
-`get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.
-Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
+`get --list` fetches at most 16 files at once. Files on silent or trickling hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file is over 1 MiB and has begun to arrive.
+If 16 such files hold their places, those after them wait, and if `--timeout` ends first they are reported as failed though they could be read. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
 With some keepers 100 ms away, such files often held up the rest on real processes too. Why is not known, and no test shows that case.

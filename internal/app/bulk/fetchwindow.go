@@ -19,6 +19,8 @@ const (
 	// fetchShare is the bytes a second that each fetch should have: a few packets for each of its k or more
 	// connections. With less, they lose packets to each other, and back off until the link stands idle.
 	fetchShare = 32 << 10
+	// trickle is the bytes a second under which a full window is held up by its hosts, if our link has no queue.
+	trickle = narrowest * fetchShare
 	// promptAnswer is the longest that a keeper's answer may take, and still show that our link is not full.
 	promptAnswer = 250 * time.Millisecond
 	// queueDelay is how much longer than on an idle link such an answer may take: one packet at 250 kbit/s.
@@ -34,7 +36,7 @@ const (
 )
 
 // errGaveWay ends a fetch that is to be tried again after the others.
-var errGaveWay = errors.New("its hosts are silent, and other files are waiting")
+var errGaveWay = errors.New("its hosts are silent or slow, and other files are waiting")
 
 // fetchWindow keeps as many fetches in flight as the link will bear. It goes by the bytes that
 // arrive, since the time that a fetch takes does not tell a slow link from silent hosts,
@@ -54,6 +56,7 @@ type fetchWindow struct {
 	ended    time.Time     // when one last did
 
 	received    time.Time     // when the link was last in use
+	flowed      time.Time     // when it last brought more than a trickle
 	longestFind time.Duration // that succeeded
 	finding     []*finding    // of the fetches that may give way, oldest first
 	waiting     atomic.Int64  // files whose turn has yet to come
@@ -121,27 +124,31 @@ func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) erro
 func (w *fetchWindow) holdsBack() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.width <= w.inFlight && (w.inFlight < restoreWidth || w.stalledFor() > 0)
+	return w.width <= w.inFlight && (w.inFlight < restoreWidth || w.stalledFor(w.flowed) > 0)
 }
 
-// stalledFor returns how long files have waited behind a full window in which nothing began or arrived, beyond
-// what the slowest hosts so far have needed. The caller holds the lock.
-func (w *fetchWindow) stalledFor() time.Duration {
+// stalledFor returns how long files have waited behind a full window in which nothing began since the link was last
+// busy, beyond what the slowest hosts so far have needed. The caller holds the lock.
+func (w *fetchWindow) stalledFor(busy time.Time) time.Duration {
 	if w.inFlight < restoreWidth || w.waiting.Load() == 0 {
 		return 0
 	}
-	return min(time.Since(w.entered), time.Since(w.received)) - w.longestFind
+	return min(time.Since(w.entered), time.Since(busy)) - w.longestFind
 }
 
 // observe sets the width by the bytes of the last second. If the fetches have stalled though a keeper answers
-// promptly, their hosts are silent, and they give way.
+// promptly, their hosts are silent or trickle, and they give way.
 func (w *fetchWindow) observe(bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
 	if bytes >= idleLink {
 		w.received = time.Now()
-	} else if w.heard && w.stalledFor() >= stallTime {
+	}
+	if bytes >= trickle {
+		w.flowed = time.Now()
+	}
+	if w.heard && w.stalledFor(w.received) >= stallTime || w.prompt && w.stalledFor(w.flowed) >= stallTime {
 		w.giveWay()
 	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {

@@ -97,29 +97,33 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 			left = append(left, d)
 		}
 	}
+	rounds := &restoreRounds{ended: make(chan struct{})}
+	settle := func(d *download) {
+		if waits && MayPassLater(d.err) {
+			rounds.putOff(d)
+		} else {
+			finish(d)
+		}
+	}
 	for ; len(left) > 0; trying = client.WithoutRetries(ctx) {
 		began := time.Now()
 		r.unanswered.Store(0)
-		left = r.round(trying, root, left, func(d *download) bool {
-			if waits && MayPassLater(d.err) {
-				return false
-			}
-			finish(d)
-			return true
-		})
+		r.window.waiting.Add(int64(len(left)))
+		rounds.begin(trying, left, func(ctx context.Context, files []*download) { r.round(ctx, root, files, settle) })
+		left = rounds.await(func() bool { return r.window.waiting.Load() == 0 })
 		// The pause grows with the round, so that a long list of misses does not keep the keepers busy.
 		// It shrinks towards the deadline, so that the last try is not made long before that.
 		rest := min(time.Second+time.Since(began), maxRoundPause, max(time.Until(deadline)/2, time.Second))
 		if len(left) > 0 && !pause.For(ctx, rest) {
-			each(left, 1, finish)
+			each(append(left, rounds.await(func() bool { return false })...), 1, finish)
 			break
 		}
 	}
 	return nil
 }
 
-// round tries each file, and returns those that settle did not take as done. One that gives way goes to the end of the queue.
-func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, settle func(*download) (done bool)) (later []*download) {
+// round tries each file, and then settles it. One that gives way goes to the end of the queue.
+func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, settle func(*download)) {
 	queue := make(chan *download, len(files))
 	var cids []client.ContentID
 	for _, d := range files {
@@ -129,21 +133,14 @@ func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, s
 	if r.Expect != nil {
 		defer r.Expect(cids)()
 	}
-	r.window.waiting.Store(int64(len(files)))
-	var mu sync.Mutex
 	each(files, restoreWidth, func(*download) { // Each call ends one file's try, so the queue is never empty here.
 		d := <-queue
 		for !r.try(ctx, root, d) {
 			queue <- d
 			d = <-queue
 		}
-		if !settle(d) {
-			mu.Lock()
-			defer mu.Unlock()
-			later = append(later, d)
-		}
+		settle(d)
 	})
-	return later
 }
 
 // try notes in d how a try at it ended. It reports false instead if the file gave way.

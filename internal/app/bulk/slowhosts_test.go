@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -105,7 +104,7 @@ func TestManyFilesOnSilentHostsStopNoOther(t *testing.T) {
 
 func TestManyFilesOnSlowHostsStopNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, "B696", stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+		check(t, stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
 	})
 }
 
@@ -182,7 +181,6 @@ func TestTwoFilesOnSilentHostsStopNoneOnLateHosts(t *testing.T) {
 	})
 }
 
-// A file that failed is tried again only once every other file of its pass has ended.
 func TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &memory{}
@@ -207,7 +205,7 @@ func TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry(t *testing.T) {
 			},
 		}
 		check(t, job.Run(ctx, items, t.TempDir()))
-		knownbug.Shows(t, "B696", broken)
+		check(t, broken)
 	})
 }
 
