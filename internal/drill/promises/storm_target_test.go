@@ -15,7 +15,7 @@ func TestTheTargetsStormHasItsMixAndItsOverheads(t *testing.T) {
 	}
 	network, _ := p.settings().Network()
 	proof := func(size float64) float64 {
-		return float64(slot.ProofSize(slot.Entry{Code: network.Code, Size: int64(size)}))
+		return slot.RoutineProofSize(slot.Entry{Code: network.Code, Size: int64(size)})
 	}
 	var files []float64
 	var proofs float64
