@@ -28,8 +28,11 @@ func (d dev) invitation() string { return filepath.Join(d.Dir, "network", "invit
 func awaitReport(t *testing.T, dir string, ok func(volunteer.Report) bool) (r volunteer.Report) {
 	t.Helper()
 	before(t, time.Now().Add(waitLimit), func() error {
-		got := want(t, done, "host", "status", "--json", "--dir", dir)
-		if r = lines[volunteer.Report](t, got)[0]; !ok(r) {
+		got := run(t, "host", "status", "--json", "--dir", dir)
+		reports := lines[volunteer.Report](t, got)
+		if len(reports) == 0 || (got.status == failed) != reports[0].NotJoined {
+			t.Fatal(got)
+		} else if r = reports[0]; !ok(r) {
 			return fmt.Errorf("not the status wanted: %v", got)
 		}
 		return nil

@@ -19,6 +19,7 @@ type Host struct {
 	Metrics   string    `toml:"metrics,omitempty"`   // where it shows itself to monitoring, if anywhere
 	Region    string    `toml:"region,omitempty"`
 	Space     unit.Size `toml:"space,omitzero"`      // zero for whatever the disk has
+	Traffic   unit.Size `toml:"traffic,omitzero"`    // in a month, up and down together; zero for no limit
 	Link      unit.Rate `toml:"link,omitzero"`       // each way; zero for no limit
 	Up        unit.Rate `toml:"up,omitzero"`         // overrides Link
 	Down      unit.Rate `toml:"down,omitzero"`       // overrides Link

@@ -191,6 +191,7 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadline.Move())
 	defer cancel()
+	cause := h.causeOfMove(id)
 	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error {
 		if err := ho.challenge(ctx, kept, deadline.Beat()); err != nil {
 			return err
@@ -201,7 +202,8 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	})
 	if dropped {
 		h.handovers.forget(id)
-		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor)
+		h.noteMove(cause)
+		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor, "cause", cause)
 		if h.store.OverLoweredLimit() {
 			signal(h.trashDue)
 		}

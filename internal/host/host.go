@@ -12,6 +12,7 @@
 //	names     commitnotes.go, notefiles.go
 //	handover  handover.go, successor.go, trash.go
 //	memory    limits.go
+//	its owner status.go, budget.go, moved.go
 //	keepers   join.go, presence.go, state.go, voucher.go
 package host
 
@@ -51,6 +52,7 @@ type Config struct {
 	Keepers []rpc.Peer // any one of them can name the rest
 
 	Space    int64      // most bytes of disk to use; zero for no limit
+	Traffic  int64      // most bytes to move in a month, as far as taking fewer shelves can ensure that; zero for no limit
 	Up, Down int64      // its link, in bytes a second; zero to have it find the limit
 	Disk     int64      // bytes a second that its disk reads; zero if unknown
 	Source   netip.Addr // where its own connections come from; optional
@@ -88,6 +90,8 @@ type Host struct {
 	server  *rpc.Server
 	keepers *api.Keepers
 	contact contact
+
+	monthMeter monthMeter
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
@@ -158,6 +162,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		fingerprints: make(limiter, fingerprintsAtOnce),
 	}
 	h.vouchers.set(cfg.Vouchers)
+	h.monthMeter.month = h.state.get().Month
 	store, err := shelf.Open(fsys, shelf.Options{
 		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
 		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
@@ -253,10 +258,10 @@ func (h *Host) housekeep(ctx context.Context) {
 	}
 }
 
-// save writes the host's state. A failure does no harm, since keepers will send all of it again.
+// save writes the host's state. A failure does little harm, since keepers will send again all that is theirs.
 func (h *Host) save() {
-	limit := h.store.LastLimit()
-	h.state.update(func(r *state) { r.Limit = limit })
+	limit, month, reached := h.store.LastLimit(), h.month(), h.lastReached()
+	h.state.update(func(r *state) { r.Limit, r.Month, r.Reached = limit, month, reached })
 	if h.damageLoaded.Load() {
 		damaged := sample(h.store.Damaged(), maxDamagedSaved)
 		h.state.update(func(r *state) { r.Damaged = damaged })

@@ -35,7 +35,8 @@ type contact struct {
 	mu       sync.Mutex
 	address  nat.Address // the last that it joined, or tried to join, with
 	pingedAt time.Time
-	problem  *problem // nil while pings come, unless its join is refused
+	backAt   time.Time // when it was last pinged after a grace with no ping
+	problem  *problem  // nil while pings come, unless its join is refused
 	news     api.News
 
 	needsIPv4 bool // see [api.Welcome.NeedsIPv4]
@@ -171,6 +172,15 @@ func (h *Host) pingedSince(t time.Time) bool {
 	return h.contact.pingedAt.After(t)
 }
 
+// lastReached returns the time of the last ping, in this run or an earlier one. It is by the wall clock, which
+// goes on while a machine sleeps.
+func (h *Host) lastReached() time.Time {
+	saved := h.state.get().Reached
+	h.contact.mu.Lock()
+	defer h.contact.mu.Unlock()
+	return cmp.Or(h.contact.pingedAt.Round(0), saved)
+}
+
 // awaitSilence returns true once no ping has come for some time, and false if ctx ends or the host must show its voucher.
 // Meanwhile it keeps the host's addresses up to date.
 func (h *Host) awaitSilence(ctx context.Context, silence time.Duration) bool {
@@ -216,9 +226,12 @@ func (h *Host) reportProblem(err error) {
 
 // notePing records a ping, and logs any bad news in it for the owner.
 func (h *Host) notePing(news *api.News) {
-	c := &h.contact
+	c, reached := &h.contact, h.lastReached()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !reached.IsZero() && time.Since(reached) > h.deadline().Grace() {
+		c.backAt = time.Now()
+	}
 	if c.pingedAt = time.Now(); c.problem != nil && !c.problem.refused {
 		c.problem = nil
 	}

@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/host/traffic"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
@@ -41,6 +43,11 @@ type state struct {
 	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group; the oldest first
 
 	Ordered []group.ShelfID `cbor:"14,keyasint,omitempty"` // that keepers want scrubbed, in turn; the first is being read
+
+	// For the host's owner.
+	Month   traffic.Month `cbor:"20,keyasint,omitzero"`
+	Reached time.Time     `cbor:"21,keyasint,omitzero"` // by a keeper, last
+	Moved   []Moved       `cbor:"22,keyasint,omitempty"`
 }
 
 // savedState guards the state, and writes it to disk when asked.

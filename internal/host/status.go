@@ -18,6 +18,11 @@ type Status struct {
 	Problem   string    `json:"problem,omitempty"` // why it is out of touch with the keepers
 	Advice    string    `json:"advice,omitempty"`  // what to do about that
 
+	Month traffic.Month `json:"month"`
+	Moved []Moved       `json:"moved,omitempty"`
+	// FreeByBudget means that Free is less than the disk allows, to keep to the budget of traffic.
+	FreeByBudget bool `json:"free_by_budget,omitempty"`
+
 	Free     int64 `json:"bytes_free"` // that it would still take
 	Damaged  int   `json:"shelves_damaged"`
 	Building int   `json:"shelves_building"`
@@ -45,8 +50,9 @@ type Flow struct {
 
 // Status may be called at any time.
 func (h *Host) Status() Status {
-	reply := h.pingReply()
-	s := Status{StartedAt: h.started, Free: reply.Free, Damaged: len(h.store.Damaged()), Building: len(reply.Building)}
+	s := Status{StartedAt: h.started, Damaged: len(h.store.Damaged()), Building: len(h.rebuilder.Building())}
+	s.Free, s.FreeByBudget = h.room()
+	s.Month, s.Moved = h.month(), h.recent(h.state.get().Moved)
 	s.Readers, s.Rebuilders = h.readers.totals(), h.rebuilders.totals()
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()

@@ -58,6 +58,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
 	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
+	flags.Var(&settings.Traffic, "traffic", "a monthly budget, up and down together: the host takes only the shelves that fit it (default no limit)")
 	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
 	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
 	flags.Var(&settings.Down, "down", "the most to download (default --link)")
@@ -119,6 +120,8 @@ func takeInvitation(settings *config.Host, invitation string) (identity.Invitati
 func completeHost(settings *config.Host) error {
 	if settings.Space > 0 && settings.Space < leastSpace {
 		return fmt.Errorf("--space %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Space))
+	} else if settings.Traffic > 0 && settings.Traffic < leastSpace {
+		return fmt.Errorf("--traffic %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Traffic))
 	}
 	settings.Listen = config.WithPort(settings.Listen, config.HostPort)
 	if _, port, err := config.SplitAddr(settings.Listen); err == nil && settings.Advertise != "" {
@@ -147,7 +150,7 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
 		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers,
-		Space: int64(settings.Space), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
+		Space: int64(settings.Space), Traffic: int64(settings.Traffic), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
 		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}
 	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {

@@ -20,7 +20,7 @@ func newHostStatus() *cobra.Command {
 		Use:   "status --dir DIR",
 		Short: "Show what a host holds, how it stands and why",
 		Long: `Show what a host holds, how it stands with the keepers and why, and anything that
-you should act on. The host need not be running.`,
+you should act on. The host need not be running. It fails if the host has not joined.`,
 		Example: "  holdfast host status --dir holdfast",
 		Args:    cobra.NoArgs,
 	}
@@ -31,6 +31,7 @@ you should act on. The host need not be running.`,
 			return err
 		}
 		gap := ""
+		var outside []error
 		for _, folder := range folders {
 			report, err := folder.Report(cmd.Context())
 			if err != nil {
@@ -39,9 +40,11 @@ you should act on. The host need not be running.`,
 			if err := printResult(cmd, report, "%s%s", gap, report.Describe(time.Now())); err != nil {
 				return err
 			}
-			gap = "\n"
+			if gap = "\n"; report.NotJoined {
+				outside = append(outside, fmt.Errorf("the host in %s has not joined the swarm", folder))
+			}
 		}
-		return nil
+		return errors.Join(outside...)
 	}
 	return cmd
 }

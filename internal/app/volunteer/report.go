@@ -28,12 +28,16 @@ type Report struct {
 	Shelves int         `json:"shelves"`
 	Used    int64       `json:"bytes_used"` // of the disk, the trash included
 	Trash   int64       `json:"bytes_trash"`
-	Space   int64       `json:"space"` // zero for no limit
+	Space   int64       `json:"space"`   // zero for no limit
+	Traffic int64       `json:"traffic"` // its monthly budget; zero for none
 	Admission
 
 	Running *host.Status `json:"running"` // nil if it is not
 	Account *api.Account `json:"account"` // nil if the keepers gave none
 	Why     string       `json:"why"`     // it has that standing, or no account
+
+	// NotJoined means that the keepers do not know it, or that none has reached it or can be asked. Its owner has not asked to leave.
+	NotJoined bool `json:"not_joined,omitempty"`
 
 	Leaving bool `json:"leaving"`
 	Safe    bool `json:"safe_to_switch_off"` // for good
@@ -56,7 +60,7 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	// In this order: once it is leaving, no shelf can come that the list lacks.
-	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Leaving: f.Leaving(), Running: f.Running()}
+	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Traffic: int64(settings.Traffic), Leaving: f.Leaving(), Running: f.Running()}
 	usage, err := shelf.Measure(config.DataDir(string(f)))
 	if err != nil {
 		return Report{}, err
@@ -135,8 +139,9 @@ func (r *Report) conclude(account api.Account, err error) {
 		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == account.Superseded
 	case rpc.CodeOf(err) == rpc.NotFound: // Keepers that have lost their catalog say so too, and may need its trash.
 		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0 && r.Trash == 0
+		r.NotJoined = !r.Leaving
 	default:
-		r.Why = err.Error()
+		r.Why, r.NotJoined = err.Error(), !r.Leaving && r.Running != nil && r.Running.PingedAt.IsZero()
 	}
 	r.Warnings = r.warnings()
 }

@@ -35,6 +35,15 @@ func why(a api.Account) string {
 	return "it answers the keepers in time"
 }
 
+var causes = map[host.Cause]string{
+	host.AskedToLeave: "you asked to leave",
+	host.OverSpace:    "it held more than --space",
+	host.Damage:       "the disk had damaged them",
+	host.Misconduct:   "it gave wrong bytes, or failed its readers",
+	host.Absence:      "it was off, asleep or out of reach for too long",
+	host.OtherCause:   "it answered late, another host rebuilt them sooner, or their files needed a wider spread",
+}
+
 // warnings returns what the owner should act on.
 func (r *Report) warnings() (all []string) {
 	warn := func(when bool, format string, args ...any) {
@@ -49,6 +58,7 @@ func (r *Report) warnings() (all []string) {
 	}
 	if s := r.Running; s != nil {
 		warn(s.Problem != "", "%s. What to do: %s", s.Problem, s.Advice)
+		warn(r.Traffic > 0 && s.Month.Up+s.Month.Down > r.Traffic, "it has gone over --traffic this month, since it must serve what it holds. To hold less, lower --space")
 		warn(s.NoHoles, "this file system has no sparse files, so the host could not keep to --space, and takes nothing new. Move its folder to another, or start it with --space 0 for no limit")
 		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))
 		warn(s.Overstayed > 0, "the trash keeps %s whose slots the swarm may lack, and that room takes no new shelves. They go once the keepers say so", count(s.Overstayed, "shelf", "shelves"))
@@ -122,6 +132,10 @@ func (r Report) Describe(now time.Time) string {
 		}
 		line("Upload", "%s%s in the last %v; %s", hedge, bytes(s.Up.Total), ago(s.StartedAt), pace(s.Up))
 		line("Download", "%s%s in the last %v; %s", hedge, bytes(s.Down.Total), ago(s.StartedAt), pace(s.Down))
+		line("Month", "%s%s", hedge, r.month())
+		for _, m := range s.Moved {
+			line("Moved", "%s to other hosts, the last %v ago, because %s", count(m.Shelves, "shelf", "shelves"), ago(m.Last), causes[m.Cause])
+		}
 	}
 	if r.Leaving {
 		line("Leaving", "%s", r.Progress())
@@ -151,8 +165,20 @@ func (r Report) space() string {
 	}
 	if r.Running != nil && !r.Leaving {
 		text += "; room for " + bytes(r.Running.Free) + " more"
+		if r.Running.FreeByBudget {
+			text += ", to keep to --traffic"
+		}
 	}
 	return text
+}
+
+func (r Report) month() string {
+	m := r.Running.Month
+	text := bytes(m.Up + m.Down)
+	if r.Traffic > 0 {
+		text += " of " + unit.Size(r.Traffic).String()
+	}
+	return fmt.Sprintf("%s since %s: %s up and %s down", text, m.Since.UTC().Format(time.DateOnly), bytes(m.Up), bytes(m.Down))
 }
 
 func pace(f host.Flow) string {

@@ -79,7 +79,7 @@ func (l *Locator) Locate(ctx context.Context, seen netip.Addr, keepers []rpc.Pee
 func (l *Locator) firstAddress(ctx context.Context, own string, seen netip.Addr) Address {
 	port := l.cfg.Listening.Port()
 	inside, _ := netip.ParseAddr(own)
-	if isPublic(seen) && seen.Is4() && inside.Is4() && !inside.IsLoopback() && inside != seen {
+	if isPublic(seen) && seen.Is4() && inside.Is4() && !inside.IsLoopback() && inside != seen && !providers.Contains(inside) {
 		return l.behindRouter(ctx, netip.AddrPortFrom(inside, port), seen)
 	}
 	a := Address{
@@ -88,8 +88,18 @@ func (l *Locator) firstAddress(ctx context.Context, own string, seen netip.Addr)
 	}
 	if l.cfg.Advertise != "" {
 		a.Addr, a.Advice = l.cfg.Advertise, fmt.Sprintf("check that --advertise leads to this machine's TCP port %d, and that no firewall is in the way", port)
+	} else if providers.Contains(inside) && isPublic(seen) && inside != seen {
+		a.Addr, a.Advice = netip.AddrPortFrom(seen, port).String(), behindProvider(inside)
 	}
 	return a
+}
+
+// providers is the range that providers use behind a NAT of their own (RFC 6598), where a customer can forward no port.
+var providers = netip.MustParsePrefix("100.64.0.0/10")
+
+func behindProvider(addr netip.Addr) string {
+	return fmt.Sprintf("%v is behind your provider's NAT, which no setting of yours can open: ask the provider for a public IPv4 address, "+
+		"or use a tunnel and give its address with --advertise", addr)
 }
 
 func (l *Locator) behindRouter(ctx context.Context, inside netip.AddrPort, seen netip.Addr) Address {
@@ -103,6 +113,8 @@ func (l *Locator) behindRouter(ctx context.Context, inside netip.AddrPort, seen 
 		switch outside, err := l.router.forward(ctx, inside, ports); {
 		case err != nil:
 			advice += fmt.Sprintf(", or turn on its UPnP (%v)", err)
+		case providers.Contains(outside.Addr()) && outside.Addr() != seen:
+			port, advice = outside.Port(), behindProvider(outside.Addr())
 		case outside.Addr().IsValid() && outside.Addr() != seen:
 			port, advice = outside.Port(), fmt.Sprintf("your router (%v) is behind another (%v): have that one forward TCP port %d to it, or ask your provider for a public address", outside.Addr(), seen, outside.Port())
 		default:

@@ -14,10 +14,11 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func TestLocate(t *testing.T) {
-	routes := map[string]string{"here:1": "127.0.0.1", "there:1": "192.0.2.7", "far:1": "192.168.1.5"}
+	routes := map[string]string{"here:1": "127.0.0.1", "there:1": "192.0.2.7", "far:1": "192.168.1.5", "mobile:1": "100.64.7.2"}
 	for name, c := range map[string]struct{ listen, advertise, keepers, seen, addr, advice string }{
 		"a public machine":        {"[::]:7500", "", "there:1", "192.0.2.7", "192.0.2.7:7500", "firewall"},
 		"behind a router":         {"[::]:7500", "", "far:1", "203.0.113.9", "203.0.113.9:7500", "forward TCP port 7500 to 192.168.1.5:7500"},
+		"behind a provider":       {"[::]:7500", "", "mobile:1", "203.0.113.9", "203.0.113.9:7500", "no setting of yours can open"},
 		"with a name of its own":  {"[::]:7500", "me.example:80", "far:1", "203.0.113.9", "me.example:80", "forward TCP port 80 to 192.168.1.5:7500"},
 		"a keeper behind a proxy": {"[::]:7500", "", "there:1", "172.17.0.1", "192.0.2.7:7500", "firewall"},
 		"on loopback":             {"127.0.0.9:7500", "", "there:1", "203.0.113.9", "127.0.0.9:7500", "firewall"},

@@ -206,6 +206,8 @@ func TestTheAdviceFitsTheRouter(t *testing.T) {
 	home := newFakeRouter(t)
 	l := home.locator("")
 	home.change(func() { home.outside = "100.64.0.3" })
+	home.want(l, "203.0.113.9:7500", "100.64.0.3 is behind your provider's NAT")
+	home.change(func() { home.outside = "192.168.0.3" })
 	home.want(l, "203.0.113.9:7500", "ask your provider for a public address")
 	home.change(func() { home.fault = 606 })
 	home.want(l, "203.0.113.9:7500", "forward TCP port 7500 to 127.0.0.1:7500, or turn on its UPnP (it refused with error 606")

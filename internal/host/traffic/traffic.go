@@ -1,4 +1,4 @@
-// Package traffic counts what a node's connections take of its link.
+// Package traffic counts what a node's connections take of its link, and works out what fits a monthly budget.
 //
 // It asks the kernel, which alone knows of acknowledgements and of packets that
 // were sent again. The link's own allowance for those is right for pacing, where

@@ -1,0 +1,58 @@
+package traffic
+
+import "time"
+
+// Month is a host's traffic in one calendar month, by UTC.
+type Month struct {
+	Since time.Time `json:"since" cbor:"1,keyasint"` // the month's start, or the host's if that was later
+	Up    int64     `json:"up" cbor:"2,keyasint"`
+	Down  int64     `json:"down" cbor:"3,keyasint"`
+}
+
+// Plus adds some traffic, to a new month if now is in another.
+func (m Month) Plus(now time.Time, up, down int64) Month {
+	if start := startOfMonth(now); m.Since.IsZero() {
+		m = Month{Since: now.UTC().Truncate(time.Second)}
+	} else if !start.Equal(startOfMonth(m.Since)) {
+		m = Month{Since: start}
+	}
+	m.Up, m.Down = m.Up+up, m.Down+down
+	return m
+}
+
+func startOfMonth(t time.Time) time.Time {
+	year, month, _ := t.UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+}
+
+const (
+	longestMonth = 31 * 24 * time.Hour
+	// A tenth of the hosts leave each day, so each byte is rebuilt about three times a month.
+	rebuildsAMonth = 3.1
+	// othersAMonth is what a host sends for each byte that it holds, besides repair: 1.25 for proofs, by
+	// `holdfast plan` at the target, and a guess for readers and for packets' headers.
+	othersAMonth = 2
+	// leastObserved keeps a month's first busy hour from being taken for its usual pace.
+	leastObserved = 3 * 24 * time.Hour
+)
+
+// Budget is the most traffic, up and down together, that a host's owner wants in a month.
+// A host keeps to it only by taking fewer shelves: what it holds, it always serves.
+type Budget struct {
+	Bytes      int64
+	RepairCost float64 // bytes that helpers send for each that is rebuilt, under the network's code
+}
+
+// Room returns how many more bytes of shelves fit, for a host that holds some already. A new shelf is
+// downloaded once, and then costs uploads for as long as it is held. Both the rest of this month and any
+// later one must fit.
+func (b Budget) Room(now time.Time, spent Month, held int64) int64 {
+	perByte := rebuildsAMonth*b.RepairCost + othersAMonth
+	observed := float64(spent.Up) * float64(longestMonth) / float64(max(now.Sub(spent.Since), leastObserved))
+	monthly := max(perByte*float64(held), observed)
+	left := float64(startOfMonth(now).AddDate(0, 1, 0).Sub(now)) / float64(longestMonth)
+
+	thisMonth := (float64(b.Bytes-spent.Up-spent.Down) - left*monthly) / (1 + left*perByte)
+	laterMonths := (float64(b.Bytes) - monthly) / perByte
+	return int64(max(0, min(thisMonth, laterMonths)))
+}
