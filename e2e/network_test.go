@@ -141,4 +141,30 @@ func TestQuotasAndRevocation(t *testing.T) {
 	bob.tryPut(denied, files[3:])
 	alice.put(files[3:]...)
 	d.get(files...)
+
+	t.Log("the admin raises a quota, having given the config away")
+	moved := filepath.Join(t.TempDir(), "alice.toml")
+	check(t, os.Rename(filepath.Join(admin, "alice.toml"), moved))
+	alice, large := operator{t, moved}, someFiles(10, 600<<10, 2<<20)
+	alice.tryPut(denied, large[:1])
+	want(t, done, "operator", "quota", "--dir", admin, "alice", "2MiB")
+	alice.put(large[0])
+	alice.tryPut(denied, large[1:])
+	for _, refused := range [][]string{{"bob", "1TB"}, {"carol", "1TB"}, {"alice", "0"}, {"alice", "much"}} {
+		want(t, usage, append([]string{"operator", "quota", "--dir", admin}, refused...)...)
+	}
+	type row struct {
+		Name        string
+		Used, Quota int64
+		Revoked     bool
+	}
+	listed := lines[row](t, want(t, done, "operator", "list", "--json", "--dir", admin))
+	for i := range listed {
+		listed[i].Used /= 600 << 10
+	}
+	if expected := []row{{"alice", 2, 2 << 20, false}, {"bob", 1, 0, true}, {"operator", 0, 0, false}}; !slices.Equal(listed, expected) {
+		t.Errorf("the operators are %v, want %v", listed, expected)
+	}
+	want(t, done, "operator", "quota", "--dir", admin, "alice", "none")
+	alice.put(large[1])
 }

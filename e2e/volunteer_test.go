@@ -93,8 +93,14 @@ func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
 	stop := start(t, "host", dir, "--join", d.invitation(), "--listen", listen, "--advertise", "127.0.0.1:1", "--link", "80mbit", "--up", "8mbit")
 	before(t, time.Now().Add(waitLimit), func() error { _, err := os.Stat(filepath.Join(dir, "socket")); return err })
 	r := awaitReport(t, dir, warns(fmt.Sprint("cannot call this host at 127.0.0.1:1. What to do: check that --advertise leads to this machine's TCP port ", port)))
-	if r.Account != nil || r.Running.Up.Limit != 1e6 || r.Running.Down.Limit != 1e7 {
+	if !r.NotJoined || r.Account != nil || r.Running.Up.Limit != 1e6 || r.Running.Down.Limit != 1e7 {
 		t.Errorf("%+v, %+v", r, r.Running)
+	}
+	failedJoins := func() []api.FailedJoin {
+		return lines[api.FailedJoin](t, want(t, done, "failed-joins", "--json", "--dir", filepath.Join(d.Dir, "network")))
+	}
+	if got := failedJoins(); len(got) != 1 || got[0].Host != r.ID || !strings.Contains(got[0].Reason, "could not call this host back at 127.0.0.1:1") {
+		t.Errorf("the admin sees %+v", got)
 	}
 
 	stop()
@@ -102,6 +108,9 @@ func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
 	awaitReport(t, dir, func(r volunteer.Report) bool {
 		return standing(api.Good)(r) && len(r.Warnings) == 0 && r.Running.Addr == listen
 	})
+	if got := failedJoins(); len(got) > 0 {
+		t.Errorf("now that it has joined, the admin sees %+v", got)
+	}
 }
 
 func TestVerifyNamesTheSlotsThatFail(t *testing.T) {

@@ -92,7 +92,7 @@ type KeeperReport struct {
 type HostQuery struct {
 	Region   *string  `cbor:"1,keyasint"` // nil for any; hosts need not give one
 	Standing Standing `cbor:"2,keyasint"`
-	Prefix   string   `cbor:"3,keyasint"` // of the ID or the address
+	Prefix   string   `cbor:"3,keyasint"` // of the ID
 	Page     int      `cbor:"4,keyasint"` // from zero
 }
 

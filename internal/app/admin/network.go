@@ -37,7 +37,8 @@ type record struct {
 	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set
 	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
 	Pending   *pending             `toml:"pending,omitempty"`
-	Seeds     []rpc.Peer           `toml:"seeds,omitempty"` // see [WriteSeeds]
+	Operators []Operator           `toml:"operators,omitempty"` // that this folder has issued
+	Seeds     []rpc.Peer           `toml:"seeds,omitempty"`     // see [WriteSeeds]
 
 	// A record that has none of these is of an open network.
 	Closed             bool                    `toml:"closed,omitempty"`

@@ -29,7 +29,11 @@ func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identit
 	if owner != nil {
 		cfg.Succession = new(identity.PassNames(n.self, *owner, key.ID()))
 	}
-	return key.ID(), cfg.Save(path)
+	n.record.Operators = append(n.record.Operators, Operator{ID: key.ID(), Name: grant.Name, Quota: grant.Quota})
+	if err := cfg.Save(path); err != nil || !Exists(n.dir) { // A new network's record is saved last.
+		return key.ID(), err
+	}
+	return key.ID(), n.saveRecord()
 }
 
 // Revoke has the running network distrust some keys for good. It tries until

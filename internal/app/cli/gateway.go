@@ -51,7 +51,7 @@ put a proxy in front.`,
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 256 MiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 2 MiB of memory")
 	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
-	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
+	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health at /")
 	addMetricsFlag(cmd, &watching.metrics)
 	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -114,23 +113,14 @@ func invitationLines(network *admin.Network, hosts []api.HostReport) (lines []in
 	return append(lines, invitationLine{State: "guest", File: network.GuestInvitationFile()})
 }
 
-func printInvitations(cmd *cobra.Command, lines []invitationLine) (err error) {
-	if wantsJSON(cmd) {
-		for _, line := range lines {
-			err = cmp.Or(err, printJSON(cmd, line))
-		}
-		return err
-	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tSTATE\tHOSTS\tSHELVES\tFILE")
-	for _, line := range lines {
+func printInvitations(cmd *cobra.Command, lines []invitationLine) error {
+	return printTable(cmd, "NAME\tSTATE\tHOSTS\tSHELVES\tFILE", lines, func(line invitationLine) string {
 		counts := "?\t?"
 		if line.Hosts != nil {
 			counts = fmt.Sprintf("%d\t%d", *line.Hosts, *line.Shelves)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", cmp.Or(line.Name, "-"), line.State, counts, cmp.Or(line.File, "-"))
-	}
-	return table.Flush()
+		return fmt.Sprintf("%s\t%s\t%s\t%s", cmp.Or(line.Name, "-"), line.State, counts, cmp.Or(line.File, "-"))
+	})
 }
 
 // revocationLine is the outcome of `invitation revoke`.

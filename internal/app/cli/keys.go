@@ -100,11 +100,11 @@ repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
 func newOperator() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "operator",
-		Short: "Issue and revoke the keys that may store files",
+		Short: "Issue, list and revoke the keys that may store files",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newOperatorAdd(), newRevoke())
+	cmd.AddCommand(newOperatorAdd(), newOperatorList(), newOperatorQuota(), newRevoke())
 	return cmd
 }
 
@@ -115,8 +115,8 @@ func newOperatorAdd() *cobra.Command {
 		Long: `Make an operator's key, in a client config, and print its ID and the config's path.
 
 With --names-of the new key writes to an earlier one's names, which stay as they are for
-their readers. Use it when a key is lost or stolen, or needs a larger quota. The earlier
-key can go on writing to them too, until it is revoked.`,
+their readers. Use it when a key is lost or stolen. The earlier key can go on writing to
+them too, until it is revoked.`,
 		Example: "  holdfast operator add --dir network --quota 2TB alice",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -137,6 +137,8 @@ key can go on writing to them too, until it is revoked.`,
 			_, id, err := resolveKey(network, *namesOf)
 			if owner = &id; err != nil {
 				return err
+			} else if id == (identity.ID{}) {
+				return usagef("the config of %s has gone, so give --names-of the OWNER of its names", *namesOf)
 			}
 		}
 		id, err := network.AddSuccessor(identity.Grant{Name: name, Quota: int64(quota)}, *path, owner)
@@ -174,6 +176,7 @@ config file, or any node's ID. The files that an operator stored stay.`,
 }
 
 // resolveKey also returns the owner of the names that the key writes to, which only its config shows.
+// That is zero for a name whose config has gone.
 func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ error) {
 	if id, err := identity.ParseID(key); err == nil {
 		return id, id, nil
@@ -186,6 +189,9 @@ func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ er
 			}
 			return client.Self.ID(), client.Self.ID(), nil
 		}
+	}
+	if id, ok := network.OperatorNamed(key); ok {
+		return id, identity.ID{}, nil
 	}
 	return id, owner, usagef("%q is neither an ID, nor the name or config of one of this network's operators", key)
 }

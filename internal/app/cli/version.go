@@ -1,11 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"text/tabwriter"
 
@@ -16,18 +16,18 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
+// release is the number of the release that this source is, or leads up to.
+const release = "0.1.0"
+
 func newVersion() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version, platform := "unknown", runtime.GOOS+"/"+runtime.GOARCH
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = build.Main.Version
-			}
-			return printResult(cmd, map[string]any{"version": version, "protocol": rpc.ThisProtocol, "go": runtime.Version(), "platform": platform},
-				"holdfast %s (%s, %s), protocol %d\n", version, runtime.Version(), platform, rpc.ThisProtocol)
+			build, platform := api.ThisVersion().Build, runtime.GOOS+"/"+runtime.GOARCH
+			return printResult(cmd, map[string]any{"version": release, "build": build, "protocol": rpc.ThisProtocol, "go": runtime.Version(), "platform": platform},
+				"holdfast %s (build %s, %s, %s), protocol %d\n", release, cmp.Or(build, "unknown"), runtime.Version(), platform, rpc.ThisProtocol)
 		},
 	}
 }

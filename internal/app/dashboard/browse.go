@@ -12,8 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// find leads from the search box to a file, a host, or the hosts whose ID or
-// address begins with the text.
+// find leads from the search box to a file, a host, or the hosts whose ID begins with the text.
 func find(w http.ResponseWriter, r *http.Request) {
 	text := strings.TrimSpace(r.FormValue("q"))
 	to := "hosts?" + url.Values{"q": {text}}.Encode()

@@ -2,8 +2,9 @@
 //
 // Pages are made here, from what keepers report, and all that they need is in
 // the binary. Their one script fetches the page again every two seconds. Hosts
-// choose their own regions and addresses, so every string goes through
-// html/template, and the content policy would stop one that got past it.
+// choose their own regions, so every string goes through html/template, and the
+// content policy would stop one that got past it. Anyone may visit, so no page
+// shows a volunteer's address, or searches by one.
 package dashboard
 
 import (

@@ -24,7 +24,7 @@ const hostile = `"><img src=x onerror=alert(1)><script>alert(2)</script>&x=y`
 
 var (
 	someFile = slot.ContentID{7}
-	someHost = api.HostReport{ID: identity.ID{0xab}, Addr: hostile + ":1", Region: hostile, Standing: api.Silent, Shelves: 600}
+	someHost = api.HostReport{ID: identity.ID{0xab}, Addr: "192.0.2.77:7500", Version: api.Version{Protocol: 2, Build: hostile}, Region: hostile, Standing: api.Silent, Shelves: 600}
 )
 
 // calm is the chain's network at its full size, with every list as long as it may be.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 type overviewPage struct {
 	api.SwarmOverview
+	Warnings  []string
 	Verdict   verdict
 	Deadline  time.Duration
 	Lag       time.Duration // of proofs
@@ -33,6 +35,9 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 		Lag: inSeconds(o.Report.ProofLag), Unproved: inSeconds(o.Report.OldestUnproved), StormHeal: inSeconds(o.Report.StormHeal),
 		ProofsNeeded: float64(o.Report.Files) * float64(o.Settings.Code.N) / o.Settings.ProofPeriod().Seconds(),
 	}
+	for _, warning := range o.Report.Warnings {
+		p.Warnings = append(p.Warnings, hideAddresses(warning, o.Keepers))
+	}
 	// By name, so that a region keeps its place as its trouble comes and goes.
 	p.Regions = slices.SortedFunc(slices.Values(o.Regions), func(a, b api.Region) int {
 		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
@@ -47,6 +52,19 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	p.Oldest = plot("Age of the oldest loss, over time", o.History, seconds, rule{"deadline", p.Deadline.Seconds()}, trace{"plain", age})
 	p.Proofs = plot("Proofs checked a second, over time", o.History, brief, rule{"needed", p.ProofsNeeded}, trace{"plain", rate})
 	return p, nil
+}
+
+// address matches what a warning may quote of a failed call: an IP address, or a name with a port.
+var address = regexp.MustCompile(`(\[[^\]\s]+\]|[\w-]+(\.[\w-]+)+):\d+|\d+(\.\d+){3}`)
+
+// hideAddresses leaves only the keepers', which are public.
+func hideAddresses(text string, keepers []api.KeeperReport) string {
+	return address.ReplaceAllStringFunc(text, func(addr string) string {
+		if slices.ContainsFunc(keepers, func(k api.KeeperReport) bool { return k.Peer.Addr == addr }) {
+			return addr
+		}
+		return "(an address)"
+	})
 }
 
 func inSeconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

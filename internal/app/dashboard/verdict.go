@@ -71,7 +71,7 @@ func judge(o api.SwarmOverview) verdict {
 		return verdict{unknown, "Too soon to say", "The catalog is catching up with the hosts, so these figures may be low."}
 	case o.Report.FilesUnprotected > 0:
 		return verdict{unknown, counted(o.Report.FilesUnprotected, "file") + " may be unprotected",
-			"Hosts say that they keep them, but they are in no packing list. Store them again: the warnings below name them."}
+			"Hosts say that they keep them, but they are in no packing list. Store them again: the warnings above name them."}
 	case o.Report.ComplaintsOverdue > 0:
 		return verdict{unknown, "Some hosts may be failing their readers",
 			fmt.Sprintf("The keepers are late with a verdict on %s, so these figures may miss losses. %s", counted(o.Report.ComplaintsOverdue, "complaint"), weakest)}

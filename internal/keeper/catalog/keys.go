@@ -25,6 +25,7 @@ const (
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease. Keeper ID, number: a postPart, likewise
 	kindGeneration  = "n" // a generationRecord
 	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
+	kindQuota       = "q" // operator ID: the bytes that overrule the quota in its key
 	kindRevocations = "r" // an identity.Revoked
 	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
 	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on

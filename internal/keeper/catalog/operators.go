@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -28,6 +29,39 @@ func (s *state) used(operator identity.ID) (sum int64) {
 		sum += bytes.value
 	}
 	return sum
+}
+
+// QuotaOf returns an operator's quota, given the one in its key. Zero is no limit.
+func (c *Catalog) QuotaOf(operator identity.ID, granted int64) int64 {
+	return read(c, func(s *state) int64 {
+		if quota, set := s.quotas[operator]; set {
+			return quota
+		}
+		return granted
+	})
+}
+
+// SetQuota overrules the quota in an operator's key.
+func (c *Catalog) SetQuota(ctx context.Context, quota api.Quota) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		t.do(put(kindQuota+string(quota.Operator[:]), quota.Bytes))
+		return nil
+	})
+}
+
+// Operators returns those that have been charged or given a quota, in no order.
+func (c *Catalog) Operators() []api.OperatorUsage {
+	return read(c, func(s *state) (all []api.OperatorUsage) {
+		for id, quota := range s.quotas {
+			all = append(all, api.OperatorUsage{ID: id, Used: s.used(id), Quota: &quota})
+		}
+		for id := range s.usage {
+			if _, listed := s.quotas[id]; !listed {
+				all = append(all, api.OperatorUsage{ID: id, Used: s.used(id)})
+			}
+		}
+		return all
+	})
 }
 
 // maxCharges is how many operators fit a transaction, at a condition and a write each.

@@ -49,7 +49,8 @@ type state struct {
 	provedMS    int64
 	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
-	heads       map[identity.ID]map[string]versioned[NameHead]   // by owner, then label
+	quotas      map[identity.ID]int64
+	heads       map[identity.ID]map[string]versioned[NameHead] // by owner, then label
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
 	secret      versioned[[32]byte]
@@ -78,6 +79,7 @@ func newState() *state {
 		posts:        make(map[identity.ID]mirroredPost),
 		starts:       make(map[identity.ID][]int64),
 		heads:        make(map[identity.ID]map[string]versioned[NameHead]),
+		quotas:       make(map[identity.ID]int64),
 		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
 	}
 }
@@ -160,6 +162,8 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindQuota && len(name) == nodeID:
+		return decode(ch, func(v versioned[int64]) { s.quotas[identity.ID([]byte(name))] = v.value })
 	case kind == kindHead && len(name) > nodeID:
 		of := slot.Name{Owner: identity.ID([]byte(name)), Label: name[nodeID:]}
 		return decode(ch, func(v versioned[NameHead]) { s.setHead(of, v) })

@@ -74,7 +74,7 @@ func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Reco
 		return errGroupChanged
 	}
 	for rec := proved; ; {
-		err := s.Catalog.CommitVersion(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota}, swap)
+		err := s.Catalog.CommitVersion(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota)}, swap)
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
 			return err
 		} else if !errors.Is(err, catalog.ErrConflict) {

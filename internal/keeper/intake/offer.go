@@ -166,7 +166,7 @@ func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
 // The caller holds the ticket table's lock.
 func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry, following int64) error {
 	d, cost := &s.table, catalog.Cost(e)
-	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), from.Grant.Quota
+	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), s.Catalog.QuotaOf(from.ID, from.Grant.Quota)
 	switch {
 	case quota > 0 && used+cost > quota:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)

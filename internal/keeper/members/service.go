@@ -41,7 +41,8 @@ type Service struct {
 	gossiped sync.Map // by keeper; see [Service.LastGossip]
 	posts    posts
 
-	complaints savedComplaints
+	complaints  savedComplaints
+	failedJoins failedJoins
 
 	keepersHaveIPv4 atomic.Pointer[bool] // nil until that is known; see [Service.needsIPv4]
 }
@@ -70,7 +71,8 @@ func New(n *node.Node, deps Deps) *Service {
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
 	api.Hello.Handle(server, s.hello)
-	api.Join.Handle(server, s.Join)
+	api.Join.Handle(server, s.joinAndNote)
+	api.ListFailedJoins.Handle(server, s.listFailedJoins)
 	api.PingProbe.Handle(server, s.answerPingProbe)
 	gossipCall.Handle(server, s.gossip)
 }

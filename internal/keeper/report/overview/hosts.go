@@ -16,7 +16,7 @@ func PickHosts(v *view.View, q api.HostQuery) (page []*view.Host, total int) {
 	for h := range v.All() {
 		standing, peer := h.ApparentStanding(), h.Record.Peer
 		if (q.Region == nil || *q.Region == h.Region) && (q.Standing == "" || q.Standing == standing) &&
-			(strings.HasPrefix(peer.Addr, q.Prefix) || strings.HasPrefix(peer.ID.String(), q.Prefix)) {
+			strings.HasPrefix(peer.ID.String(), q.Prefix) {
 			picked[standing] = append(picked[standing], h)
 		}
 	}

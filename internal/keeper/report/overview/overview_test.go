@@ -83,7 +83,8 @@ func TestPickHosts(t *testing.T) {
 		{api.HostQuery{Standing: api.Good, Page: 1}, 38_000, api.HostsAPage, "10.0.0.50"},
 		{api.HostQuery{Region: &storm, Page: 40}, 2000, 0, ""},
 		{api.HostQuery{Prefix: "0102"}, 1, 1, "10.0.1.2"},
-		{api.HostQuery{Prefix: "10.0.7.", Page: 5}, 256, 6, "10.0.7.250"},
+		{api.HostQuery{Prefix: "07", Page: 5}, 256, 6, "10.0.7.250"},
+		{api.HostQuery{Prefix: "10.0.7."}, 0, 0, ""},
 		{api.HostQuery{Page: -1}, 40_000, 0, ""},
 	} {
 		page, total := PickHosts(v, c.query)

@@ -1,0 +1,26 @@
+package api
+
+import (
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var (
+	// ListOperators returns every operator that has been charged, or whose quota has been set.
+	ListOperators = rpc.Call[rpc.None, []OperatorUsage]{Path: "/v1/operators", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
+	// SetQuota overrules the quota in an operator's key. A lost catalog forgets that, as it does the operator's usage.
+	SetQuota = rpc.Call[Quota, rpc.None]{Path: "/v1/operators/quota", From: identity.Admin, Class: rpc.Control}
+)
+
+// OperatorUsage is what the catalog knows of an operator.
+type OperatorUsage struct {
+	ID    identity.ID `cbor:"1,keyasint"`
+	Used  int64       `cbor:"2,keyasint"`
+	Quota *int64      `cbor:"3,keyasint,omitempty"` // nil unless [SetQuota] has overruled the key's
+}
+
+// Quota is the most bytes that an operator may store, or zero for no limit.
+type Quota struct {
+	Operator identity.ID `cbor:"1,keyasint"`
+	Bytes    int64       `cbor:"2,keyasint"`
+}

@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Operator is an operator's key, and what it has stored.
+type Operator struct {
+	ID    identity.ID `json:"id" toml:"id"`
+	Name  string      `json:"name" toml:"name"`            // empty if this folder has no trace of the key
+	Quota int64       `json:"quota" toml:"quota,omitzero"` // zero for no limit, or if the name is unknown
+
+	Used    int64 `json:"used" toml:"-"` // in the bytes that a quota counts
+	Revoked bool  `json:"revoked" toml:"-"`
+}
+
+// issued returns the operators that the folder has recorded, and those whose configs lie in it. The first release recorded none.
+func (n *Network) issued() map[identity.ID]Operator {
+	known := map[identity.ID]Operator{}
+	entries, _ := os.ReadDir(n.dir) // It has just been opened.
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".toml" {
+			continue
+		}
+		c, err := config.LoadClient(filepath.Join(n.dir, entry.Name()))
+		if err == nil && c.Self.Role() == identity.Operator && c.Network == n.self.Network() {
+			known[c.Self.ID()] = Operator{ID: c.Self.ID(), Name: c.Self.Grant().Name, Quota: c.Self.Grant().Quota}
+		}
+	}
+	for _, operator := range n.record.Operators {
+		known[operator.ID] = operator
+	}
+	return known
+}
+
+// OperatorNamed returns the ID of the one operator with a name. It reports false if there is none, or several.
+func (n *Network) OperatorNamed(name string) (identity.ID, bool) {
+	named := n.issued()
+	maps.DeleteFunc(named, func(_ identity.ID, o Operator) bool { return o.Name != name })
+	for id := range named {
+		return id, len(named) == 1
+	}
+	return identity.ID{}, false
+}
+
+// Operators lists the operators that this folder or the keepers know of, those that have stored most first.
+func (n *Network) Operators(ctx context.Context) (all []Operator, _ error) {
+	var usage []api.OperatorUsage
+	err := n.retryOrder(ctx, "the keepers have not answered", func(keepers *api.Keepers) (err error) {
+		if usage, err = api.Ask(ctx, keepers, api.ListOperators, rpc.None{}); err != nil {
+			return err
+		}
+		revoked, err := api.Ask(ctx, keepers, api.Revoked, rpc.None{})
+		if err == nil {
+			_, err = n.self.Trust().Revoke(revoked...)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	known := n.issued()
+	for _, u := range usage {
+		operator := known[u.ID]
+		if operator.ID, operator.Used = u.ID, u.Used; u.Quota != nil {
+			operator.Quota = *u.Quota
+		}
+		known[u.ID] = operator
+	}
+	for _, operator := range known {
+		operator.Revoked = n.self.Trust().Revoked(operator.ID)
+		all = append(all, operator)
+	}
+	slices.SortFunc(all, func(a, b Operator) int {
+		return cmp.Or(cmp.Compare(b.Used, a.Used), cmp.Compare(a.Name, b.Name), slices.Compare(a.ID[:], b.ID[:]))
+	})
+	return all, nil
+}
+
+// SetQuota has the keepers overrule the quota in an operator's key. Zero is no limit.
+func (n *Network) SetQuota(ctx context.Context, operator identity.ID, bytes int64) error {
+	return n.retryOrder(ctx, "the quota may not be set yet", func(keepers *api.Keepers) error {
+		_, err := api.Ask(ctx, keepers, api.SetQuota, api.Quota{Operator: operator, Bytes: bytes})
+		return err
+	})
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+func newOperatorList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list --dir DIR",
+		Short: "List the operators, and what each has stored",
+		Long: `List the operators, and what each has stored as its quota counts it. The counts
+start again if the keepers lose their catalog. A key that another copy of the
+network's folder issued has no name here, and the quota in it is not known.`,
+		Example: "  holdfast operator list --dir network",
+		Args:    cobra.NoArgs,
+	}
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
+	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+		ctx, cancel := withTimeout()
+		defer cancel()
+		operators, err := network.Operators(ctx)
+		if err != nil {
+			return err
+		}
+		return printTable(cmd, "NAME\tUSED\tQUOTA\tID", operators, func(o admin.Operator) string {
+			return fmt.Sprintf("%s\t% .1f\t%s\t%v", cmp.Or(o.Name, "?"), decor.SizeB1000(o.Used), describeQuota(o), o.ID)
+		})
+	})
+}
+
+func describeQuota(o admin.Operator) string {
+	switch {
+	case o.Revoked:
+		return "revoked"
+	case o.Quota > 0:
+		return unit.Size(o.Quota).String()
+	case o.Name == "":
+		return "?"
+	}
+	return "no limit"
+}
+
+func newOperatorQuota() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "quota --dir DIR OPERATOR SIZE",
+		Short: "Raise or lower an operator's quota",
+		Long: `Raise or lower an operator's quota. It takes effect at once, and the operator keeps
+its config. OPERATOR is a name, a config file or an ID, and SIZE is "none" for no limit.
+If the keepers lose their catalog, the quota is again the one that the key was made with.`,
+		Example: "  holdfast operator quota --dir network alice 5TB",
+		Args:    cobra.ExactArgs(2),
+	}
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		var quota unit.Size
+		if args[1] != "none" {
+			if err := quota.Set(args[1]); err != nil {
+				return usagef("%v", err)
+			} else if quota == 0 {
+				return usagef(`give "none" for no limit, or revoke the key to stop its stores`)
+			}
+		}
+		id, _, err := resolveKey(network, args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := withTimeout()
+		defer cancel()
+		operators, err := network.Operators(ctx)
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(operators, func(o admin.Operator) bool { return o.ID == id && !o.Revoked }) {
+			return usagef("%v is revoked, or is no operator that `holdfast operator list` knows", id)
+		} else if err := network.SetQuota(ctx, id, int64(quota)); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"id": id, "quota": int64(quota)}, "%s has the quota %s\n", args[0], args[1])
+	})
+}
