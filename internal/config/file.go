@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 
 	"github.com/BurntSushi/toml"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
@@ -53,13 +55,14 @@ func Save(path, comment string, v any) error {
 	return WriteFile(path, text.Bytes())
 }
 
+// readFile returns UTF-8, if a byte-order mark says that the file has another encoding.
 func readFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if len(text) > maxFileSize {
 		return nil, fmt.Errorf("%s is too large to be a key or a settings file", path)
 	}

@@ -70,13 +70,13 @@ func LoadHost(dir string) (h Host, err error) {
 // Validate reports whether a host could run with these settings.
 func (h Host) Validate() error {
 	if _, _, err := SplitAddr(h.Listen); err != nil {
-		return err
+		return fmt.Errorf("listen: %w", err)
 	}
 	if _, _, err := SplitAddr(h.Advertise); err != nil && h.Advertise != "" {
-		return err
+		return fmt.Errorf("advertise: %w", err)
 	}
 	if _, _, err := SplitAddr(h.Metrics); err != nil && h.Metrics != "" {
-		return err
+		return fmt.Errorf("metrics: %w", err)
 	}
 	if len(h.Region) > maxRegion || strings.ContainsFunc(h.Region, unicode.IsControl) {
 		return fmt.Errorf("%.80q is no region: choose a short name like eu-west", h.Region)

@@ -1,13 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -83,12 +83,18 @@ func LoadInvitation(textOrPath string) (Invitation, identity.InvitationSecret, e
 
 var (
 	encodedRun   = regexp.MustCompile(`[\w-]{100}`)
-	commentLines = regexp.MustCompile(`(?m)^#.*\n`)
+	commentLines = regexp.MustCompile(`(?m)^#.*`)
+	// invitationStart passes over the notice, even if a mail program has wrapped it.
+	invitationStart = regexp.MustCompile(`(?m)^\s*` + invitationPrefix)
 )
 
-// cutInvitationPrefix returns what follows the comments and the prefix, and whether the prefix is there.
+// cutInvitationPrefix returns what follows the prefix, without the spaces and line breaks that wrapping adds.
 func cutInvitationPrefix(text string) (rest string, found bool) {
-	return strings.CutPrefix(strings.TrimSpace(commentLines.ReplaceAllString(text, "")), invitationPrefix)
+	at := invitationStart.FindStringIndex(text)
+	if at == nil {
+		return "", false
+	}
+	return strings.Join(strings.Fields(commentLines.ReplaceAllString(text[at[1]:], "")), ""), true
 }
 
 func decodeInvitation(text string) (Invitation, identity.InvitationSecret, error) {
@@ -114,11 +120,18 @@ func (v Invitation) validate() error {
 	if v.Network == (identity.Network{}) || len(v.Keepers) == 0 {
 		return errors.New("a network and at least one keeper must be named")
 	}
-	for _, node := range slices.Concat(v.Keepers, v.Hosts) {
-		if _, _, err := SplitAddr(node.Addr); err != nil {
-			return err
-		}
+	if err := cmp.Or(checkPeers("keepers", v.Keepers), checkPeers("hosts", v.Hosts)); err != nil {
+		return err
 	}
 	_, err := v.Set.Open(v.Network)
 	return err
+}
+
+func checkPeers(table string, peers []rpc.Peer) error {
+	for i, peer := range peers {
+		if _, _, err := SplitAddr(peer.Addr); err != nil {
+			return fmt.Errorf("addr in [[%s]] number %d: %w", table, i+1, err)
+		}
+	}
+	return nil
 }

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -25,10 +28,11 @@ const maxLine = 64 << 10
 var lineStart = regexp.MustCompile(`bafkr4[a-z2-7]{53}  |\{"path":"`)
 
 // A path with a line break in it is escaped, and its line starts with a
-// backslash, as in the output of b3sum. So is a path that matches lineStart.
+// backslash, as in the output of b3sum. So is a path that matches lineStart, and one
+// that ends in a space or a tab, which would look like an editor's doing.
 var (
 	escaper   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`)
+	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`, `\x09`, "\t")
 )
 
 // Line returns a file's line in the plain form of a list.
@@ -37,11 +41,18 @@ func (r Result) Line() string {
 	if r.CID == (client.ContentID{}) {
 		id = fmt.Sprintf("%-*s", len(id), "(only in the name)")
 	}
-	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) {
+	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) && !endsInBlank(r.Path) {
 		return id + "  " + r.Path
 	}
 	path := lineStart.ReplaceAllStringFunc(escaper.Replace(r.Path), strings.NewReplacer(" ", `\x20`, `"`, `\x22`).Replace)
+	if last := len(path) - 1; endsInBlank(path) {
+		path = fmt.Sprintf(`%s\x%02x`, path[:last], path[last])
+	}
 	return `\` + id + "  " + path
+}
+
+func endsInBlank(text string) bool {
+	return strings.HasSuffix(text, " ") || strings.HasSuffix(text, "\t")
 }
 
 // record is a line in the JSON form of a list.
@@ -95,6 +106,8 @@ type List struct {
 	Items    []Item
 	Unstored []string  // paths whose last line records a store that failed, in order
 	Bad      []BadLine // lines that cannot be trusted
+	// EndInBlanks numbers the lines whose paths end in a bare space or tab. The first release wrote such paths so.
+	EndInBlanks []int
 }
 
 // Failed returns how many of a list's lines are failures before anything is tried.
@@ -108,7 +121,7 @@ type BadLine struct {
 
 // ReadList reads a list in either form, or a mix of the two. A bad line spoils no other.
 func ReadList(r io.Reader) (list List, err error) {
-	lines, unstored := bufio.NewReaderSize(r, maxLine), map[string]bool{}
+	lines, unstored := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxLine), map[string]bool{}
 	for n := 1; err == nil; n++ {
 		var line []byte
 		if line, err = lines.ReadSlice('\n'); err == bufio.ErrBufferFull {
@@ -124,37 +137,53 @@ func ReadList(r io.Reader) (list List, err error) {
 		if strings.TrimSpace(text) == "" {
 			continue
 		}
-		item, bad := parseLine(strings.TrimSuffix(text, "\r"))
+		text = strings.TrimLeft(strings.TrimSuffix(text, "\r"), " \t")
+		item, bad := parseLine(text)
 		if bad == nil && !whole && text[0] != '{' { // A line of JSON shows its own end.
 			bad = errCut
 		}
 		switch {
 		case bad == nil:
 			list.Items = append(list.Items, item)
-			delete(unstored, item.Path)
+			if delete(unstored, item.Path); text[0] != '{' && endsInBlank(text) {
+				list.EndInBlanks = append(list.EndInBlanks, n)
+			}
 		case errors.Is(bad, errUnstored):
 			unstored[item.Path] = true
 		default:
 			list.Bad = append(list.Bad, BadLine{n, rpc.Errorf(rpc.Usage, "%v", bad)})
 		}
 	}
+	if len(list.Items) > 0 && len(list.EndInBlanks) == len(list.Items) {
+		return List{}, rpc.Errorf(rpc.Usage, "from line %d on, every line of the list ends in a space or a tab: %s", list.EndInBlanks[0], BlankAdvice)
+	}
 	list.Unstored = slices.Sorted(maps.Keys(unstored))
 	return list, nil
 }
 
+// BlankAdvice says what to do about [List.EndInBlanks].
+const BlankAdvice = `if an editor has added that, remove it; if the file's name has it, begin the line with \ and write the space as \x20`
+
 var (
 	errUnstored = errors.New("the file was not stored")
-	errNotALine = errors.New("it is not a content ID and a path, as `holdfast put` prints them")
+	errNotALine = errors.New("it is not a content ID and a path, as `holdfast put` prints them; if a long line has been wrapped, join it again")
 	errCut      = errors.New("it has no line break, so its path may be cut short: check it, and end the line")
 	errJoined   = errors.New("it was cut short, and the next line follows without a break: part them, and check the first one's path")
 )
+
+// idAndPath matches up to a path. It takes two spaces if it can, since a path may begin with more.
+var idAndPath = regexp.MustCompile(`^(\S+)(?:  | |\t)`)
 
 func parseLine(line string) (item Item, err error) {
 	if strings.HasPrefix(line, "{") {
 		return parseRecord(line)
 	}
 	line, escaped := strings.CutPrefix(line, `\`)
-	cid, path, _ := strings.Cut(line, "  ")
+	parts := idAndPath.FindStringSubmatchIndex(line)
+	if parts == nil {
+		return item, errNotALine
+	}
+	cid, path := line[:parts[3]], line[parts[1]:]
 	if lineStart.MatchString(path) {
 		return item, errJoined
 	} else if escaped {
@@ -170,7 +199,12 @@ func parseLine(line string) (item Item, err error) {
 
 func parseRecord(line string) (Item, error) {
 	var r record
-	if err := json.Unmarshal([]byte(line), &r); err != nil {
+	err := json.Unmarshal([]byte(line), &r)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return Item{}, fmt.Errorf("its %q is not as `holdfast put --json` prints it, but a JSON %s", wrong.Field, wrong.Value)
+	} else if _, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return Item{}, fmt.Errorf("it is not one whole JSON object (%v); if it has been wrapped or indented, `jq -c .` joins it again", err)
+	} else if err != nil {
 		return Item{}, err
 	}
 	item := Item{Path: r.Path, Root: r.Root}

@@ -43,8 +43,12 @@ func (l *ListFile) prepare() (err error) {
 		return rpc.Errorf(rpc.Usage, "the list %s must be an ordinary file", l.path)
 	}
 	if size := l.Info.Size(); size > 0 {
-		var last [1]byte
-		if _, err := l.file.ReadAt(last[:], size-1); err != nil {
+		var first, last [1]byte
+		if _, err := l.file.ReadAt(first[:], 0); err != nil {
+			return err
+		} else if first[0] >= 0xfe { // of a byte-order mark
+			return rpc.Errorf(rpc.Usage, "%s is in UTF-16, so lines in UTF-8 cannot be added: save it as UTF-8, and run this again", l.path)
+		} else if _, err := l.file.ReadAt(last[:], size-1); err != nil {
 			return err
 		} else if last[0] != '\n' {
 			return rpc.Errorf(rpc.Usage, "the last line of %s has no line break, so it may be cut short: finish or delete it, and run this again", l.path)

@@ -156,6 +156,9 @@ func readList(ctx context.Context, cmd *cobra.Command, path string) (bulk.List, 
 		defer f.Close()
 		return bulk.ReadList(f)
 	})
+	for _, line := range list.EndInBlanks {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the path on line %d of the list ends in a space or a tab: %s.\n", line, bulk.BlankAdvice)
+	}
 	switch {
 	case err != nil || len(list.Items) > 0:
 		return list, err

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -123,6 +124,7 @@ func completeHost(settings *config.Host) error {
 	} else if settings.Traffic > 0 && settings.Traffic < leastSpace {
 		return fmt.Errorf("--traffic %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Traffic))
 	}
+	settings.Region = strings.TrimSpace(settings.Region)
 	settings.Listen = config.WithPort(settings.Listen, config.HostPort)
 	if _, port, err := config.SplitAddr(settings.Listen); err == nil && settings.Advertise != "" {
 		settings.Advertise = config.WithPort(settings.Advertise, port)
