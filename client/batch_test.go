@@ -21,7 +21,7 @@ import (
 func TestABatchWaitsOnlyBesideOtherStoresAndEndsWhenFull(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 0, 0)
-		file, err := encodeFile(t.Context(), slot.Entry{Code: s.code, Size: small}, zeros{})
+		file, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: s.code, Size: small}, zeros{}, new(spareStripes))
 		if err != nil {
 			t.Fatal(err)
 		}

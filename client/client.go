@@ -96,7 +96,8 @@ type Client struct {
 	guestLies  guestLies
 	background backgroundCalls
 
-	keeperWatch keeperWatch
+	keeperWatch  keeperWatch
+	spareStripes spareStripes
 
 	searches atomic.Int64 // under way
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds

@@ -115,7 +115,7 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, data := newSwarm(t, 2, 3*testN), randomFile(small)
-			file, err := encodeFile(t.Context(), slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data))
+			file, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data), new(spareStripes))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -137,7 +137,7 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 func TestASenderStaysWithItsKeeperAfterOneFailedChallenge(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, data := newSwarm(t, 2, testN+1), randomFile(small)
-		file, err := encodeFile(t.Context(), slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data))
+		file, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: s.code, Size: small}, bytes.NewReader(data), new(spareStripes))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -30,6 +30,7 @@ type encodedFile struct {
 	bodies [][]byte // the rest, by index; nil for a large file, which is encoded again
 	buffer *[]byte  // that the bodies lie in
 	file   io.ReaderAt
+	spare  *spareStripes
 }
 
 // buffers are reused, by powers of two: left to the garbage collector, a run of
@@ -76,32 +77,30 @@ func (c *Client) shareFor(e slot.Entry) int64 {
 	return max(memoryFor(e), min(memoryBudget*int64(e.Code.N+1)/int64(c.maxConns), memoryBudget))
 }
 
-// An encoder is [slot.EncodeAs].
-type encoder func(entry slot.Entry, r io.Reader, emit func(blocks [][]byte) error) (slot.Head, error)
+// An encoder is [slot.EncodeWide].
+type encoder func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error)
 
 // encodeFile reads a file for the first time, to find the content ID and the root that its entry lacks.
-func encodeFile(ctx context.Context, entry slot.Entry, file io.ReaderAt) (*encodedFile, error) {
-	return encodeWith(ctx, slot.EncodeAs, entry, file)
-}
-
-// encodeWith checks what the encoder makes. The keeper checks that the slots agree with each other, but nobody
+//
+// It checks what the encoder makes. The keeper checks that the slots agree with each other, but nobody
 // else checks that they give this file. A machine with bad memory could be acknowledged for other bytes.
-func encodeWith(ctx context.Context, encode encoder, entry slot.Entry, file io.ReaderAt) (*encodedFile, error) {
-	c, code := &encodedFile{entry: entry, file: file}, entry.Code
+func encodeFile(ctx context.Context, encode encoder, entry slot.Entry, file io.ReaderAt, spare *spareStripes) (*encodedFile, error) {
+	c, code := &encodedFile{entry: entry, file: file, spare: spare}, entry.Code
 	if isSmall(c.entry) {
 		body := int(c.entry.Layout().Body())
 		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
 		for i := range c.bodies {
-			c.bodies[i] = (*c.buffer)[i*body : i*body : (i+1)*body]
+			c.bodies[i] = (*c.buffer)[i*body:][:body]
 		}
 	}
-	var stripe int64
-	head, err := encode(entry, c.reader(ctx), func(blocks [][]byte) error {
-		for i := range c.bodies {
-			c.bodies[i] = append(c.bodies[i], blocks[i]...)
+	width, release := spare.widen(entry)
+	defer release()
+	head, err := encode(entry, c.reader(ctx), width, func(stripe int64, blocks [][]byte) error {
+		_, _, at, _ := entry.Layout().Stripe(stripe)
+		for i, body := range c.bodies {
+			copy(body[at:], blocks[i])
 		}
-		stripe++
-		return c.entry.Layout().CheckBlocks(stripe-1, blocks)
+		return entry.Layout().CheckBlocks(stripe, blocks)
 	})
 	if err != nil {
 		return nil, readFailure(err)
@@ -135,7 +134,9 @@ var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so 
 // replay emits the blocks that hosts are sent, stripe by stripe. It encodes a large file again, and checks that it is the same file.
 func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
 	if c.bodies == nil {
-		return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), emit))
+		width, release := c.spare.widen(c.entry)
+		defer release()
+		return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), width, emit))
 	}
 	layout, blocks := c.entry.Layout(), make([][]byte, len(c.bodies))
 	for stripe := range layout.Stripes() {

@@ -12,32 +12,31 @@ import (
 
 // flipping returns an encoder that gets one bit of one block of the last stripe wrong.
 func flipping(index int) encoder {
-	return func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
-		left := entry.Layout().Stripes()
-		return slot.EncodeAs(entry, r, func(blocks [][]byte) error {
-			if left--; left == 0 {
+	return func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
+		return slot.EncodeWide(entry, r, width, func(i int64, blocks [][]byte) error {
+			if i == entry.Layout().Stripes()-1 {
 				blocks[index][len(blocks[index])-1] ^= 1
 			}
-			return emit(blocks)
+			return visit(i, blocks)
 		})
 	}
 }
 
 func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
-	wrongPadding := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
+	wrongPadding := func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
 		code := entry.Code
 		coder, _ := erasure.For(code)
-		return slot.EncodeAs(entry, r, func(blocks [][]byte) error {
+		return slot.EncodeWide(entry, r, width, func(i int64, blocks [][]byte) error {
 			stripe := make([]byte, len(blocks[0])/code.Symbols()*code.DataSymbols())
 			err := coder.Decode(stripe, blocks)
 			if len(blocks[0]) < code.Block() {
 				stripe[len(stripe)-1] ^= 1
 			}
-			return errors.Join(err, coder.Encode(blocks, stripe), emit(blocks))
+			return errors.Join(err, coder.Encode(blocks, stripe), visit(i, blocks))
 		})
 	}
-	wrongID := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
-		head, err := slot.EncodeAs(entry, r, emit)
+	wrongID := func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
+		head, err := slot.EncodeWide(entry, r, width, visit)
 		head.CID[0] ^= 1
 		return head, err
 	}
@@ -49,11 +48,11 @@ func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
 		}
 		for _, size := range []int{1, erasure.StripeSize + 1000} {
 			file := bytes.NewReader(randomFile(size))
-			if _, err := encodeFile(t.Context(), slot.Entry{Code: code, Size: file.Size()}, file); err != nil {
+			if _, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: code, Size: file.Size()}, file, new(spareStripes)); err != nil {
 				t.Errorf("%v, %d bytes: %v", code, size, err)
 			}
 			for i, fault := range faults {
-				if _, err := encodeWith(t.Context(), fault, slot.Entry{Code: code, Size: file.Size()}, file); !errors.Is(err, errMiscoded) {
+				if _, err := encodeFile(t.Context(), fault, slot.Entry{Code: code, Size: file.Size()}, file, new(spareStripes)); !errors.Is(err, errMiscoded) {
 					t.Errorf("%v, %d bytes, fault %d: %v", code, size, i, err)
 				}
 			}

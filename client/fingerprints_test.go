@@ -16,7 +16,7 @@ func TestAClientTellsWhoIsAtFaultWhenFingerprintsDisagree(t *testing.T) {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, testK, testN)
 	d := &delivery{store: &store{}}
 	for _, size := range []int{small, 0, large} {
-		file, err := encodeFile(t.Context(), slot.Entry{Code: code, Size: int64(size)}, bytes.NewReader(randomFile(size)))
+		file, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: code, Size: int64(size)}, bytes.NewReader(randomFile(size)), new(spareStripes))
 		if err != nil {
 			t.Fatal(err)
 		}

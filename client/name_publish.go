@@ -108,14 +108,18 @@ func (n *Name) hasWon(ctx context.Context, v *versionStore) (bool, error) {
 func (s *store) encode(ctx context.Context, entry slot.Entry, file io.ReaderAt) (*encodedFile, error) {
 	v := s.options.version
 	if v == nil {
-		return encodeFile(ctx, entry, file)
+		return encodeFile(ctx, slot.EncodeWide, entry, file, &s.client.spareStripes)
 	}
-	sign := func(entry slot.Entry, r io.Reader, emit func([][]byte) error) (slot.Head, error) {
-		head, err := slot.EncodeVersion(s.client.rpc.Self(), v.statement, entry.Code, r, entry.Size, emit)
+	sign := func(entry slot.Entry, r io.Reader, _ int, visit slot.Visitor) (slot.Head, error) {
+		var stripe int64
+		head, err := slot.EncodeVersion(s.client.rpc.Self(), v.statement, entry.Code, r, entry.Size, func(blocks [][]byte) error {
+			stripe++
+			return visit(stripe-1, blocks)
+		})
 		v.ref = head.Ref()
 		return head, err
 	}
-	return encodeWith(ctx, sign, entry, file)
+	return encodeFile(ctx, sign, entry, file, &s.client.spareStripes)
 }
 
 // advance returns what the store's offers say of a name, if anything.

@@ -2,9 +2,10 @@ package slot
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -20,72 +21,61 @@ func Encode(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byt
 
 // EncodeAs is [Encode] for a file, a part or a list of parts. It takes all but the ID and the root from entry.
 func EncodeAs(entry Entry, r io.Reader, emit func(blocks [][]byte) error) (Head, error) {
+	return EncodeWide(entry, r, 1, inOrder(emit))
+}
+
+// A Visitor is given the n blocks of a stripe, which it must neither change nor keep.
+type Visitor func(stripe int64, blocks [][]byte) error
+
+// inOrder returns a visitor for a width of one, at which stripes come in their order. Emit may be nil.
+func inOrder(emit func(blocks [][]byte) error) Visitor {
+	if emit == nil {
+		return func(int64, [][]byte) error { return nil }
+	}
+	return func(_ int64, blocks [][]byte) error { return emit(blocks) }
+}
+
+// EncodeWide is [EncodeAs] on up to width stripes at once, each of which holds [Layout.StripeMemory].
+// It calls visit from as many goroutines, in any order.
+func EncodeWide(entry Entry, r io.Reader, width int, visit Visitor) (Head, error) {
 	if entry.Kind == Version {
 		return Head{}, errors.New("only its signer can encode a version of a name")
 	}
-	return encodeEntry(entry, r, emit)
+	return encodeEntry(entry, r, width, visit)
 }
 
-func encodeEntry(entry Entry, r io.Reader, emit func(blocks [][]byte) error) (Head, error) {
+func encodeEntry(entry Entry, r io.Reader, width int, visit Visitor) (Head, error) {
 	e, err := newEncoder(entry)
 	if err != nil {
 		return Head{}, err
 	}
-	err = encodeStripes(e.head.Entry, r, func(i int64, data []byte, blocks [][]byte) error {
-		if err := e.hash(i, data, blocks); err != nil || emit == nil {
-			return err
-		}
-		return emit(blocks)
-	})
-	if err != nil {
+	each := func(s *encodedStripe) error {
+		e.hashData(s)
+		return visit(s.number, s.blocks)
+	}
+	if err := (pipeline{entry, each, e.hashBlocks}).run(r, width); err != nil {
 		return Head{}, err
 	}
 	return e.finish()
 }
 
-// Replay emits again what [Encode] emitted for the file with that entry and tree.
-// It hashes only the file's own bytes, a quarter of the work, since the blocks
+// Replay emits again what [Encode] emitted for the file with that entry and tree, in order, and works on up to
+// width stripes at once. It hashes only the file's own bytes, a quarter of the work, since the blocks
 // follow from them. A stripe that has changed is [ErrNotContent], and is not emitted.
-func Replay(entry Entry, tree []byte, r io.Reader, emit func(blocks [][]byte) error) error {
+func Replay(entry Entry, tree []byte, r io.Reader, width int, emit func(blocks [][]byte) error) error {
 	verifier, err := NewVerifier(entry, tree)
 	if err != nil {
 		return err
 	}
-	return encodeStripes(entry, r, func(i int64, data []byte, blocks [][]byte) error {
-		if err := verifier.Check(i, data); err != nil {
-			return err
+	check := func(s *encodedStripe) error { return verifier.Check(s.number, s.data) }
+	return pipeline{entry, check, func(run []*encodedStripe) error {
+		for _, s := range run {
+			if err := emit(s.blocks); err != nil {
+				return err
+			}
 		}
-		return emit(blocks)
-	})
-}
-
-// encodeStripes reads each stripe, and hands it to use with its blocks.
-func encodeStripes(e Entry, r io.Reader, use func(i int64, data []byte, blocks [][]byte) error) error {
-	coder, err := erasure.For(e.Code)
-	if err != nil {
-		return err
-	}
-	borrowed := borrow(&stripeBuffers, e.Code.Padded(erasure.StripeSize)+e.Code.N*e.Code.Block())
-	defer stripeBuffers.Put(borrowed)
-	buf, blocks := *borrowed, make([][]byte, e.Code.N)
-	for i := range stripes(e.Size) {
-		fileOff, fileLen, _, blockLen := e.Layout().Stripe(i)
-		if n, err := io.ReadFull(r, buf[:fileLen]); err != nil {
-			return fmt.Errorf("read byte %d of %d: %w", fileOff+int64(n), e.Size, unexpected(err))
-		}
-		padded := e.Code.Padded(fileLen)
-		clear(buf[fileLen:padded])
-		for j := range blocks {
-			blocks[j] = buf[padded+j*blockLen:][:blockLen]
-		}
-		if err := coder.Encode(blocks, buf[:padded]); err != nil {
-			return err
-		}
-		if err := use(i, buf[:fileLen], blocks); err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	}}.run(r, width)
 }
 
 var stripeBuffers, checkBuffers sync.Pool
@@ -110,7 +100,7 @@ func newEncoder(entry Entry) (*encoder, error) {
 	}
 	l, n := entry.Layout(), entry.Code.N
 	e := &encoder{
-		head:   Head{Entry: entry, Roots: make([]Hash, n), Tree: make([]byte, 0, l.tree())},
+		head:   Head{Entry: entry, Roots: make([]Hash, n), Tree: make([]byte, l.tree())},
 		bodies: make([]BodyHasher, n),
 	}
 	for i := range e.bodies {
@@ -119,19 +109,34 @@ func newEncoder(entry Entry) (*encoder, error) {
 	return e, nil
 }
 
-func (e *encoder) hash(stripe int64, data []byte, blocks [][]byte) error {
+// hashData may be called for several stripes at once.
+func (e *encoder) hashData(s *encodedStripe) {
 	if !e.head.Layout().HasTree() {
-		e.head.CID = e.head.idOfBytes(data)
-	} else {
-		node := e.head.stripeNode(stripe, data)
-		e.head.Tree = append(e.head.Tree, node[:]...)
+		e.head.CID = e.head.idOfBytes(s.data)
+		return
 	}
-	for j, block := range blocks {
-		if _, err := e.bodies[j].Write(block); err != nil {
-			return err
+	node := e.head.stripeNode(s.number, s.data)
+	copy(e.head.Tree[s.number*merkle.HashSize:], node[:])
+}
+
+// hashBlocks takes the next stripes. A slot is hashed in order, so it is the slots that are shared out, among
+// a goroutine for each stripe.
+func (e *encoder) hashBlocks(run []*encodedStripe) error {
+	hashShare := func(first int) error {
+		for j := first; j < len(e.bodies); j += len(run) {
+			for _, s := range run {
+				if _, err := e.bodies[j].Write(s.blocks[j]); err != nil {
+					return err
+				}
+			}
 		}
+		return nil
 	}
-	return nil
+	var others errgroup.Group
+	for first := 1; first < len(run); first++ {
+		others.Go(func() error { return hashShare(first) })
+	}
+	return errors.Join(hashShare(0), others.Wait())
 }
 
 func (e *encoder) finish() (_ Head, err error) {
@@ -139,8 +144,6 @@ func (e *encoder) finish() (_ Head, err error) {
 	switch {
 	case h.Size == 0:
 		h.CID = merkle.Sum(nil)
-	case h.Kind == Version:
-		h.Tree = append(h.Tree, zeros[:signatureBlockSize]...)
 	case len(h.Tree) > 0:
 		h.CID = h.idOfTree(h.Tree)
 	}

@@ -81,7 +81,7 @@ func EncodeVersion(signer *identity.Self, v VersionStatement, code erasure.Code,
 	if len(v.Label) > MaxLabel {
 		return Head{}, fmt.Errorf("a label has at most %d bytes", MaxLabel)
 	}
-	h, err := encodeEntry(Entry{Kind: Version, Param: v.Number, CID: v.ID(), Code: code, Size: size}, r, emit)
+	h, err := encodeEntry(Entry{Kind: Version, Param: v.Number, CID: v.ID(), Code: code, Size: size}, r, 1, inOrder(emit))
 	if err != nil {
 		return Head{}, err
 	}
