@@ -5,12 +5,11 @@ import (
 	"io"
 )
 
-// Assembler is a [Hasher] for data that comes in any order. It holds each leaf until that is
-// whole, and the node of each whole leaf until those before it are too. So it suits data that comes as
+// Assembler is a [Hasher] for data that comes in any order. It holds each leaf that comes in
+// pieces until that is whole, and the node of each whole leaf until those before it are too. So it suits data that comes as
 // a few interleaved runs.
 type Assembler struct {
 	hasher  *Hasher
-	data    io.WriterAt
 	partial map[int64]partialLeaf
 	waiting map[int64][HashSize]byte
 }
@@ -20,10 +19,9 @@ type partialLeaf struct {
 	filled int
 }
 
-// NewAssembler returns an assembler for size bytes, which writes each whole leaf to data.
-// That and the outboard may be nil.
-func NewAssembler(size int64, data, outboard io.WriterAt) *Assembler {
-	return &Assembler{NewHasher(size, outboard), data, map[int64]partialLeaf{}, map[int64][HashSize]byte{}}
+// NewAssembler returns an assembler for size bytes. The outboard may be nil.
+func NewAssembler(size int64, outboard io.WriterAt) *Assembler {
+	return &Assembler{NewHasher(size, outboard), map[int64]partialLeaf{}, map[int64][HashSize]byte{}}
 }
 
 // WriteAt takes some bytes. Each byte must be given once.
@@ -33,30 +31,40 @@ func (a *Assembler) WriteAt(p []byte, at int64) (int, error) {
 	}
 	for rest := p; len(rest) > 0; {
 		number := at / leafSize
-		leaf, begun := a.partial[number]
-		if !begun {
-			leaf.bytes = leafBuffers.Get().(*[leafSize]byte)
+		start, length := a.hasher.shape.leaf(number)
+		piece, add := rest[:min(len(rest), length-int(at-start))], a.addPiece
+		if len(piece) == length {
+			add = a.addLeaf
 		}
-		n := copy(leaf.bytes[at%leafSize:], rest)
-		rest, at, leaf.filled = rest[n:], at+int64(n), leaf.filled+n
-		if _, length := a.hasher.shape.leaf(number); leaf.filled < length {
-			a.partial[number] = leaf
-		} else if err := a.finishLeaf(number, leaf); err != nil {
+		if err := add(piece, at); err != nil {
 			return 0, err
 		}
+		rest, at = rest[len(piece):], at+int64(len(piece))
 	}
 	return len(p), nil
 }
 
-func (a *Assembler) finishLeaf(number int64, leaf partialLeaf) error {
+// addPiece takes less than all of one leaf.
+func (a *Assembler) addPiece(piece []byte, at int64) error {
+	number := at / leafSize
+	leaf, begun := a.partial[number]
+	if !begun {
+		leaf.bytes = leafBuffers.Get().(*[leafSize]byte)
+	}
+	leaf.filled += copy(leaf.bytes[at%leafSize:], piece)
+	start, length := a.hasher.shape.leaf(number)
+	if leaf.filled < length {
+		a.partial[number] = leaf
+		return nil
+	}
 	defer leafBuffers.Put(leaf.bytes)
 	delete(a.partial, number)
-	h, bytes := a.hasher, leaf.bytes[:leaf.filled]
-	if a.data != nil {
-		if _, err := a.data.WriteAt(bytes, number*leafSize); err != nil {
-			return err
-		}
-	}
+	return a.addLeaf(leaf.bytes[:length], start)
+}
+
+// addLeaf hashes a whole leaf where it lies.
+func (a *Assembler) addLeaf(bytes []byte, at int64) error {
+	h, number := a.hasher, at/leafSize
 	a.waiting[number], h.written = h.shape.hashLeaf(number, bytes), h.written+int64(len(bytes))
 	for node, ok := a.waiting[h.leaves]; ok; node, ok = a.waiting[h.leaves] {
 		delete(a.waiting, h.leaves)

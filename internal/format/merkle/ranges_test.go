@@ -96,11 +96,15 @@ func TestABadLeafSpoilsNoOtherInAnExcerpt(t *testing.T) {
 }
 
 func TestAnAssemblerMakesTheTreeOfAHasherInAnyOrder(t *testing.T) {
-	const step = 2624
+	t.Run("pieces of leaves", func(t *testing.T) { testAssembler(t, 2624) })
+	t.Run("whole leaves too", func(t *testing.T) { testAssembler(t, 2*leafSize+100) })
+}
+
+func testAssembler(t *testing.T, step int) {
 	for _, size := range sizes {
 		want := randomBytes(size)
-		data, outboard := make(memory, size), make(memory, OutboardSize(int64(size)))
-		a := NewAssembler(int64(size), data, outboard)
+		outboard := make(memory, OutboardSize(int64(size)))
+		a := NewAssembler(int64(size), outboard)
 		for _, part := range rand.New(rand.NewPCG(1, 2)).Perm((size + step - 1) / step) {
 			if _, err := a.Sum(); !errors.Is(err, ErrLength) {
 				t.Fatalf("%d bytes have a sum before all are written: %v", size, err)
@@ -108,8 +112,8 @@ func TestAnAssemblerMakesTheTreeOfAHasherInAnyOrder(t *testing.T) {
 			a.WriteAt(want[part*step:min((part+1)*step, size)], int64(part*step))
 		}
 		wantOutboard, _ := io.ReadAll(NewTree(want).Outboard.(io.Reader))
-		if root, err := a.Sum(); err != nil || root != blake3.Sum256(want) || !bytes.Equal(data, want) || !bytes.Equal(outboard, wantOutboard) {
-			t.Errorf("%d bytes: the root, the data or the outboard differs: %v", size, err)
+		if root, err := a.Sum(); err != nil || root != blake3.Sum256(want) || !bytes.Equal(outboard, wantOutboard) {
+			t.Errorf("%d bytes: the root or the outboard differs: %v", size, err)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package slot
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -65,7 +64,7 @@ type BodyHasher interface {
 // NewBodyHasher returns a hasher for one slot.
 func (l Layout) NewBodyHasher() BodyHasher {
 	if l.tiled() {
-		return &tileWriter{layout: l, Assembler: merkle.NewAssembler(l.Body(), nil, nil)}
+		return &tileWriter{layout: l, hasher: merkle.NewAssembler(l.Body(), nil), piece: hashPiece}
 	}
 	return merkle.NewHasher(l.Body(), nil)
 }
@@ -89,9 +88,11 @@ func (l Layout) HasherMemory() int64 {
 }
 
 // newBodyWriter returns a hasher that also writes the body and its outboard.
-func (l Layout) newBodyWriter(body *io.OffsetWriter, outboard io.WriterAt) BodyHasher {
+// The slot begins at an offset of the shelf.
+func (l Layout) newBodyWriter(shelf io.WriterAt, at int64) BodyHasher {
+	body, outboard := io.NewOffsetWriter(shelf, at+l.bodyAt()), io.NewOffsetWriter(shelf, at+l.bodyOutboardAt())
 	if l.tiled() {
-		return &tileWriter{layout: l, Assembler: merkle.NewAssembler(l.Body(), body, outboard)}
+		return &tileWriter{layout: l, hasher: merkle.NewAssembler(l.Body(), outboard), body: body, origin: at + l.bodyAt(), piece: writePiece}
 	}
 	return flatWriter{merkle.NewHasher(l.Body(), outboard), body}
 }
@@ -106,30 +107,4 @@ func (w flatWriter) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return w.body.Write(p)
-}
-
-// tileWriter puts each symbol at its place in its tile.
-type tileWriter struct {
-	*merkle.Assembler
-	layout Layout
-	taken  int64 // bytes of blocks
-}
-
-func (w *tileWriter) Write(p []byte) (int, error) {
-	l := w.layout
-	if w.taken+int64(len(p)) > l.Body() {
-		return 0, fmt.Errorf("%w: more than %d bytes", merkle.ErrLength, l.Body())
-	}
-	for rest := p; len(rest) > 0; {
-		stripe := w.taken / int64(l.code.Block())
-		_, _, start, length := l.Stripe(stripe)
-		symbol := int64(length / l.code.Symbols())
-		lane, within := (w.taken-start)/symbol, (w.taken-start)%symbol
-		n, err := w.WriteAt(rest[:min(int64(len(rest)), symbol-within)], l.laneRange(int(lane), stripe, stripe+1).From+within)
-		if err != nil {
-			return 0, err
-		}
-		rest, w.taken = rest[n:], w.taken+int64(n)
-	}
-	return len(p), nil
 }

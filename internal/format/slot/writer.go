@@ -38,7 +38,7 @@ func (k Key) NewWriter(w io.WriterAt, at int64, h Head, index int) (*Writer, err
 		at:     at,
 		head:   h,
 		header: header,
-		body:   l.newBodyWriter(io.NewOffsetWriter(w, at+l.bodyAt()), io.NewOffsetWriter(w, at+l.bodyOutboardAt())),
+		body:   l.newBodyWriter(w, at),
 	}, nil
 }
 
@@ -97,7 +97,7 @@ func Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 // Write is a [Writer] fed with the next [Layout.Body] bytes of body. A small slot
 // is laid out in memory, which turns five writes into two.
 func (k Key) Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
-	if h.Validate() != nil || h.Layout().Span() > copySize || h.Layout().tiled() {
+	if h.Validate() != nil || h.Layout().Span() > copySize {
 		return k.write(w, at, h, index, body)
 	}
 	buf := borrow(&copyBuffers, copySize)
@@ -121,8 +121,11 @@ type memoryShelf struct {
 
 func (d memoryShelf) WriteAt(p []byte, at int64) (int, error) { return copy(d.bytes[at-d.at:], p), nil }
 
-// fill reads the body straight to where it belongs.
+// fill reads the body straight to where it belongs, unless it comes in another order.
 func (d memoryShelf) fill(k Key, h Head, index int, r io.Reader) error {
+	if h.Layout().tiled() {
+		return k.write(d, d.at, h, index, r)
+	}
 	w, err := k.NewWriter(d, d.at, h, index)
 	if err != nil {
 		return err
