@@ -28,6 +28,14 @@ func (l Layout) tileEnd(stripe int64) int64 {
 	return min((stripe/tileStripes+1)*tileStripes, l.Stripes())
 }
 
+// finished returns how much of the start of a body has no gap, once some bytes of its blocks have been written.
+func (l Layout) finished(written int64) int64 {
+	if !l.tiled() {
+		return written
+	}
+	return written - written%(tileStripes*int64(l.code.Block()))
+}
+
 // laneRange returns where a body has one lane of the stripes in [from, to), which lie in one tile.
 func (l Layout) laneRange(lane int, from, to int64) merkle.Range {
 	tileStart, tileEnd := l.BodyRange(from/tileStripes*tileStripes, l.tileEnd(from))

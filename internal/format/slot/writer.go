@@ -19,7 +19,17 @@ type Writer struct {
 	header header
 	body   BodyHasher
 	err    error // the first; a writer that has failed never writes a header
+
+	taken   int64 // bytes of the blocks
+	started int64 // bytes of the body that are on their way to the disk
 }
+
+// SyncStarter is a shelf that can begin to write a finished range to its disk. A [Writer] has it do that as
+// the body arrives, or the disk would be idle until the sync, and the network idle during it.
+type SyncStarter interface{ StartSync(off, n int64) }
+
+// startSyncEvery is in bytes.
+const startSyncEvery = 1 << 20
 
 // NewWriter starts slot number index of the file that h describes, in the
 // [Layout.Span] bytes of w from at on. It writes nothing yet.
@@ -46,8 +56,18 @@ func (k Key) NewWriter(w io.WriterAt, at int64, h Head, index int) (*Writer, err
 func (w *Writer) Write(p []byte) (n int, err error) {
 	if w.err == nil {
 		n, w.err = w.body.Write(p)
+		w.taken += int64(n)
+		w.startSync()
 	}
 	return n, w.err
+}
+
+func (w *Writer) startSync() {
+	l := w.head.Layout()
+	if shelf, ok := w.shelf.(SyncStarter); ok && l.finished(w.taken) >= w.started+startSyncEvery {
+		shelf.StartSync(w.at+l.bodyAt()+w.started, l.finished(w.taken)-w.started)
+		w.started = l.finished(w.taken)
+	}
 }
 
 // Close completes the slot, or returns [ErrDamaged] if the body does not match

@@ -108,6 +108,9 @@ func (w *writer) WriteAt(p []byte, off int64) (n int, err error) {
 	return n, err
 }
 
+// StartSync implements [slot.SyncStarter].
+func (w *writer) StartSync(off, n int64) { w.shelf.file.StartSync(off, n) }
+
 // confirm syncs, and makes sure that no writer's place was freed meanwhile.
 func (s *Shelf) confirm(writers []*writer) error {
 	if err := s.sync(); err != nil {
