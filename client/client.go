@@ -98,6 +98,7 @@ type Client struct {
 
 	keeperWatch  keeperWatch
 	spareStripes spareStripes
+	spareSpools  *semaphore.Weighted // see [spools]
 
 	searches atomic.Int64 // under way
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
@@ -199,6 +200,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		uplink:     newUplink(),
 		timingOf:   timingOf,
 	}
+	c.spareSpools = semaphore.NewWeighted(partsAtOnce)
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})

@@ -20,7 +20,7 @@ type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
 	as        slot.Entry    // gives the kind and the parameter
-	following int64         // see [api.OfferRequest]
+	following func() int64  // see [api.OfferRequest]
 	onlyAs    []slot.Entry  // if there are any, a file that encodes as none of them is not offered
 	version   *versionStore // nil unless it is a version of a name
 	root      *Root
@@ -31,7 +31,7 @@ type putOptions struct {
 
 func putOptionsOf(opts []PutOption) putOptions {
 	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root), acked: new(Copy)}
-	o.partAcked = func(int64, Copy) {}
+	o.partAcked, o.following = func(int64, Copy) {}, func() int64 { return 0 }
 	for _, opt := range opts {
 		opt(&o)
 	}
@@ -108,7 +108,7 @@ const spoolInMemory = 512<<10 - bytes.MinRead
 
 // PutStream stores all that r yields as [Client.Put] does, and returns its size
 // too. Nothing of a part can be sent before all of it is hashed, so a long stream passes
-// through a file in [os.TempDir], which grows to 256 MiB at most.
+// through a file of up to 256 MiB in [os.TempDir]. All of a client's streams share four more, to store several parts at once.
 func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) (ContentID, int64, error) {
 	if err := c.mayStore(0); err != nil {
 		return ContentID{}, 0, err
@@ -125,17 +125,7 @@ func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) 
 		cid, err := c.Put(ctx, bytes.NewReader(start.Bytes()), size, opts...)
 		return cid, size, err
 	}
-
-	spool, err := os.CreateTemp("", "holdfast-spool-")
-	if err != nil {
-		return ContentID{}, 0, fmt.Errorf("spool the file (TMPDIR says where): %w", err)
-	}
-	// A file without a name is gone even after a crash. Windows does not allow one.
-	if os.Remove(spool.Name()) != nil {
-		defer os.Remove(spool.Name())
-	}
-	defer spool.Close()
-	return c.putSpooled(ctx, io.MultiReader(start, r), spool, putOptionsOf(opts))
+	return c.putSpooled(ctx, io.MultiReader(start, r), putOptionsOf(opts))
 }
 
 // mayStore refuses what no keeper needs to be asked about.

@@ -233,7 +233,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 		return keeper, reply, err
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
-	req.Following, req.Advance = s.options.following, s.advance()
+	req.Following, req.Advance = s.options.following(), s.advance()
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)

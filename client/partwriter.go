@@ -1,0 +1,138 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+const (
+	// partsAtOnce keep the processor, the link and the hosts' disks busy together.
+	partsAtOnce = 4
+	// A part has the next begin beside it if it has sent one in quickShare of its bytes within quickStart,
+	// which takes about 200 Mbit/s. A slower link is full with one, and more would only be more to lose in a kill.
+	quickShare, quickStart = 8, 5 * time.Second
+)
+
+// partWriter stores one file's parts, and then their list. It saves nothing: a store that
+// is run again offers every part, and sends those that the swarm lacks.
+type partWriter struct {
+	client  *Client
+	options putOptions
+	size    int64 // of the file; zero for a stream
+
+	ctx     context.Context // ends when a part has failed
+	stores  *errgroup.Group
+	mayNext <-chan struct{} // closed once the latest part lets the next begin
+
+	mu     sync.Mutex
+	begun  int64 // bytes
+	sent   int64
+	stored int // parts
+	ids    []byte
+	roots  []Root
+}
+
+func (c *Client) newPartWriter(ctx context.Context, o putOptions, size int64) *partWriter {
+	first := make(chan struct{})
+	close(first)
+	w := &partWriter{client: c, options: o, size: size, mayNext: first}
+	w.stores, w.ctx = errgroup.WithContext(ctx)
+	w.stores.SetLimit(partsAtOnce)
+	return w
+}
+
+// add begins to store the next part, which is the first size bytes of r, as soon as its turn has come.
+// It calls done once r is no longer read. After an error the caller must call [partWriter.giveUp].
+func (w *partWriter) add(r io.ReaderAt, size int64, done func()) error {
+	<-w.mayNext
+	err := w.ctx.Err()
+	if len(w.roots) == slot.MaxParts {
+		err = ErrTooLarge
+	}
+	if err != nil {
+		done()
+		return interrupted(w.ctx, err)
+	}
+	w.mu.Lock()
+	number, start := len(w.roots), w.begun
+	w.begun, w.ids, w.roots = start+size, append(w.ids, make([]byte, len(ContentID{}))...), append(w.roots, Root{})
+	w.mu.Unlock()
+
+	mayNext := make(chan struct{})
+	letNext := sync.OnceFunc(func() { close(mayNext) })
+	w.mayNext = mayNext
+	context.AfterFunc(w.ctx, letNext)
+	w.stores.Go(func() error {
+		defer done()
+		return w.store(number, start, r, size, letNext)
+	})
+	return nil
+}
+
+func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, letNext func()) error {
+	o, began, sent := w.options, time.Now(), int64(0)
+	o.as, o.root, o.acked, o.following = slot.PartAt(start), new(Root), new(Copy), w.following
+	o.progress = func(done, _ int64) {
+		if done >= size/quickShare && time.Since(began) < quickStart {
+			letNext()
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.sent, sent = w.sent+done-sent, done
+		w.options.progress(w.sent, max(w.size, w.begun))
+	}
+	id, err := w.client.newStore(o).run(w.ctx, r, size)
+	if err != nil {
+		return err
+	}
+	defer letNext()
+	o.partAcked(start, *o.acked)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	copy(w.ids[number*len(id):], id[:])
+	w.roots[number] = *o.root
+	w.stored++
+	return nil
+}
+
+// following leaves out the parts that have begun, as a keeper may have charged for those already.
+func (w *partWriter) following() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(w.size-w.begun, 0)
+}
+
+// finish waits for the parts, and stores the list. Only then is the file acknowledged.
+func (w *partWriter) finish(ctx context.Context) (ContentID, error) {
+	if err := w.stores.Wait(); err != nil {
+		return ContentID{}, w.giveUp(err)
+	}
+	o := w.options
+	o.as, o.root = slot.ListOfParts(w.client.partSize()), new(Root)
+	o.progress = func(_, _ int64) {}
+	cid, err := w.client.newStore(o).run(ctx, bytes.NewReader(w.ids), int64(len(w.ids)))
+	if err != nil {
+		return ContentID{}, w.giveUp(err)
+	}
+	*w.options.root = rootOfParts(w.roots)
+	return cid, nil
+}
+
+// giveUp lets the parts that are under way end. It returns the first failure among them, or else
+// cause, and adds what the store has left behind.
+func (w *partWriter) giveUp(cause error) error {
+	err := cmp.Or(w.stores.Wait(), cause)
+	if w.stored == 0 {
+		return err
+	}
+	return fmt.Errorf("%w (parts stored so far: %d. They stay, count against the quota, and are not sent again if the store is repeated)", err, w.stored)
+}
