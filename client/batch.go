@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // A small file costs its hosts far more in calls, signatures and syncs than in bytes.
@@ -20,15 +19,14 @@ import (
 // batchBytes is the most that a batch sends to one host.
 const batchBytes = 512 << 10
 
-// batcher holds the batches that are still taking files.
+// batcher holds the batch that is still taking files.
 type batcher struct {
 	mu      sync.Mutex
-	forming map[identity.ID]*batch // by the keeper that its files are offered to
-	stores  int                    // small ones under way
+	forming *batch
+	stores  int // small ones under way
 }
 
 type batch struct {
-	keeper identity.ID
 	files  []*encodedFile
 	room   int64
 	closed chan struct{} // once it takes no more files
@@ -41,11 +39,10 @@ type batch struct {
 // storeInBatch gets a small file acknowledged, in a batch if it can.
 func (s *store) storeInBatch(ctx context.Context) error {
 	file := s.files[0]
-	keepers := s.client.keepers.Ranked(file.entry.CID[:])
-	if file.bodies == nil || s.options.version != nil || len(keepers) == 0 {
+	if file.bodies == nil || s.options.version != nil {
 		return s.offerUntilStored(ctx)
 	}
-	b, first := s.client.batcher.join(keepers[0].ID, file)
+	b, first := s.client.batcher.join(file)
 	defer s.client.batcher.leave()
 	defer s.release()
 	if first {
@@ -59,6 +56,7 @@ func (s *store) storeInBatch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if t := b.tried; t != nil {
+		s.batchFailed = t.batchFailed
 		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
 		if s.copiesLeft, s.guestFailures = t.copiesLeft, t.guestFailures; s.takeRecoding(t) {
 			return errRecode
@@ -83,20 +81,22 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 	}
 	b.tried = s.client.newStore(putOptionsOf(nil))
 	b.tried.files, b.tried.timing = files, s.timing
-	if keeper, reply, err := b.tried.offerToAny(ctx); err == nil {
-		_ = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
+	keeper, reply, err := b.tried.offerToAny(ctx)
+	if err == nil {
+		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
 	}
+	b.tried.batchFailed = err != nil
 }
 
 // join puts a file in the batch that is forming, or else in a new one, which the caller
 // must then send. A store that has no others beside it does not wait for any.
-func (bs *batcher) join(keeper identity.ID, file *encodedFile) (_ *batch, first bool) {
+func (bs *batcher) join(file *encodedFile) (_ *batch, first bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	bs.stores++
-	size, b := file.slotSize(), bs.forming[keeper]
+	size, b := file.slotSize(), bs.forming
 	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code; first {
-		b = bs.begin(keeper)
+		b = bs.begin()
 	}
 	b.files, b.room = append(b.files, file), b.room-size
 	if b.room < size || len(b.files) == api.MaxBatch || bs.stores == 1 {
@@ -105,15 +105,13 @@ func (bs *batcher) join(keeper identity.ID, file *encodedFile) (_ *batch, first 
 	return b, first
 }
 
-// begin replaces the batch that is forming for a keeper. The caller holds the lock.
-func (bs *batcher) begin(keeper identity.ID) *batch {
-	if old := bs.forming[keeper]; old != nil {
-		bs.close(old)
-	} else if bs.forming == nil {
-		bs.forming = map[identity.ID]*batch{}
+// begin replaces the batch that is forming. The caller holds the lock.
+func (bs *batcher) begin() *batch {
+	if bs.forming != nil {
+		bs.close(bs.forming)
 	}
-	bs.forming[keeper] = &batch{keeper: keeper, room: batchBytes, closed: make(chan struct{}), done: make(chan struct{})}
-	return bs.forming[keeper]
+	bs.forming = &batch{room: batchBytes, closed: make(chan struct{}), done: make(chan struct{})}
+	return bs.forming
 }
 
 func (bs *batcher) leave() {
@@ -124,8 +122,8 @@ func (bs *batcher) leave() {
 
 // close has a batch take no more files. The caller holds the lock.
 func (bs *batcher) close(b *batch) {
-	if bs.forming[b.keeper] == b {
-		delete(bs.forming, b.keeper)
+	if bs.forming == b {
+		bs.forming = nil
 		close(b.closed)
 	}
 }

@@ -26,17 +26,13 @@ func TestABatchWaitsOnlyBesideOtherStoresAndEndsWhenFull(t *testing.T) {
 			t.Fatal(err)
 		}
 		var bs batcher
-		join := func(keeper byte) (*batch, bool) { return bs.join(identity.ID{keeper}, file) }
-		if lone, _ := join(1); len(bs.finish(lone, time.Hour)) != 1 {
+		if lone, _ := bs.join(file); len(bs.finish(lone, time.Hour)) != 1 {
 			t.Fatalf("a lone store's batch has %d files", len(lone.files))
 		}
-		b, _ := join(1)
-		if _, first := join(2); !first {
-			t.Fatal("a file has joined a batch for another keeper")
-		}
+		b, _ := bs.join(file)
 		fit, began := int(batchBytes/file.slotSize()), time.Now()
 		for range fit - 1 {
-			join(1)
+			bs.join(file)
 		}
 		if files := bs.finish(b, time.Hour); len(files) != fit || time.Since(began) >= time.Hour {
 			t.Fatalf("%d files after %v, where %d fit", len(files), time.Since(began), fit)

@@ -43,6 +43,7 @@ type store struct {
 	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
 	doubted         []identity.ID // keepers whose word did not hold, the latest last
 	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
+	batchFailed     bool          // see [api.OfferRequest]
 	readBackFailed  bool          // a copy that had passed it could not be read
 	stalls          int           // tickets that were given up for slow hosts
 	copiesLeft      int           // tickets that failed after hosts had proved their slots
@@ -233,7 +234,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 		return keeper, reply, err
 	}
 	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
-	req.Following, req.Advance = s.options.following(), s.advance()
+	req.Following, req.Advance, req.BatchFailed = s.options.following(), s.advance(), s.batchFailed
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)

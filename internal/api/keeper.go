@@ -113,6 +113,8 @@ type OfferRequest struct {
 	Alone bool `cbor:"6,keyasint,omitempty"`
 	// NoGuests insists on avoiding every guest, as well as the hosts in Avoid. A keeper grants it if the invited hosts can fill a group.
 	NoGuests bool `cbor:"7,keyasint,omitempty"`
+	// BatchFailed means that the file was in a batch of this client's that came to nothing, so it need not wait for that.
+	BatchFailed bool `cbor:"70,keyasint,omitempty"`
 	// Advance comes with a new version of a name. Without it a version is taken only as a further copy.
 	Advance *Advance `cbor:"60,keyasint,omitempty"`
 	// TriedEarlierCode means that the client has found no copy under the earlier code that it was told to try.

@@ -39,6 +39,9 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 		s.noteStored(from.ID, entry)
 	}
 
+	if req.BatchFailed {
+		s.table.withdraw(from.ID, req.Files)
+	}
 	for giveUp := time.After(s.Deadline.Retry()); ; {
 		files := s.lookUpOffered(from.ID, req.Files)
 		if err := s.admitVersion(ctx, from.ID, req, files); err != nil {
@@ -46,9 +49,12 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 		}
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
 		s.askToRecode(from.ID, req, files, &reply)
-		t, otherSender, err := s.claim(v, from, files, req.Following)
+		unreserve := s.reserveElsewhere(ctx, v, from.ID, files)
+		t, otherSender, err := s.claim(v, from, files, req.Following, unreserve)
 		if t != nil {
 			err = s.issue(ctx, t, req, &reply)
+		} else {
+			unreserve()
 		}
 		for _, f := range files {
 			if f.outcome == api.Ticketed && err != nil {
@@ -100,6 +106,7 @@ type offeredFile struct {
 	copies  []catalog.Found // that its operator may count on, whole or not
 	outcome api.Outcome
 	advance advance
+	refused bool // by the keeper that it belongs with, so it must be offered there
 }
 
 func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*offeredFile {
@@ -113,13 +120,13 @@ func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*o
 // claim returns a ticket, not yet placed, for those files that are neither stored nor being
 // sent. If there are none, it returns why: a channel that closes when another sender has
 // finished or given up, or an error.
-func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, following int64) (_ *ticket, otherSender <-chan struct{}, err error) {
+func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, following int64, unreserve func()) (_ *ticket, otherSender <-chan struct{}, err error) {
 	d, now, rival := &s.table, time.Now(), v.RivalMayDeny()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease())}
+	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease()), unreserve: unreserve}
 	for _, f := range files {
-		if f.outcome != api.OfferAgain || !s.mayShare(v, t, f.entry) {
+		if f.outcome != api.OfferAgain || f.refused || !s.mayShare(v, t, f.entry) {
 			continue
 		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
 			err = full // Hosts would keep the slots of every try.
@@ -152,14 +159,9 @@ var finished = func() <-chan struct{} {
 }()
 
 // mayShare reports whether a file may join those on a ticket. Together they stay under
-// half a group, like any one file that shares a group. A file that belongs with another
-// keeper must be offered there, where others who store it will be.
+// half a group, like any one file that shares a group.
 func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
-	if len(t.places) == 0 {
-		return true
-	}
-	taker := v.KeeperOfFile(t.places[0].Entry.CID)
-	return t.places.Span()+e.Layout().Span() < s.ShelfSize(v)/2 && (taker != v.Self || v.KeeperOfFile(e.CID) == taker)
+	return len(t.places) == 0 || t.places.Span()+e.Layout().Span() < s.ShelfSize(v)/2
 }
 
 // checkLimits says why an operator may not put one more file on a ticket, if it may not.

@@ -46,11 +46,11 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTime time.Duration) *ticket {
 	for _, t := range s.tickets[senderKey(entry)] {
 		began := t.claimed
-		if key := (turn{entry, t.operator}); t.operator != operator {
-			if s.turns.Get(key).IsZero() {
-				s.turns.Set(key)
-			}
-			began = s.turns.Get(key)
+		if t.operator != operator {
+			began = s.turnBegan(turn{entry, t.operator})
+		}
+		if t.reservedBy != nil { // A keeper too has one turn, since it could name any number of operators.
+			began = slices.MinFunc([]time.Time{began, s.turnBegan(turn{entry, *t.reservedBy})}, time.Time.Compare)
 		}
 		if took := time.Since(began) - t.waitForGroup(); took < length || t.proving && took < length+proofTime {
 			return t
@@ -58,6 +58,16 @@ func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTim
 	}
 	return nil
 }
+
+func (s *senders) turnBegan(key turn) time.Time {
+	if s.turns.Get(key).IsZero() {
+		s.turns.Set(key)
+	}
+	return s.turns.Get(key)
+}
+
+// has reports whether anybody is sending a file, or has reserved it.
+func (s *senders) has(entry slot.Entry) bool { return len(s.tickets[senderKey(entry)]) > 0 }
 
 // waitForGroup returns for how long a ticket has had to wait for its place. [Service.place] bounds that.
 func (t *ticket) waitForGroup() time.Duration {

@@ -44,6 +44,7 @@ type Service struct {
 	hostChecks  hostChecks
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
+	unanswered  recent.Times[identity.ID]  // when each keeper last left a reservation so
 
 	checkedRoots recent.Times[slot.Hash] // whose fingerprints have lately agreed
 }
@@ -72,6 +73,8 @@ func New(n *node.Node, deps Deps) *Service {
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
 	api.Offer.Handle(server, s.offer)
+	api.Reserve.Handle(server, s.reserve)
+	api.Unreserve.Handle(server, s.unreserve)
 	api.Renew.Handle(server, s.renew)
 	api.Replace.Handle(server, s.replace)
 	api.Commit.Handle(server, s.commit)

@@ -35,6 +35,8 @@ type ticketTable struct {
 	senders senders
 	waste   waste
 
+	reservations map[reservationKey]*ticket // which are among the senders, and in nothing else
+
 	idleSeals *recent.Limiter[struct{}]
 
 	unbilled map[group.ID]uncommitted // groups that have left it
@@ -62,6 +64,9 @@ type ticket struct {
 	advance  advance
 	done     chan struct{}
 
+	reservedBy *identity.ID // the keeper that has the real ticket, if this is a reservation
+	unreserve  func()       // ends a real one's reservations
+
 	mismatch atomic.Pointer[mismatch] // the latest that one of its commits has met
 }
 
@@ -74,7 +79,7 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.loads, tt.groups, tt.opening = map[identity.ID]operatorLoad{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	tt.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
 	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
-	tt.unbilled = map[group.ID]uncommitted{}
+	tt.unbilled, tt.reservations = map[group.ID]uncommitted{}, map[reservationKey]*ticket{}
 	for i := range tt.keys {
 		tt.keys[i] = newSharedKey()
 	}
@@ -221,6 +226,9 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	}
 	delete(tt.tickets, t)
 	close(t.done)
+	if t.unreserve != nil {
+		t.unreserve()
+	}
 	var bytes int64
 	for _, p := range t.places {
 		bytes += catalog.Cost(p.Entry)
@@ -292,6 +300,11 @@ func (s *Service) Tick(v *view.View) {
 	}
 	if v.Session != 0 {
 		s.startBilling()
+	}
+	for key, t := range d.reservations {
+		if now.After(t.expires) {
+			d.endReservation(key)
+		}
 	}
 	for t := range d.tickets {
 		if now.After(t.expires) || t.group != nil && d.groups[t.group.id] == nil {
