@@ -282,9 +282,13 @@ func (s *swarm) start(n *node) *node {
 // clientOf returns a client whose config names the first keeper, and any others that are given.
 // It asks no host where a file is, so a read shows that a keeper knows.
 func (s *swarm) clientOf(self *identity.Self, others ...rpc.Peer) *client.Client {
+	return s.clientWith(self, others)
+}
+
+func (s *swarm) clientWith(self *identity.Self, others []rpc.Peer, opts ...client.Option) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
 	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: append(others, s.keeper.peer()), Set: s.set}}.Save(path))
-	c, err := client.Open(path, client.WithDialer(rpctest.Dial(s.T)), client.WithKeepersOnly())
+	c, err := client.Open(path, append(opts, client.WithDialer(rpctest.Dial(s.T)), client.WithKeepersOnly())...)
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	return c
