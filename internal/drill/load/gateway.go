@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ func (g *Gateway) Close() error {
 
 // Put tries once to store f, and returns the acknowledgement. If the size in
 // that is wrong, it is added to the content ID, so that it is not f's.
-func (g *Gateway) Put(ctx context.Context, f File) (Ack, error) {
+func (g *Gateway) Put(ctx context.Context, f File, _ ...client.PutOption) (Ack, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.url+"/files", f.Reader())
 	if err != nil {
 		return Ack{}, err

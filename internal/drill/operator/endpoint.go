@@ -13,7 +13,7 @@ import (
 
 // Endpoint is a way into the swarm: a Go client, or a gateway. Its errors have the client's codes.
 type Endpoint interface {
-	Put(ctx context.Context, file load.File) (load.Ack, error)
+	Put(ctx context.Context, file load.File, options ...client.PutOption) (load.Ack, error) // A gateway ignores the options.
 	Get(ctx context.Context, file load.File, from, to int64, w io.Writer) error
 	Close() error
 	fmt.Stringer
@@ -29,8 +29,8 @@ func OpenClient(config string, options ...client.Option) (Endpoint, error) {
 
 func (clientEndpoint) String() string { return "client" }
 
-func (c clientEndpoint) Put(ctx context.Context, file load.File) (ack load.Ack, _ error) {
-	cid, err := c.Client.Put(ctx, file.Reader(), file.Size, client.WithCopy(&ack.Copy))
+func (c clientEndpoint) Put(ctx context.Context, file load.File, options ...client.PutOption) (ack load.Ack, _ error) {
+	cid, err := c.Client.Put(ctx, file.Reader(), file.Size, append(options, client.WithCopy(&ack.Copy))...)
 	if err == nil {
 		ack.CID = cid.String()
 	}
@@ -72,9 +72,9 @@ func NewShifts(open func() (Endpoint, error), length time.Duration) *Shifts {
 func (s *Shifts) String() string { return "new client" }
 
 // Put implements [Endpoint].
-func (s *Shifts) Put(ctx context.Context, file load.File) (ack load.Ack, err error) {
+func (s *Shifts) Put(ctx context.Context, file load.File, options ...client.PutOption) (ack load.Ack, err error) {
 	err = s.use(func(d Endpoint) error {
-		ack, err = d.Put(ctx, file)
+		ack, err = d.Put(ctx, file, options...)
 		return err
 	})
 	return ack, err

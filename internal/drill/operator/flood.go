@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 const (
@@ -34,7 +35,7 @@ func (o *Operators) NewFlood(waves [][]uint64, gap time.Duration) Flood {
 // Run records every store, and tells acked of each file as it is acknowledged.
 // It needs no keeper to be up when it begins.
 func (f Flood) Run(ctx context.Context, acked func(load.File)) error {
-	o := &Operators{config: f.Config, settings: settings.Network{Code: f.Code, Deadline: f.Deadline}}
+	o := &Operators{config: f.Config, settings: settings.Network{Code: f.Code, Deadline: f.Deadline}, partSize: slot.DefaultPartSize} // Its files are small.
 	var endpoints []Endpoint
 	for range floodClients {
 		endpoint, err := o.NewClient()

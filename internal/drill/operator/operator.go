@@ -4,7 +4,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ type Config struct {
 	Dial            rpc.Dial `json:"-"` // nil for TCP
 	Seed            uint64
 	Stores, Fetches float64        // a second
+	InParts         int            // how many files in parts are stored besides
 	Record          *record.Writer `json:"-"`
 }
 
@@ -34,6 +34,7 @@ type Config struct {
 type Operators struct {
 	config   Config
 	settings settings.Network
+	partSize int64
 	wire     *rpc.Client
 	keepers  *api.Keepers
 	veteran  Endpoint
@@ -57,7 +58,7 @@ func Open(ctx context.Context, c Config) (*Operators, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.settings = welcome.Settings
+	o.settings, o.partSize = welcome.Settings, slot.PartSizeOf(cfg.Self.Trust().Set())
 	o.novices = NewShifts(func() (Endpoint, error) { return o.NewClient() }, o.Deadline()/3)
 	o.veteran, err = o.newKeepersOnly()
 	return o, err
@@ -106,22 +107,23 @@ func (o *Operators) WithTimeout(ctx context.Context) (context.Context, context.C
 
 // Root returns the record's name for a file's slots under the network's code.
 func (o *Operators) Root(file load.File) string {
-	head, err := slot.Encode(o.settings.Code, file.Reader(), file.Size, nil)
-	if err != nil {
-		panic(fmt.Sprintf("encode %v: %v", file, err)) // It reads no disk, and the code is a keeper's.
-	}
+	head := o.encode(slot.Entry{}, file.Reader())
 	return record.Name(head.Root[:])
 }
 
 // Store tries to store a file, and reports whether that was acknowledged.
 func (o *Operators) Store(ctx context.Context, endpoint Endpoint, manner record.Manner, file load.File) bool {
-	s := record.Store{Manner: manner, Root: o.Root(file)}
 	ctx, cancel := o.WithTimeout(ctx)
 	defer cancel()
-	ok := store(ctx, o.config.Record, endpoint, file, s)
+	ok, inParts := false, file.Size > o.partSize
+	if inParts {
+		ok = o.storeInParts(ctx, endpoint, manner, file)
+	} else {
+		ok = store(ctx, o.config.Record, endpoint, file, record.Store{Manner: manner, Root: o.Root(file)})
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if ok && (manner == record.Cold || manner == record.Deceived) {
+	if ok && (inParts || manner == record.Cold || manner == record.Deceived) {
 		o.cold = append(o.cold, file)
 	} else if ok {
 		o.acked = append(o.acked, file)

@@ -15,9 +15,9 @@ import (
 )
 
 // store makes one request, and records it as s with the rest filled in.
-func store(ctx context.Context, out *record.Writer, endpoint Endpoint, file load.File, s record.Store) (ok bool) {
+func store(ctx context.Context, out *record.Writer, endpoint Endpoint, file load.File, s record.Store, options ...client.PutOption) (ok bool) {
 	began := record.Now()
-	ack, err := endpoint.Put(ctx, file)
+	ack, err := endpoint.Put(ctx, file, options...)
 	s.Span, s.Outcome, s.CID, s.Size, s.Acked = record.Since(began), Outcome(ctx, err), file.CID, file.Size, ack.CID
 	if err == nil {
 		s.Copy = CopyOf(ack.Copy)

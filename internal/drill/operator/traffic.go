@@ -24,6 +24,7 @@ var (
 const (
 	storeStream = iota + 1
 	fetchStream
+	partsStream = 50 // and those after it, one for each file
 )
 
 // scrubDeadlines is the scrub's week, at the default deadline.
@@ -52,6 +53,7 @@ func (o *Operators) Run(ctx context.Context, least record.Least, settle func(con
 	traffic.Go(func() {
 		load.Arrive(arriving, fetches, o.config.Fetches, func() func() { return o.nextFetch(ctx, fetches, endpoints) })
 	})
+	traffic.Go(func() { o.useFilesInParts(ctx, time.Duration(least.Deadlines)*o.Deadline(), endpoints) })
 	<-arriving.Done()
 	run := record.Run{
 		Span: record.Since(began), K: o.settings.Code.K, N: o.settings.Code.N,

@@ -25,6 +25,8 @@ type Kind struct {
 	undrawn bool
 	// harsh kinds are drawn apart from the others, by [Simulation.harshen].
 	harsh bool
+	// whole kinds have a client store a file of over 256 KiB, and need it in one piece.
+	whole bool
 	// added must be set on every new kind. The original kinds are drawn together, so one
 	// more among them would change the faults of every seed. An added kind is drawn
 	// from the seed and its own name alone.
@@ -67,9 +69,9 @@ var Kinds = []Kind{
 	{Name: "host-empty-disk", Text: "a host comes back with an empty disk", inject: hostEmptyDisk, lasts: 0.2},
 	{Name: "host-disk-full", Text: "a host's file system has no room left", inject: hostDiskFull, lasts: 0.8, needs: mounts},
 	{Name: "host-clock", Text: "a host comes back to files dated years ahead or behind", inject: hostClock, lasts: 0.2, needs: kernel},
-	{Name: "host-mid-store", Text: "a host is killed while a slot is arriving", inject: hostMidStore, lasts: 0.5},
+	{Name: "host-mid-store", Text: "a host is killed while a slot is arriving", inject: hostMidStore, lasts: 0.5, whole: true},
 	{Name: "host-mid-rebuild", Text: "a host is killed as it starts to rebuild a shelf", inject: hostMidRebuild, lasts: 1},
-	{Name: "host-mid-repair", Text: "a host loses power while it repairs a damaged slot", inject: hostMidRepair, lasts: 0.5, needs: simulator},
+	{Name: "host-mid-repair", Text: "a host loses power while it repairs a damaged slot", inject: hostMidRepair, lasts: 0.5, needs: simulator, whole: true},
 	{Name: "host-return", Text: "a host is back with stray shelves while another is silent", inject: hostReturn, lasts: 0.5, extra: true},
 	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
 	{Name: "host-mostly-down", Text: "some hosts answer for only a moment in each grace", inject: hostsMostlyDown, lasts: 1.5, extra: true, harsh: true},
@@ -82,7 +84,7 @@ var Kinds = []Kind{
 	{Name: "host-power-cut", Text: "a host loses power at its Nth write or sync, three times", inject: hostPowerCut, lasts: 1.5, needs: simulator},
 	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, extra: true},
 	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, extra: true},
-	{Name: "week", Text: "a host hands its shelves over, and the run goes on until its trash has expired", inject: week, lasts: 1, needs: simulator, undrawn: true},
+	{Name: "week", Text: "a host hands its shelves over, and the run goes on until its trash has expired", inject: week, lasts: 1, needs: simulator, undrawn: true, whole: true},
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
 	{Name: "liar-delete-some", Text: "a running host loses a third of its shelves", inject: deleteShelves(3)},
@@ -108,7 +110,7 @@ var Kinds = []Kind{
 	{Name: "league-no-spare", Text: "n-k of them spoil or sit on rebuilds, though that leaves no host to spare", inject: leagueOfMost, lasts: 0.5, extra: true, harsh: true},
 	{Name: "league-complainer", Text: "they and an operator complain of honest hosts", inject: complain, lasts: 1, extra: true},
 
-	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2},
+	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2, whole: true},
 	{Name: "client-vanish", Text: "a client sends some slots and is never heard from again", inject: clientVanish, lasts: 2},
 	{Name: "client-crowd", Text: "a dozen clients store the same files at once", inject: clientCrowd, lasts: 2},
 	{Name: "client-hollow", Text: "a client withholds a slot and asks for the commit", inject: clientHollow, lasts: 0.5},
@@ -123,7 +125,7 @@ var Kinds = []Kind{
 	{Name: "operator-uncommitted", Text: "some hosts are made to keep a file that is never committed", inject: operatorUncommitted, lasts: 2, extra: true},
 	{Name: "operator-quota", Text: "all hosts are made to keep such a file, by an operator with a quota", inject: operatorQuota, lasts: 0.4, extra: true},
 	{Name: "operator-nested", Text: "a slot's header is forged inside an unfinished upload", inject: operatorNested, lasts: 0.5, extra: true},
-	{Name: "operator-near-copy", Text: "a copy that differs in one byte is stored under a file's content ID", inject: operatorNearCopy, lasts: 0.5, extra: true},
+	{Name: "operator-near-copy", Text: "a copy that differs in one byte is stored under a file's content ID", inject: operatorNearCopy, lasts: 0.5, extra: true, whole: true},
 	{Name: "operator-miscode", Text: "tiny miscoded files are stored among honest ones, and a host of theirs dies", inject: operatorMiscode, lasts: 0.2, extra: true},
 	{Name: "operator-squat", Text: "an operator holds a file's ticket for ever, while another stores that file", inject: operatorSquat, lasts: 0.5, extra: true},
 	{Name: "operator-redraw", Text: "files are offered again and again, among requests that make no sense", inject: operatorRedraw, lasts: 0.3, extra: true},

@@ -15,8 +15,9 @@ func Full() Options {
 		Swarm: swarm.Options{
 			Hosts: 48, K: 8, N: 24, Deadline: 30 * time.Second,
 			Link: 100 * unit.Mbit, ShelfSize: 256 * unit.KiB, // about 30 files a group
+			PartSize: 4 * unit.MiB, // The faults' own files stay whole.
 		},
-		Stores: 10, Fetches: 45, Flood: 300,
+		Stores: 10, Fetches: 45, Flood: 300, InParts: 2,
 		Least: record.Least{Deadlines: 5, Stores: 1000, Fetches: 5000},
 	}
 }

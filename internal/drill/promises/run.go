@@ -31,6 +31,7 @@ type Options struct {
 	Faults          []Kind // none means the usual ones
 	Steps           []Step // nil, to draw them from Seed and Faults
 	Stores, Fetches float64
+	InParts         int // files that are larger than the swarm's part size
 	Flood           int // stores in each wave of a flood
 	Least           record.Least
 
@@ -69,7 +70,8 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 		return err
 	}
 	r.clients, err = operator.Open(ctx, operator.Config{
-		Client: swarm.config(), Gateway: swarm.gateway(), Dial: swarm.dial(), Seed: o.Seed, Stores: o.Stores, Fetches: o.Fetches, Record: o.Record,
+		Client: swarm.config(), Gateway: swarm.gateway(), Dial: swarm.dial(), Seed: o.Seed, Stores: o.Stores, Fetches: o.Fetches,
+		InParts: o.InParts, Record: o.Record,
 	})
 	if err != nil {
 		return err

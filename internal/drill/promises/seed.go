@@ -34,6 +34,7 @@ type Simulation struct {
 	faults []Kind // from which the steps are drawn
 
 	NextCode erasure.Code `json:",omitzero"` // as in [Options]
+	InParts  int          `json:",omitzero"` // likewise
 }
 
 // Draw returns a seed's plan. If kinds of fault are named, they replace those that
@@ -59,7 +60,15 @@ func Draw(seed uint64, named ...Kind) Simulation {
 		return k.needs&kernel != 0 || k.needs&threeKeepers != 0 && s.Shape.Keepers < 3
 	})
 	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
+	s.drawParts(randFor(seed, "parts"))
 	return s
+}
+
+// drawParts gives small parts, and two files that have several, to half of the seeds whose faults allow that.
+func (s *Simulation) drawParts(rng *rand.Rand) {
+	if rng.IntN(2) == 0 && !slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Kind.whole }) {
+		s.Shape.PartSize, s.InParts = pick(rng, []int64{256 << 10, 256 << 10, 512 << 10}), 2
+	}
 }
 
 // drawInvitations leaves a third of the seeds open. Of the others, half have enough invitations
@@ -209,7 +218,7 @@ func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, tra
 	}
 	defer bed.swarm.Close()
 	err = drill(ctx, bed, Options{
-		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least, NextCode: s.NextCode,
+		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least, NextCode: s.NextCode, InParts: s.InParts,
 		Steps:  append([]Step{}, s.Steps...), // Not nil, even if there are none.
 		Record: out, Log: bed.swarm.Log().With("node", "drill"),
 	})

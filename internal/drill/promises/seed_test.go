@@ -39,6 +39,18 @@ func TestSeedsKeepTheirFaults(t *testing.T) {
 	}
 }
 
+func TestSomeSeedsHaveFilesInParts(t *testing.T) {
+	count := 0
+	for seed := range uint64(500) {
+		if s := Draw(seed + 1); s.InParts > 0 && s.Shape.PartSize > 0 {
+			count++
+		}
+	}
+	if count < 100 || count > 175 {
+		t.Errorf("%d of 500 seeds have files in parts, want about a quarter", count)
+	}
+}
+
 func TestAnAddedKindChangesNoOtherFault(t *testing.T) {
 	defer func(kinds []Kind) { Kinds = kinds }(Kinds)
 	for _, kind := range []Kind{{Name: "new"}, {Name: "new-wide", wide: true}, {Name: "new-harsh", harsh: true}} {

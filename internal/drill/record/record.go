@@ -93,7 +93,7 @@ const (
 	Busy        = "busy"
 	Denied      = "denied"
 	Timeout     = "timeout" // the client stopped waiting
-	Stopped     = "stopped" // the drill ended a restore
+	Stopped     = "stopped" // the drill ended a restore, or a store ended short of this part
 )
 
 // OK reports whether the request succeeded.
@@ -115,6 +115,8 @@ const (
 	Deceived  Manner = "deceived"  // as cold, through a keeper that lies, and may not have committed it
 	Guest     Manner = "guest"     // has a small quota
 	Insisting Manner = "insisting" // stores a file that was lost, or whose content ID a forgery took first
+	InParts   Manner = "in parts"  // stores one of a run's few large files, more than once
+	Part      Manner = "part"      // is one part of a larger store
 )
 
 // Store is one attempt to store a file.
@@ -129,6 +131,9 @@ type Store struct {
 	Copy   Copy   `json:",omitzero"`  // that the acknowledgement was for
 	// Miscoded means that the slots of a forged store are the encoding of no file.
 	Miscoded bool `json:",omitempty"`
+	// Parts are the IDs of a large file's parts, each of which is a Store of its own. Root and Copy are then their list's.
+	Parts    []string `json:",omitempty"`
+	PartSize int64    `json:",omitempty"`
 }
 
 // Copy is where a client was told that its file lies. It is a claim, which the sweeps must bear out.

@@ -39,6 +39,9 @@
 // the drill holds too little to fill the links, so it never meets a loss that they cannot carry in time
 // (B53).
 //
+// Each part of a large file, and their list, is held to every rule as a file is. The file may be acknowledged only
+// after its parts. A fetch is owed if the list, the last part and the parts that have its range can each be read.
+//
 // The report counts the cases to which each rule applied, so a rule that never applied can be seen.
 //
 // # Rule: placed

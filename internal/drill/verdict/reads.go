@@ -58,8 +58,9 @@ func checkNoQuorum(h *history, f *Finding) { h.wantRead(f, h.hadLoneKeeper) }
 
 func checkNoKeeper(h *history, f *Finding) {
 	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
-		return r.Via != record.ViaKeepersOnly && !h.hadQuorum(acks, r) && !h.hadLoneKeeper(acks, r) &&
-			h.soundSlotsOn(acks, r.Span, func(host string) bool { return h.findable(host, r.Span) }) >= h.run.K
+		return r.Via != record.ViaKeepersOnly && !h.hadQuorum(acks, r) && !h.hadLoneKeeper(acks, r) && h.eachNeeded(acks, r, func(acks []ack) bool {
+			return h.soundSlotsOn(acks, r.Span, func(host string) bool { return h.findable(host, r.Span) }) >= h.run.K
+		})
 	})
 }
 
@@ -87,8 +88,11 @@ func (h *history) wantRead(f *Finding, applies func([]ack, record.Fetch) bool) {
 		if len(acks) == 0 || !applies(acks, r) {
 			continue
 		}
-		sound := h.soundSlots(acks, r.Span)
-		if sound < h.run.K {
+		sound := h.run.N
+		if !h.eachNeeded(acks, r, func(acks []ack) bool {
+			sound = min(sound, h.soundSlots(acks, r.Span))
+			return sound >= h.run.K
+		}) {
 			continue
 		}
 		f.Checked++
@@ -105,8 +109,13 @@ func (h *history) acksBefore(r record.Fetch) []ack {
 	if r.Via == record.ViaLiar {
 		return nil
 	}
-	acks := h.acksOf[r.CID]
-	if late := slices.IndexFunc(acks, func(a ack) bool { return a.To > r.From }); late >= 0 {
+	return h.acksBy(r.CID, r.From)
+}
+
+// acksBy returns the acknowledgements of a file or part that had come by t.
+func (h *history) acksBy(cid string, t record.Time) []ack {
+	acks := h.acksOf[cid]
+	if late := slices.IndexFunc(acks, func(a ack) bool { return a.To > t }); late >= 0 {
 		return acks[:late]
 	}
 	return acks

@@ -139,7 +139,10 @@ func (h *history) strays(s record.Span) (surplus []seat) {
 func (h *history) wantReadBack(f *Finding) {
 	for _, r := range h.Fetches {
 		since := record.Span{From: h.end.Add(-h.run.Deadline), To: r.To}
-		if r.From < h.end || h.noQuorum.Touches(since) || !slices.ContainsFunc(h.acksBefore(r), func(a ack) bool { return a.placing != nil && h.readableSlots(a.placing, since) >= h.run.K }) {
+		readable := func(acks []ack) bool {
+			return slices.ContainsFunc(acks, func(a ack) bool { return a.placing != nil && h.readableSlots(a.placing, since) >= h.run.K })
+		}
+		if r.From < h.end || h.noQuorum.Touches(since) || !h.eachNeeded(h.acksBefore(r), r, readable) {
 			continue
 		}
 		if f.Checked++; !r.OK() {

@@ -10,6 +10,7 @@ func checkPlaced(h *history, f *Finding) {
 	for _, a := range h.acks {
 		f.Checked++
 		h.wantPlaced(a, f)
+		h.wantPartsAcked(a, f)
 		if a.Acked != a.CID {
 			f.violate(a.Span, "%s was acknowledged as %s", a.CID, a.Acked)
 		}
@@ -45,7 +46,7 @@ func checkOverload(h *history, f *Finding) {
 		}
 	}
 	for _, s := range h.Stores {
-		if s.OK() || !overloaded(s.Span) || (s.Manner != "" && s.Manner != record.Flood) {
+		if s.OK() || !overloaded(s.Span) || (s.Manner != "" && s.Manner != record.Flood && s.Manner != record.InParts) {
 			continue
 		}
 		f.Checked++

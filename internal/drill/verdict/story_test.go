@@ -98,6 +98,31 @@ func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
 	return &s.Fetches[len(s.Fetches)-1]
 }
 
+// inParts has a file of three parts of 9 bytes acknowledged at some time, and its parts at 15 s. The second lies on x, y and z.
+func (s *story) inParts(acked float64) *story {
+	for _, part := range []string{"first", "second", "last"} {
+		hosts := []string{"a", "b", "c"}
+		if part == "second" {
+			hosts = []string{"x", "y", "z"}
+		}
+		s.place(part, "of "+part, 14, hosts...)
+		s.store(part, record.Part, 15, ok)
+	}
+	s.place("large", "of lists", 14, "a", "b", "c")
+	file := s.store("large", record.InParts, acked, ok)
+	file.Parts, file.PartSize = []string{"first", "second", "last"}, 9
+	return s
+}
+
+// unreadableAt has a fetch of a part's worth of that file fail, while some hosts are down.
+func (s *story) unreadableAt(offset int64, away ...string) {
+	for _, host := range away {
+		s.fault(host, 19, 22, down)
+	}
+	f := s.fetch(20, failed(record.Unavailable))
+	f.CID, f.Offset = "large", offset
+}
+
 // forge has other bytes stored under the file's content ID.
 func (s *story) forge(t float64, hosts ...string) *story {
 	s.place("forgery", "forged", t, hosts...)

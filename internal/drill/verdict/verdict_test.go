@@ -171,6 +171,14 @@ var cases = []struct {
 		s.store("file", "", 24.5, ok)
 	}},
 
+	{"a file is acknowledged after its parts", "", func(s *story) { s.inParts(15.5) }},
+	{"or before them", "placed", func(s *story) { s.inParts(14.5) }},
+	{"or on the word of an earlier store of them", "placed", func(s *story) { s.inParts(18) }},
+	{"a part's lost slot is not repaired", "repaired", func(s *story) { s.inParts(15.5).fault("x", 20, 70, down) }},
+	{"a part is unreadable with n-k of its hosts gone", "readable", func(s *story) { s.inParts(15.5).unreadableAt(9, "x") }},
+	{"or with one more", "", func(s *story) { s.inParts(15.5).unreadableAt(1, "x", "y") }},
+	{"which is no excuse for a range outside it", "readable", func(s *story) { s.inParts(15.5).unreadableAt(0, "x", "y") }},
+
 	{"wrong bytes", "true-bytes", func(s *story) { s.fetch(20, ok).Got = "other" }},
 	{"too few bytes and no error", "true-bytes", func(s *story) { s.fetch(20, ok).Received-- }},
 	{"wrong bytes before an error", "true-bytes", func(s *story) { s.fetch(5, failed("failed")).Got = "other" }},

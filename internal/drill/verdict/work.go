@@ -52,7 +52,7 @@ func (h *history) wantProofs(flood record.Span, f *Finding) {
 
 // served counts the ordinary stores that were acknowledged, and the fetches
 // that were answered. A flood's stores do not count: it could make up for a
-// swarm that refused all else.
+// swarm that refused all else. Nor do files in parts, which come on top of the ordinary load.
 func (h *history) served() (stores, fetches int) {
 	for _, a := range h.acks {
 		if a.Manner == "" {
@@ -60,7 +60,7 @@ func (h *history) served() (stores, fetches int) {
 		}
 	}
 	for _, r := range h.Fetches {
-		if r.OK() {
+		if r.OK() && !h.isInParts(r.CID) {
 			fetches++
 		}
 	}
