@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +14,7 @@ import (
 )
 
 func newCrowd(c *common) *cobra.Command {
-	p := crowd.Params{Swarm: swarm.Options{Link: unit.Mbit, PartSize: 4 * unit.MiB}, ReaderLink: 10 * unit.Mbit}
+	p := crowd.Params{Swarm: swarm.Options{Link: unit.Mbit / 2, PartSize: 2 * unit.MiB}, ReaderLink: 5 * unit.Mbit}
 	cmd := &cobra.Command{
 		Use:   "crowd",
 		Short: "Have many operators fetch one file in parts at once, over capped links",
@@ -30,8 +29,8 @@ a network of its own. It fails if a fetch does, or if a host is taken for silent
 					return fmt.Errorf("there is no way %q; choose from %v", way, crowd.Ways())
 				}
 			}
-			if min(p.Swarm.Link, p.ReaderLink) <= 0 || p.RoundTrip <= 0 || p.Swarm.PartSize < 1 || p.Swarm.Hosts < 1 || p.Parts < 2 || p.Readers < 1 || p.Readers > 250 {
-				return errors.New("sizes, rates, --hosts and --round-trip must be above zero, --parts at least 2, and --readers from 1 to 250")
+			if min(p.Swarm.Link, p.ReaderLink) <= 0 || p.RoundTrip < 0 || p.Swarm.PartSize < 1 || p.Swarm.Hosts < 1 || p.Parts < 2 || p.Readers < 1 || p.Readers > 250 {
+				return errors.New("sizes, rates and --hosts must be above zero, --parts at least 2, and --readers from 1 to 250")
 			}
 			network, err := netns.Enter()
 			if err != nil {
@@ -49,7 +48,9 @@ a network of its own. It fails if a fetch does, or if a host is taken for silent
 	f.Var(&p.Swarm.Link, "link", "of each host, both ways")
 	f.IntVar(&p.Readers, "readers", 48, "operators who want the file")
 	f.Var(&p.ReaderLink, "reader-link", "of each; together they must be able to take what the hosts can send")
-	f.DurationVar(&p.RoundTrip, "round-trip", 60*time.Millisecond, "between any two machines")
+	// --round-trip delays every packet. It is off because that takes a quarter of the processor, and a slow link's own
+	// queue is ten times as long as a real delay. Turn it on with fast links. See journal/a-crowd-on-one-file.md.
+	f.DurationVar(&p.RoundTrip, "round-trip", 0, "between any two machines, besides their links' queues")
 	f.IntVar(&p.Parts, "parts", 16, "in the file")
 	f.Var(&p.Swarm.PartSize, "part-size", "of each")
 	f.StringVar(&p.Swarm.Code, "code", "", "rs, msr or lanes (default: the product's)")

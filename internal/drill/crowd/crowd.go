@@ -83,7 +83,7 @@ func (s *stage) capLinks() error {
 		s.readers = append(s.readers, swarm.OperatorIP(i))
 		links = append(links, netns.Link{Addr: s.readers[i], Up: s.ReaderLink, Down: s.ReaderLink})
 	}
-	if err := s.network.Cap(links, s.RoundTrip); err != nil {
+	if err := s.network.Cap(links, s.RoundTrip); err != nil || s.RoundTrip == 0 {
 		return err
 	}
 	return s.network.Delay(s.RoundTrip)
