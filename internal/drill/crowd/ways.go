@@ -3,15 +3,16 @@ package crowd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
 // reader is one operator, ready to fetch the file and compare every byte.
@@ -34,7 +35,7 @@ func (s *stage) toFile(ctx context.Context, ip netip.Addr) (reader, error) {
 	path := filepath.Join(dir, "file")
 	return reader{
 		fetch: func() error {
-			if _, err := swarm.Run(s.swarm.Command(ctx, "get", "--source", ip.String(), s.file.CID, "-o", path)); err != nil {
+			if err := s.get(ctx, ip, nil, "-o", path); err != nil {
 				return err
 			}
 			return s.file.CheckFile(path)
@@ -47,16 +48,22 @@ func (s *stage) toPipe(ctx context.Context, ip netip.Addr) (reader, error) {
 	r, w := io.Pipe()
 	return reader{
 		fetch: func() error {
-			get := s.swarm.Command(ctx, "get", "--source", ip.String(), s.file.CID)
-			get.Stdout = w
-			go func() {
-				_, err := swarm.Run(get)
-				w.CloseWithError(err)
-			}()
+			go func() { w.CloseWithError(s.get(ctx, ip, w)) }()
 			return errors.Join(s.file.Check(r), r.Close())
 		},
 		close: r.Close,
 	}, nil
+}
+
+// get runs the command from an address. It is not [swarm.Run], whose watch on so many processes would take a third of a core.
+func (s *stage) get(ctx context.Context, ip netip.Addr, stdout io.Writer, flags ...string) error {
+	var said strings.Builder
+	cmd := s.swarm.Command(ctx, append([]string{"get", "--source", ip.String(), s.file.CID}, flags...)...)
+	cmd.Stdout, cmd.Stderr = stdout, &said
+	if err := cmd.Run(); err != nil {
+		return fmt.Errorf("holdfast get from %v: %w: %.1000s", ip, err, strings.TrimSpace(said.String()))
+	}
+	return nil
 }
 
 // throughGateway gives the reader a gateway of its own.
