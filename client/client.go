@@ -94,6 +94,7 @@ type Client struct {
 	limiter    *ticketLimiter
 	uplink     *uplink
 	guestLies  guestLies
+	silent     silentHosts
 	background backgroundCalls
 
 	keeperWatch  keeperWatch
@@ -207,6 +208,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o, keepers)
 	c.locators = []locator{c.byKeepers, c.byHosts}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.silent.Pinger = api.NewPinger(c.rpc, func(ping func(context.Context)) { go ping(c.life) })
 	return c
 }
 

@@ -68,11 +68,21 @@ func (s *store) confirmRound(ctx context.Context, c api.Copy, sample bool, asked
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
+	awaited := maps.Clone(asked)
+	go s.countIfHeldUp(ctx, len(c.Hosts), len(c.Places), func() (hosts []rpc.Peer) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, i := range slices.Sorted(maps.Keys(awaited)) {
+			hosts = append(hosts, c.Hosts[i])
+		}
+		return hosts
+	})
 	for i, q := range asked {
 		calls.Go(func() {
 			err := s.client.confirmHost(ctx, c.Hosts[i], q)
 			mu.Lock()
 			defer mu.Unlock()
+			delete(awaited, i)
 			if failed[i] = err; err == nil {
 				delete(failed, i)
 				slow = slow || time.Since(began) > s.timing.brief+reading

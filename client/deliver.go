@@ -147,7 +147,9 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		return nil, err
 	} else if reply.Stored {
 		d.noteCommit(reply)
-		if err = d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed); err == nil {
+		failed := <-unconfirmed
+		d.client.silent.noteUnanswered(sent.Hosts, failed)
+		if err = d.unconfirmed(d.keeper, sent.Hosts, failed); err == nil {
 			err = d.accept(ctx, d.keeper, sent, true)
 		}
 		return nil, err

@@ -79,6 +79,9 @@ func (r *retryPolicy) waited(took time.Duration) step {
 
 // failed follows a ticket that came to nothing in the given time.
 func (r *retryPolicy) failed(err error, took time.Duration) step {
+	if errors.Is(err, errHostSilent) { // See [maxQuickGiveUps].
+		return step{}
+	}
 	if errors.Is(err, errHostsBusy) && r.failures > 0 { // Other hosts always get one chance.
 		r.refusedFor += took
 	}

@@ -21,6 +21,9 @@ type attempt struct {
 	feeds   map[int]*feed // by index
 	ended   chan outcome
 	reading atomic.Bool // the encoder is at work, and not waiting for a host
+
+	pingedAt time.Time // when it began to ping the present stragglers
+	gaveUp   bool      // on a host, for its ping
 }
 
 type outcome struct {
@@ -122,6 +125,9 @@ func (v *attempt) await() map[int]error {
 			strides, ourTurn := v.look(running)
 			for _, i := range v.watch.observe(interval, strides, ourTurn) {
 				running[i].stop(errStalled)
+			}
+			for _, i := range v.silentSlots() {
+				running[i].stop(errHostSilent)
 			}
 			v.report(running)
 		}

@@ -31,6 +31,8 @@ type stallWatch struct {
 	shared time.Duration // spent on the file as a whole
 	idle   time.Duration // since anything moved
 	slots  []slotWatch
+
+	furthest int64 // the most that any slot has sent, at the last look
 }
 
 type slotWatch struct {
@@ -50,8 +52,7 @@ func newStallWatch(n int, slowHost time.Duration, stalls int) *stallWatch {
 // limit is what the slots are waiting for.
 func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn bool) (stalled []int) {
 	var pending int
-	var furthest int64
-	w.idle += elapsed
+	w.idle, w.furthest = w.idle+elapsed, 0
 	for i, s := range now {
 		if s != w.slots[i].last {
 			w.slots[i].last, w.slots[i].still, w.idle = s, 0, 0
@@ -59,7 +60,7 @@ func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn 
 		if s.pending {
 			pending++
 		}
-		furthest = max(furthest, s.sent)
+		w.furthest = max(w.furthest, s.sent)
 	}
 	if ourTurn {
 		w.idle = 0
@@ -73,21 +74,47 @@ func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn 
 			w.slots[i].held += elapsed
 			w.slots[i].still += elapsed
 		}
-		if s.pending && w.overdue(w.slots[i], furthest) {
+		if s.pending && w.overdue(w.slots[i]) {
 			stalled = append(stalled, i)
 		}
 	}
 	return stalled
 }
 
-func (w *stallWatch) overdue(s slotWatch, furthest int64) bool {
-	hidden := min(furthest, hiddenBytes)
-	draining := time.Duration(float64(w.shared) * float64(hidden+1) / float64(furthest+1))
+func (w *stallWatch) overdue(s slotWatch) bool {
 	trickles := s.held > w.leeway*(w.slowHost+slowness*w.shared)
-	stopped := s.still > w.leeway*(w.slowHost+min(slowness*draining, maxDrain))
-	atWorst := time.Duration(hidden*int64(len(w.slots))) * time.Second / slowestLink
+	stopped := s.still > w.leeway*(w.slowHost+min(slowness*w.draining(), maxDrain))
+	atWorst := time.Duration(min(w.furthest, hiddenBytes)*int64(len(w.slots))) * time.Second / slowestLink
 	allStopped := w.idle > w.leeway*(4*w.slowHost+min(atWorst, maxDrain))
 	return trickles || stopped || allStopped
+}
+
+// draining returns how long the socket buffers take to empty, at the pace of the file so far.
+func (w *stallWatch) draining() time.Duration {
+	return time.Duration(float64(w.shared) * float64(min(w.furthest, hiddenBytes)+1) / float64(w.furthest+1))
+}
+
+// mostStragglers is how many of n hosts may be taken for silent together. With more, the fault may be in our own link.
+func mostStragglers(n int) int { return max(1, n/4) }
+
+// stragglers returns the slots that all the others wait for, if those are few, and one of the others.
+func (w *stallWatch) stragglers() (indexes []int, other int) {
+	for i, s := range w.slots {
+		if s.last.pending {
+			indexes = append(indexes, i)
+		} else {
+			other = i
+		}
+	}
+	if len(indexes) > mostStragglers(len(w.slots)) {
+		return nil, 0
+	}
+	return indexes, other
+}
+
+// stoodStill reports whether a slot has kept the others waiting, unmoved, for longer than its buffers and one round trip explain.
+func (w *stallWatch) stoodStill(index int, roundTrip time.Duration) bool {
+	return w.slots[index].still > min(w.draining(), maxDrain)+roundTrip
 }
 
 // restart forgets a slot's past, as it is about to be sent afresh.

@@ -40,12 +40,14 @@ type store struct {
 	triedEarlierCode bool                        // see [api.OfferRequest]
 
 	avoided         []identity.ID // hosts that have failed this store
+	silent          []identity.ID // hosts that its latest offer avoided too, as they were silent to the client
 	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
 	doubted         []identity.ID // keepers whose word did not hold, the latest last
 	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
 	batchFailed     bool          // see [api.OfferRequest]
 	readBackFailed  bool          // a copy that had passed it could not be read
 	stalls          int           // tickets that were given up for slow hosts
+	quickGiveUps    int           // see [maxQuickGiveUps]
 	copiesLeft      int           // tickets that failed after hosts had proved their slots
 	guestFailures   int           // see [delivery.noteFailedGuests]
 	admitted        bool          // by the limiter
@@ -233,7 +235,9 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	s.silent, req.Insist = s.client.silent.toAvoid(s.timing.slowHost)
+	req.Avoid, req.Insist = s.hostsToAvoid(), req.Insist || s.insists
 	req.Following, req.Advance, req.BatchFailed = s.options.following(), s.advance(), s.batchFailed
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
@@ -273,12 +277,21 @@ func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferReque
 	return keeper, reply, err
 }
 
-// avoid records that a host has failed this store, and reports whether it had before.
+// hostsToAvoid puts the store's own last, since a keeper heeds only the end of the list.
+func (s *store) hostsToAvoid() []identity.ID {
+	hosts := slices.DeleteFunc(slices.Clone(s.silent), func(id identity.ID) bool { return slices.Contains(s.avoided, id) })
+	hosts = append(hosts, s.avoided...)
+	return hosts[max(0, len(hosts)-maxAvoid):]
+}
+
+// avoid records that a host has failed this store, and reports whether it was being avoided already.
 func (s *store) avoid(host identity.ID) (again bool) {
-	if slices.Contains(s.avoided, host) {
-		s.insists = true
-		return true
+	if again = slices.Contains(s.avoided, host); !again {
+		s.avoided = append(s.avoided[max(0, len(s.avoided)-maxAvoid+1):], host)
 	}
-	s.avoided = append(s.avoided[max(0, len(s.avoided)-maxAvoid+1):], host)
-	return false
+	if again = again || slices.Contains(s.silent, host); again {
+		s.insists = true
+		s.client.silent.insistedOn.Store(&host)
+	}
+	return again
 }

@@ -16,8 +16,8 @@ import (
 // more piece: any proofs that [slot.Stored.Shares] gives, and then the host's signature of their [Receipt].
 var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, RequestLimit: maxReadRequest + maxPermit, ToRevoked: true, Prompt: true}
 
-// AskLoad lets a rebuilder choose its helpers before it reads from any.
-var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true}
+// AskLoad lets a rebuilder choose its helpers before it reads from any. It is also what a [Pinger] asks.
+var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true, Prompt: true}
 
 // Load is a host's own word on how soon it can serve a read. It takes two bytes:
 // the number of other reads that it is serving, under a top bit that says that its

@@ -324,10 +324,14 @@ func random(size int) []byte {
 
 func (s *swarm) put(size int) file {
 	s.Helper()
+	return s.putData(random(size))
+}
+
+func (s *swarm) putData(data []byte) file {
+	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 	defer cancel()
-	data := random(size)
-	cid, err := s.client.Put(ctx, bytes.NewReader(data), int64(size))
+	cid, err := s.client.Put(ctx, bytes.NewReader(data), int64(len(data)))
 	s.must(err)
 	return file{cid, data}
 }

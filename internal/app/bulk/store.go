@@ -84,6 +84,9 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 // returns the files that were refused instead of reporting them.
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow(ctx, &s.Progress)
+	if c, ok := s.Sink.(*client.Client); ok {
+		window.heldUp = c.HeldUp
+	}
 	return round(uploads, widest, func(u upload) bool {
 		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}
 		result := &file.result

@@ -26,6 +26,7 @@ const (
 type window struct {
 	ctx      context.Context // the job's
 	progress *Progress
+	heldUp   func() int // see [client.Client.HeldUp]
 
 	mu       sync.Mutex
 	changed  sync.Cond
@@ -37,7 +38,7 @@ type window struct {
 }
 
 func newWindow(ctx context.Context, progress *Progress) *window {
-	w := &window{ctx: ctx, progress: progress, width: firstWidth}
+	w := &window{ctx: ctx, progress: progress, heldUp: func() int { return 0 }, width: firstWidth}
 	w.changed.L = &w.mu
 	return w
 }
@@ -86,8 +87,10 @@ func (w *window) enter(size int64) (crowds int, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// While refusals mount, the stores in flight are enough to show whether they last.
-	for w.inFlight >= w.width || w.inFlight > 0 && w.refusals(size) > 0 && w.refusals(size)+w.inFlight >= maxRefusals {
+	for w.inFlight-w.heldUp() >= w.width || w.inFlight > 0 && w.refusals(size) > 0 && w.refusals(size)+w.inFlight >= maxRefusals {
+		lookAgain := time.AfterFunc(quick/4, w.changed.Broadcast) // Nothing tells of a store that is held up.
 		w.changed.Wait()
+		lookAgain.Stop()
 	}
 	if w.refusals(size) >= maxRefusals {
 		return 0, fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, maxRefusals, w.refusal)

@@ -70,3 +70,24 @@ func TestWindowGivesUpOnlyOnASwarmThatTakesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestStoresThatASilentHostHoldsUpLeaveTheWindowToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := newWindow(t.Context(), new(Progress)), time.Now()
+		var started, heldUp atomic.Int64
+		w.heldUp = func() int { return int(heldUp.Load()) }
+		each(make([]int, 100), widest, func(int) {
+			_ = w.through(0, func() error {
+				n := started.Add(1)
+				if time.Sleep(time.Second); n <= firstWidth {
+					heldUp.Add(1)
+					time.Sleep(30 * time.Second)
+					heldUp.Add(-1)
+				} else if time.Since(began) > 10*time.Second {
+					t.Errorf("store %d ended after %v", n, time.Since(began))
+				}
+				return nil
+			})
+		})
+	})
+}

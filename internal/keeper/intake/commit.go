@@ -102,6 +102,7 @@ func (s *Service) abandon(_ context.Context, from rpc.Caller, req api.AbandonReq
 	if rec, ok := s.Catalog.Group(req.Ticket.Group); ok {
 		for i, seat := range rec.Seats {
 			if slices.Contains(req.Failed, i) {
+				s.pings.Ping(s.View().Host(seat.Host).Record.Peer)
 				s.Tasks.Start(checkTask, seat.Host, func(ctx context.Context) error {
 					s.checkHost(ctx, t, rec, i)
 					return nil
@@ -133,7 +134,7 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 
 	var chosenBy *identity.ID
 	w, host := constraints{code: rec.Code, room: t.places.Span(), noGuests: g.noGuests}, s.View().Host(rec.Seats[req.Index].Host)
-	if s.gradeOf(host, w) == goodHost && !s.checkHost(ctx, t, rec, req.Index) {
+	if s.gradeOf(host, w) == goodHost && !s.passOverIfSilent(ctx, g, rec.Code, host) && !s.checkHost(ctx, t, rec, req.Index) {
 		if !req.Insist {
 			return rpc.Peer{}, api.ErrHostSound
 		}

@@ -106,7 +106,7 @@ type grade int
 const (
 	goodHost    grade = iota
 	slowHost          // it answers late
-	failingHost       // it has failed this keeper's test; see hostcheck.go
+	failingHost       // it has failed this keeper's test, or misses its pings; see hostcheck.go and prompt.go
 	unusableHost
 )
 
@@ -157,8 +157,9 @@ func (s *Service) gradeOf(h *view.Host, w constraints) grade {
 	return goodHost
 }
 
-// worstSeat returns the grade of the worst of a group's hosts.
-func (s *Service) worstSeat(v *view.View, rec *group.Record, w constraints) (worst grade) {
+// worstSeat returns the grade of the worst of an open group's hosts.
+func (s *Service) worstSeat(v *view.View, rec *group.Record, w constraints) grade {
+	worst := s.promptness(rec)
 	for _, seat := range rec.Seats {
 		worst = max(worst, s.gradeOf(v.Host(seat.Host), w))
 	}

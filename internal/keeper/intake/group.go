@@ -37,8 +37,9 @@ type openGroup struct {
 	uncommitted uncommitted
 	parts       map[identity.ID]int // how many places each operator has had for parts
 
-	replacing pause.Mutex
-	refused   []group.HostNum // hosts that it has given up on
+	replacing  pause.Mutex
+	passedOver []group.HostNum // for their pings
+	refused    []group.HostNum // hosts that it has given up on
 }
 
 func (g *openGroup) forAnyone() bool { return !g.alone && !g.chosen }

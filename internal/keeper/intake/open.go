@@ -64,9 +64,9 @@ func (s *Service) placeAlone(ctx context.Context, v *view.View, t *ticket, w con
 	}
 	g := s.newGroup(v, key)
 	g.alone, g.file, g.operator = true, t.places[0].Entry, t.operator
-	hosts, _ := s.draw(v, key, w.withoutAvoid())
+	hosts, _ := s.drawPrompt(ctx, v, g, w.withoutAvoid())
 	if w.avoidsAny(v, hosts) {
-		if others, _ := s.draw(v, key, w); others != nil {
+		if others, _ := s.drawPrompt(ctx, v, g, w); others != nil {
 			hosts, g.chosen = others, true
 		}
 	}
@@ -83,7 +83,7 @@ func (s *Service) resume(v *view.View, t *ticket, w constraints) *group.Record {
 		if !g.alone || g.tickets > 0 || g.file != t.places[0].Entry || g.operator != t.operator {
 			continue
 		}
-		if rec := s.usableRecord(v, g, w, slowHost); rec != nil && d.assignPlaces(t, g, s.Deadline.CallTimeout()) {
+		if rec, _ := s.usableRecord(v, g, w, slowHost); rec != nil && d.assignPlaces(t, g, s.Deadline.CallTimeout()) {
 			return rec
 		}
 	}
@@ -107,7 +107,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 			return rec, nil
 		}
 		v := s.View()
-		g, hosts, worst := s.drawShared(v, w)
+		g, hosts, worst := s.drawShared(ctx, v, w)
 		if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {
 			// A new group would be no better than those that are open.
 			if rec := s.placeInOpenGroup(t, w, max(worst, slowHost)); rec != nil {
@@ -117,7 +117,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 		if hosts == nil && w.insist {
 			g = s.newGroup(v, newSharedKey().key)
 			g.chosen, g.operator = true, t.operator
-			hosts, _ = s.draw(v, g.key, w)
+			hosts, _ = s.drawPrompt(ctx, v, g, w)
 		}
 		if hosts != nil || w.avoidsNobody() {
 			return s.open(ctx, v, t, w, hosts, g)
@@ -127,7 +127,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 
 // drawShared returns a new shared group and its hosts, which are nil if no key gives
 // any that will do. Only a store that avoids nobody may take a key that is in use.
-func (s *Service) drawShared(v *view.View, w constraints) (g *openGroup, hosts []placement.Host, worst grade) {
+func (s *Service) drawShared(ctx context.Context, v *view.View, w constraints) (g *openGroup, hosts []placement.Host, worst grade) {
 	for _, num := range s.table.keysByUse() {
 		if !w.avoidsNobody() && s.table.inUse(num) {
 			break
@@ -136,7 +136,12 @@ func (s *Service) drawShared(v *view.View, w constraints) (g *openGroup, hosts [
 		g.keyNum = num
 		if hosts, worst = s.draw(v, g.key, w.withoutAvoid()); hosts == nil {
 			break
-		} else if !w.avoidsAny(v, hosts) {
+		}
+		// Other stores wait meanwhile, so a draw that is sure to be turned down is not pinged.
+		staying := slices.DeleteFunc(slices.Clone(hosts), func(h placement.Host) bool { return s.pings.Silent(v.Host(h.Num).Record.Peer.ID) })
+		if w.avoidsAny(v, staying) {
+			continue
+		} else if hosts, worst = s.passOverLagging(ctx, v, g, w.withoutAvoid(), hosts, worst); !w.avoidsAny(v, hosts) {
 			return g, hosts, worst
 		}
 	}
@@ -166,13 +171,14 @@ func (s *Service) placeInOpenGroup(t *ticket, w constraints, worst grade) *group
 	defer d.mu.Unlock()
 	var best *openGroup
 	var bestRec *group.Record
+	bestGrade := worst
 	for _, g := range d.groups {
 		busy := g.tickets >= ticketsPerGroup || g.crowding(t) > 0
-		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && busy || !g.betterThan(best, t) {
+		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && busy {
 			continue
 		}
-		if rec := s.usableRecord(v, g, w, worst); rec != nil {
-			best, bestRec = g, rec
+		if rec, grade := s.usableRecord(v, g, w, worst); rec != nil && (grade < bestGrade || grade == bestGrade && g.betterThan(best, t)) {
+			best, bestRec, bestGrade = g, rec, grade
 		}
 	}
 	if best == nil || !d.assignPlaces(t, best, s.Deadline.CallTimeout()) {
@@ -181,18 +187,20 @@ func (s *Service) placeInOpenGroup(t *ticket, w constraints, worst grade) *group
 	return bestRec
 }
 
-// usableRecord returns an open group's record if it could take a store. The caller holds
+// usableRecord returns an open group's record and grade if it could take a store. The caller holds
 // the ticket table's lock.
-func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst grade) *group.Record {
+func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst grade) (*group.Record, grade) {
 	if g.closed || g.lastUsed.IsZero() || g.session != v.Session {
-		return nil
+		return nil, unusableHost
 	}
 	rec, ok := s.Catalog.Group(g.id)
 	if !ok || rec.Stage != group.Open || rec.Code != w.code || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
-		rec.ChosenBy != nil && !w.insist || s.worstSeat(v, rec, w) > worst || v.HasStandIn(rec) {
-		return nil
+		rec.ChosenBy != nil && !w.insist || v.HasStandIn(rec) {
+		return nil, unusableHost
+	} else if grade := s.worstSeat(v, rec, w); grade <= worst {
+		return rec, grade
 	}
-	return rec
+	return nil, unusableHost
 }
 
 // open records a new group, has its shelves made, and gives t its first place.
@@ -265,7 +273,10 @@ func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraint
 			except = append(except, seat.Host)
 		}
 		w.invited = i < placement.InvitedSeats(rec.Code)
-		hosts, _ := s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
+		hosts, _ := s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, slices.Concat(except, g.passedOver))
+		if hosts == nil && g.passedOver != nil {
+			hosts, _ = s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
+		}
 		if hosts == nil {
 			return s.TooFewHosts(v, w.room)
 		}

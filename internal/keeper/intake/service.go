@@ -6,7 +6,7 @@
 // to commit. Intake then has all n slots proved, and enters the file in the catalog.
 // The client challenges the same hosts meanwhile, and the two together acknowledge the store.
 //
-// Read offer.go, then open.go and draw.go for where a file goes, and then commit.go.
+// Read offer.go, then open.go, draw.go and prompt.go for where a file goes, and then commit.go.
 // A group that is full, idle or old is sealed, and package groups puts its list on its shelves.
 package intake
 
@@ -42,6 +42,7 @@ type Service struct {
 
 	table       ticketTable
 	hostChecks  hostChecks
+	pings       pings
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
 	unanswered  recent.Times[identity.ID]  // when each keeper last left a reservation so
@@ -66,6 +67,7 @@ func New(n *node.Node, deps Deps) *Service {
 		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit, fitness: deps.Fitness, names: deps.Names,
 	}
 	s.table.init(n.Deadline)
+	s.pings.Pinger = api.NewPinger(n.Client, n.Tasks.Go)
 	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
 	return s
 }

@@ -22,9 +22,9 @@ const (
 	// recentTrips is how many round trips, to any peers, make up the usual one.
 	recentTrips = 32
 
-	// A peer that missed a wait counts as silent until it answers, or for minSilence. That doubles with
+	// A peer that missed a wait counts as silent until it answers, or for MinSilence. That doubles with
 	// each further miss, so a peer that stays away costs a wait ever more seldom.
-	minSilence, maxSilence = 5 * time.Second, 80 * time.Second
+	MinSilence, maxSilence = 5 * time.Second, 80 * time.Second
 
 	// MaxSlowness is 64 times as long as others take.
 	MaxSlowness = 6
@@ -50,6 +50,8 @@ type peer struct {
 
 	missed  time.Time
 	silence time.Duration // how long after that it counts as silent; zero once it has answered
+
+	lastTrips [2]time.Duration // the latest first
 
 	slowness float64
 	judged   time.Time // when slowness was set
@@ -97,6 +99,7 @@ func (t *Tracker) NoteRoundTrip(id identity.ID, began time.Time) {
 	t.update(id, func(p *peer) {
 		p.trip = (3*cmp.Or(p.trip, took) + took) / 4
 		t.trips[t.timed%recentTrips] = took
+		p.lastTrips = [2]time.Duration{took, p.lastTrips[0]}
 		if t.timed++; began.After(t.latestAsked) {
 			t.latestAsked = began
 		}
@@ -111,7 +114,7 @@ func (t *Tracker) NoteMiss(id identity.ID, asked time.Time) {
 		if p.heard.After(asked) {
 			return
 		} else if p.silence == 0 || !p.silent(asked) {
-			p.silence = min(max(2*p.silence, minSilence), maxSilence)
+			p.silence = min(max(2*p.silence, MinSilence), maxSilence)
 		}
 		p.missed = now
 	})
@@ -169,6 +172,13 @@ func (t *Tracker) RoundTripTo(id identity.ID) time.Duration {
 		return trip
 	}
 	return t.RoundTrip()
+}
+
+// LeastRoundTripTo returns the shorter of a peer's last two round trips, so one lost packet does not raise it.
+// It is zero until two have been timed.
+func (t *Tracker) LeastRoundTripTo(id identity.ID) time.Duration {
+	trips := t.lookUp(id).lastTrips
+	return min(trips[0], trips[1])
 }
 
 // Overtaken reports whether any peer has ended a round trip that began after a given time.

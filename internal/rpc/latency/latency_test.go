@@ -33,7 +33,7 @@ func TestAPeerThatStaysAwayIsTriedEverMoreSeldom(t *testing.T) {
 			}
 		}
 		m.NoteAnswer(a)
-		if got := miss(&m, a, 1); got != minSilence {
+		if got := miss(&m, a, 1); got != MinSilence {
 			t.Errorf("after an answer, silent for %v", got)
 		}
 	})

@@ -1,0 +1,139 @@
+package intake
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// A store waits for the slowest of its hosts, and a host's standing says that it is silent only after three beats.
+// So the keeper pings the hosts of a group before it opens it, and while it gives out its places. What it
+// finds only steers new stores: it is not recorded, and costs no host a seat.
+//
+// journal/stores-pass-over-silent-hosts.md has the reasons.
+
+// A host is late if its round trip is over lateTimes that of three in four of its group, and lateBy longer.
+// The second keeps a keeper from favouring its own continent.
+const lateTimes, lateBy = 3, 250 * time.Millisecond
+
+// mostPassedOver bounds the hosts that one group passes over for their pings. An operator
+// can delay a host's answers by flooding it, and must not get far down the draw that way.
+func mostPassedOver(code erasure.Code) int { return max(1, (code.N-code.K)/4) }
+
+// pings is what tells this keeper which hosts answer it promptly.
+type pings struct {
+	*api.Pinger
+	sent recent.Times[identity.ID]
+}
+
+// ping begins to ping those of some hosts that it has not just pinged.
+func (s *Service) ping(hosts ...rpc.Peer) {
+	for _, h := range hosts {
+		if time.Since(s.pings.sent.Get(h.ID)) >= s.Deadline.Retry() {
+			s.pings.sent.Set(h.ID)
+			s.pings.Ping(h)
+		}
+	}
+}
+
+// pingAndWait returns once each host has answered a recent ping, or missed one, or is known to be late.
+func (s *Service) pingAndWait(ctx context.Context, hosts ...rpc.Peer) {
+	s.ping(hosts...)
+	_, late := s.lagging(hosts)
+	for i, h := range hosts {
+		if !slices.Contains(late, i) {
+			s.pings.Await(ctx, h.ID)
+		}
+	}
+}
+
+// lagging returns the indexes of those of a group's hosts that are silent to this keeper, and of those that are late.
+func (s *Service) lagging(hosts []rpc.Peer) (silent, late []int) {
+	trips := make([]time.Duration, len(hosts))
+	for i, h := range hosts {
+		trips[i] = s.Client.Latency().LeastRoundTripTo(h.ID)
+	}
+	usual := slices.Sorted(slices.Values(trips))[(len(trips)-1)*3/4]
+	for i, h := range hosts {
+		if s.pings.Silent(h.ID) {
+			silent = append(silent, i)
+		} else if trips[i] > max(lateTimes*usual, usual+lateBy) {
+			late = append(late, i)
+		}
+	}
+	return silent, late
+}
+
+// promptness grades an open group by its hosts' pings.
+func (s *Service) promptness(rec *group.Record) grade {
+	switch silent, late := s.lagging(s.PeersOf(rec)); {
+	case silent != nil:
+		return failingHost
+	case late != nil:
+		return slowHost
+	}
+	return goodHost
+}
+
+// drawPrompt is [Service.draw] for a new group, but it pings the hosts, and passes over a few that are silent. A shared
+// group also passes over late ones. They hardly slow a large file, so distant hosts still get their part of the bytes.
+func (s *Service) drawPrompt(ctx context.Context, v *view.View, g *openGroup, w constraints) ([]placement.Host, grade) {
+	hosts, worst := s.draw(v, g.key, w)
+	return s.passOverLagging(ctx, v, g, w, hosts, worst)
+}
+
+// passOverLagging is the second half of [Service.drawPrompt].
+func (s *Service) passOverLagging(ctx context.Context, v *view.View, g *openGroup, w constraints, hosts []placement.Host, worst grade) ([]placement.Host, grade) {
+	g.passedOver = nil
+	for hosts != nil {
+		peers := make([]rpc.Peer, len(hosts))
+		for i, h := range hosts {
+			peers[i] = v.Host(h.Num).Record.Peer
+		}
+		s.pingAndWait(ctx, peers...)
+		silent, late := s.lagging(peers)
+		if g.alone {
+			late = nil
+		}
+		lagging := append(silent, late...)
+		if lagging == nil {
+			break
+		}
+		except := slices.Clone(g.passedOver)
+		for _, i := range lagging[:min(len(lagging), mostPassedOver(w.code)-len(except))] {
+			except = append(except, hosts[i].Num)
+		}
+		if len(except) == len(g.passedOver) { // Making the shelves will replace any that stay silent.
+			return hosts, max(worst, slowHost)
+		}
+		others, othersWorst := s.choose(v, g.key, w, nil, w.code.N, except)
+		if others == nil && silent != nil {
+			return hosts, failingHost
+		} else if others == nil || othersWorst > max(worst, slowHost) {
+			return hosts, max(worst, slowHost)
+		}
+		hosts, worst, g.passedOver = others, othersWorst, except
+	}
+	return hosts, worst
+}
+
+// passOverIfSilent reports whether a host of a group of one file has missed a ping, and may be replaced for that.
+// The caller holds the group's lock for replacing.
+func (s *Service) passOverIfSilent(ctx context.Context, g *openGroup, code erasure.Code, host *view.Host) bool {
+	peer := host.Record.Peer
+	s.pings.Ping(peer)
+	if s.pings.Await(ctx, peer.ID); !s.pings.Silent(peer.ID) || len(g.passedOver) >= mostPassedOver(code) {
+		return false
+	}
+	g.passedOver = append(g.passedOver, host.Num)
+	return true
+}

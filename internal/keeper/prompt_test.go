@@ -1,0 +1,201 @@
+package keeper_test
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// promptStore is the most that a store may take beside a silent host. Its standing changes only after ten seconds.
+const promptStore = 3 * time.Second
+
+// newSpreadSwarm stores 2 of 10, so a group may pass over two hosts. Each host has a machine of its own, and so
+// do the keeper's calls. The client's is [simtest.Loopback].
+func newSpreadSwarm(t *testing.T, hosts int) *swarm {
+	s := startSwarmOf(t, 10, hosts, settings.DefaultDeadline, false)
+	s.keeper.stop()
+	s.keeper.source = keeperIP
+	s.start(s.keeper)
+	for i, h := range s.hosts {
+		h.stop()
+		h.source = netip.AddrFrom4([4]byte{127, 8, byte(i), 1})
+		h.addr = netip.AddrPortFrom(h.source, 7000).String()
+		s.start(h)
+	}
+	time.Sleep(time.Minute)
+	s.awaitGoodHosts()
+	return s
+}
+
+func (s *swarm) unplug(h *node) (plugIn func()) {
+	return simtest.Network(s.T).Cut(nil, []netip.Addr{h.source})
+}
+
+func (s *swarm) hostAt(peer rpc.Peer) *node {
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == peer.ID })]
+}
+
+// nextHosts returns those that a file would go to now.
+func (s *swarm) nextHosts(data []byte) []rpc.Peer {
+	entry, _ := s.encode(data)
+	return s.byHand(s.operator).offerAndAbandon(api.OfferRequest{Files: []slot.Entry{entry}}).Hosts
+}
+
+func (s *swarm) timePut(data []byte) time.Duration {
+	began := time.Now()
+	s.putData(data)
+	return time.Since(began)
+}
+
+func (s *swarm) isSharedWithOthers(data []byte) bool {
+	entry, _ := s.encode(data)
+	return s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{entry}}).Stored()
+}
+
+func TestAHostThatHasJustGoneSilentStallsNoStoreAndLosesNoSeat(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{5000, ownGroup} {
+		simtest.RunNamed(t, fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			s := newSpreadSwarm(t, 13)
+			earlier, data := s.put(1000), random(size)
+			holders, next := s.awaitWhole(earlier), s.nextHosts(data)
+			victim := holders[slices.IndexFunc(holders, func(h *node) bool { return slices.Contains(next, h.peer()) })]
+			plugIn := s.unplug(victim)
+			if took := s.timePut(data); took > promptStore {
+				t.Errorf("the first store took %v", took)
+			} else if took := s.timePut(random(size)); took > promptStore/2 {
+				t.Errorf("the second took %v", took)
+			}
+			if !s.isSharedWithOthers(data) {
+				t.Error("another operator may not count on the copy")
+			}
+			time.Sleep(s.deadline.Grace() / 2)
+			plugIn()
+			time.Sleep(2 * s.deadline.Grace()) // Copies that were never committed are listed after the seal.
+			if status := s.anyStatus(); status.Files != 3 {
+				t.Errorf("three stores left %d copies", status.Files)
+			} else if now := s.awaitWhole(earlier); !slices.Equal(now, holders) {
+				t.Error("the earlier file has moved")
+			}
+		})
+	}
+}
+
+func TestAHostThatOnlyTheClientCannotReachIsWaitedForOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 11) // so that nearly every shared key draws it
+		victim := s.hostAt(s.nextHosts(random(1000))[0])
+		simtest.Network(t).Cut([]netip.Addr{simtest.Loopback}, []netip.Addr{victim.source})
+		var slow int
+		for range 24 { // eight groups
+			if took := s.timePut(random(1500_000)); took > promptStore {
+				t.Fatalf("a store took %v", took)
+			} else if took > 300*time.Millisecond {
+				slow++
+			}
+			time.Sleep(4 * time.Second)
+		}
+		if slow > 2 { // the first, and the one that finds that it must insist
+			t.Errorf("%d stores were slow", slow)
+		}
+	})
+}
+
+// The other hosts keep what they have proved, so another try would leave a second copy.
+func TestATryIsNotGivenUpOnceSlotsHaveBeenProved(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 13)
+		victim := s.hostAt(s.nextHosts(random(1000))[0])
+		front, asOperator := s.putFrontOn(victim), rpctest.Client(t, s.operator)
+		var once sync.Once
+		api.Confirm.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Confirmation) (api.Answer, error) {
+			answer, err := api.Confirm.Do(ctx, asOperator, front.real, c)
+			once.Do(func() { time.AfterFunc(8*time.Second, s.unplug(victim)) })
+			return answer, err
+		})
+		var heldUp atomic.Int64
+		time.AfterFunc(4*time.Second, func() { heldUp.Store(int64(s.client.HeldUp())) })
+		if took := s.timePut(random(1000)); took < 8*time.Second || heldUp.Load() != 1 {
+			t.Errorf("the store took %v, and %d were said to be held up", took, heldUp.Load())
+		}
+		time.Sleep(2 * s.deadline.Grace())
+		if copies := s.anyStatus().Files; copies != 1 || s.client.HeldUp() != 0 {
+			t.Errorf("the store left %d copies, and %d are still held up", copies, s.client.HeldUp())
+		}
+	})
+}
+
+func TestAStoreWaitsForASilentHostThatCannotBeSpared(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 10)
+		s.put(1000)
+		time.AfterFunc(6*time.Second, s.unplug(s.hosts[0]))
+		data := random(1000)
+		s.putData(data)
+		if !s.isSharedWithOthers(data) {
+			t.Error("another operator may not count on the copy")
+		}
+	})
+}
+
+func TestALateHostIsPassedOverForSmallFilesOnlyAndOnlyWhileItIsLate(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 11)
+		small, large := random(1000), random(ownGroup)
+		ofSmall, ofLarge := s.nextHosts(small), s.nextHosts(large)
+		late := s.hostAt(ofSmall[slices.IndexFunc(ofSmall, func(h rpc.Peer) bool { return slices.Contains(ofLarge, h) })])
+		simtest.Network(t).SetDelay(late.source, 200*time.Millisecond)
+		for range 8 {
+			s.nextHosts(small)
+			time.Sleep(time.Second)
+		}
+		if slices.Contains(s.nextHosts(small), late.peer()) {
+			t.Error("small files still go to the late host")
+		}
+		if entry, _ := s.encode(large); !slices.Equal(s.byHand(s.network.Operator()).offerAndAbandon(api.OfferRequest{Files: []slot.Entry{entry}}).Hosts, ofLarge) {
+			t.Error("the large file has other hosts")
+		}
+		simtest.Network(t).SetDelay(late.source, 0)
+		s.await("the host to be used again", func() bool {
+			time.Sleep(time.Second)
+			return slices.Contains(s.awaitWhole(s.put(1500_000)), late)
+		})
+	})
+}
+
+// An operator could do this to the hosts of its draw by flooding them.
+func TestPingsTakeADrawNoFurtherThanAFewHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 16)
+		data := random(ownGroup)
+		drawn := s.nextHosts(data)
+		time.Sleep(2 * time.Second)
+		for _, h := range drawn[:5] {
+			time.AfterFunc(2*time.Second, s.unplug(s.hostAt(h)))
+		}
+		entry, _ := s.encode(data)
+		op := s.byHand(s.network.Operator())
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		kept := slices.DeleteFunc(slices.Clone(offer.Hosts), func(h rpc.Peer) bool { return !slices.Contains(drawn, h) })
+		if len(kept) != 8 {
+			t.Fatalf("%d of the ten hosts are as drawn", len(kept))
+		}
+		time.Sleep(2 * time.Second)
+		time.AfterFunc(2*time.Second, s.unplug(s.hostAt(offer.Hosts[0])))
+		if host, err := op.replace(api.ReplaceRequest{Ticket: offer.ID}); err == nil {
+			t.Errorf("a third host was passed over, for %v", host)
+		}
+	})
+}
