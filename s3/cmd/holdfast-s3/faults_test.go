@@ -13,7 +13,7 @@ import (
 // TestFaults does ever more harm to one swarm.
 func TestFaults(t *testing.T) {
 	s := startSwarm(t, 3)
-	a, b := startFront(t, s), startFront(t, s)
+	a, b := startFront(t, s.Config), startFront(t, s.Config)
 	kill := func(nodes ...*swarm.Node) {
 		for _, node := range nodes {
 			check(t, node.Kill())
@@ -38,7 +38,7 @@ func TestFaults(t *testing.T) {
 	for _, slot := range reports[0].Slots[:n-k] {
 		kill(s.Node(slot.Host))
 	}
-	fresh := startFront(t, s)
+	fresh := startFront(t, s.Config)
 	for path, data := range written {
 		fresh.wantObject(t, path, data)
 	}
@@ -52,7 +52,7 @@ func TestFaults(t *testing.T) {
 			waits.Go(func() { f.want(t, 503, request, "") })
 		}
 	}
-	cold := startFront(t, s)
+	cold := startFront(t, s.Config)
 	wantUnsure(fresh, "GET /chain/large")
 	wantUnsure(cold, "GET /chain/large", "HEAD /chain/absent", "GET /chain", "GET /chain?list-type=2")
 	waits.Wait()

@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
+	enterNetworkForBenchmarks()
 	dir, err := os.MkdirTemp("", "holdfast-s3-")
 	if err != nil {
 		panic(err)
@@ -51,7 +52,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -64,13 +65,13 @@ func random(size int) string {
 	return string(b)
 }
 
-func program(t *testing.T, args ...string) *exec.Cmd {
+func program(t testing.TB, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
 	cmd.Env = append(os.Environ(), asProgram+"=1", "HOLDFAST_CONFIG=", "GORACE=halt_on_error=1")
 	return cmd
 }
 
-func startSwarm(t *testing.T, keepers int) *swarm.Swarm {
+func startSwarm(t testing.TB, keepers int) *swarm.Swarm {
 	s, err := swarm.Start(t.Context(), swarm.Options{Holdfast: holdfast, Dir: t.TempDir(), Hosts: 2 * n, Keepers: keepers, K: k, N: n})
 	check(t, err)
 	t.Cleanup(func() { check(t, s.Close()) })
@@ -84,14 +85,14 @@ type server struct {
 	process *os.Process
 }
 
-func startFront(t *testing.T, s *swarm.Swarm) server {
+func startFront(t testing.TB, config string) server {
 	t.Helper()
-	out, err := program(t, "credentials", "--config", s.Config, "--json").Output()
+	out, err := program(t, "credentials", "--config", config, "--json").Output()
 	check(t, err)
 	var keys map[string]string
 	check(t, json.Unmarshal(out, &keys))
 
-	cmd := program(t, "--config", s.Config, "--listen", "127.0.0.1:0")
+	cmd := program(t, "--config", config, "--listen", "127.0.0.1:0")
 	stderr, err := cmd.StderrPipe()
 	check(t, err)
 	check(t, cmd.Start())
@@ -99,7 +100,9 @@ func startFront(t *testing.T, s *swarm.Swarm) server {
 	first, _ := log.ReadString('\n')
 	go func() { text, _ := io.ReadAll(log); rest <- text }()
 	t.Cleanup(func() {
-		t.Logf("%s%s", first, <-rest)
+		if text := <-rest; len(text) > 0 {
+			t.Logf("%s%s", first, text)
+		}
 		cmd.Wait()
 	})
 	_, url, ok := strings.Cut(strings.TrimSpace(first), "url=")
@@ -164,7 +167,7 @@ func (f server) send(request, body string, headers []string) (answer, error) {
 	return answer{resp.StatusCode, resp.Header, string(text)}, err
 }
 
-func (f server) want(t *testing.T, status int, request, body string, headers ...string) answer {
+func (f server) want(t testing.TB, status int, request, body string, headers ...string) answer {
 	t.Helper()
 	a := f.do(request, body, headers...)
 	if a.status != status {
@@ -174,7 +177,7 @@ func (f server) want(t *testing.T, status int, request, body string, headers ...
 }
 
 // wantObject reads without signing.
-func (f server) wantObject(t *testing.T, path, data string) {
+func (f server) wantObject(t testing.TB, path, data string) {
 	t.Helper()
 	if a := f.unsigned().want(t, 200, "GET "+path, ""); a.body != data {
 		t.Errorf("%s has %d bytes that are not the %d written", path, len(a.body), len(data))
@@ -202,4 +205,16 @@ func TestTheProgramUsesOnlyThePublicPackage(t *testing.T) {
 	if !bytes.Contains(imports, []byte("holdfast/client")) || bytes.Contains(imports, []byte("holdfast/internal")) {
 		t.Errorf("it imports %s", imports)
 	}
+}
+
+// sumOf returns the SHA-256 of an object that may be too large to hold.
+func (f server) sumOf(t testing.TB, bucket, key string) []byte {
+	t.Helper()
+	object, err := f.sdk().GetObject(t.Context(), &s3.GetObjectInput{Bucket: &bucket, Key: &key})
+	check(t, err)
+	defer object.Body.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, object.Body)
+	check(t, err)
+	return sum.Sum(nil)
 }

@@ -24,7 +24,7 @@ import (
 // TestProtocol writes through one front, and reads through another.
 func TestProtocol(t *testing.T) {
 	s := startSwarm(t, 1)
-	a, b := startFront(t, s), startFront(t, s)
+	a, b := startFront(t, s.Config), startFront(t, s.Config)
 	for bucket, test := range map[string]func(*testing.T, server, server){
 		"buckets": testBuckets, "objects": testObjects, "list": testListings, "sums": testChecksums,
 		"auth": testSignatures, "rest": testUnsupported, "parts": testMultipart, "refused": testRefusedMultipart,
