@@ -77,6 +77,7 @@ func BenchmarkS3(b *testing.B) {
 		b.Run("writers/"+f.name, f.benchWriters)
 		b.Run("large/"+f.name+"-aws", f.benchLarge("aws", "--endpoint-url", f.url, "s3", "cp", "--quiet", "FILE", "s3://bench/large"))
 		b.Run("large/"+f.name+"-rclone", f.benchLarge("rclone", "copyto", "FILE", "server:bench/large"))
+		b.Run("large/"+f.name+"-rclone-64M", f.benchLarge("rclone", "copyto", "--s3-chunk-size=64M", "--s3-upload-concurrency=8", "--s3-disable-checksum", "--ignore-checksum", "FILE", "server:bench/large"))
 	}
 }
 
@@ -195,7 +196,7 @@ func timeLarge(b *testing.B, command func(path string) *exec.Cmd) []byte {
 	return sum.Sum(nil)
 }
 
-// benchLarge runs a client with its default settings, and none of this machine's user.
+// benchLarge runs a client, with no settings of this machine's user.
 func (f server) benchLarge(program string, args ...string) func(*testing.B) {
 	return func(b *testing.B) {
 		if _, err := exec.LookPath(program); err != nil {
