@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// packBytes of small files are stored together. That is one stripe, the least that a fetch reads,
-	// and with its head it fills slots of 32 KiB under the default code.
-	packBytes = 247 << 10
+	// packBytes of small files are stored together. That is within one stripe, the least that a fetch reads,
+	// and with its head it fills slots of 40 KiB under the default code.
+	packBytes = 237 << 10
 	// maxInlineRows is the bytes of rows that may have their files in the version itself. Those rows cannot enter the tree until the next one.
 	maxInlineRows = 64 << 10
 	// maxOvertaken is how often a batch with no deadline is made again for other writers' versions.

@@ -16,8 +16,8 @@ type Shape struct {
 	Children    int // the most of one node; at least 3
 }
 
-// DefaultShape gives a million keys three heights, so a cold look-up reads about 250 KiB at most. A full record about
-// fills the padding of the smallest slots under the default code. journal/names.md has the shapes that were tried.
+// DefaultShape gives a million keys three heights, so a cold look-up reads about 250 KiB at most. A version with a
+// full record has slots of two pages under the default code, and most have one. journal/names.md has the shapes that were tried.
 var DefaultShape = Shape{RecordBytes: 20 << 10, BufferBytes: 80 << 10, LeafBytes: 84 << 10, Children: 48}
 
 // With returns the listing with some rows added to its changes. They must be valid, and sorted with no key twice.

@@ -72,7 +72,12 @@ func program(t testing.TB, args ...string) *exec.Cmd {
 }
 
 func startSwarm(t testing.TB, keepers int) *swarm.Swarm {
-	s, err := swarm.Start(t.Context(), swarm.Options{Holdfast: holdfast, Dir: t.TempDir(), Hosts: 2 * n, Keepers: keepers, K: k, N: n})
+	return startSwarmWith(t, swarm.Options{Hosts: 2 * n, Keepers: keepers, K: k, N: n})
+}
+
+func startSwarmWith(t testing.TB, o swarm.Options) *swarm.Swarm {
+	o.Holdfast, o.Dir = holdfast, t.TempDir()
+	s, err := swarm.Start(t.Context(), o)
 	check(t, err)
 	t.Cleanup(func() { check(t, s.Close()) })
 	return s

@@ -83,9 +83,7 @@ func BenchmarkS3(b *testing.B) {
 
 func startDefaultSwarm(b *testing.B) *swarm.Swarm {
 	const link = 100 * unit.Mbit
-	s, err := swarm.Start(b.Context(), swarm.Options{Holdfast: holdfast, Dir: b.TempDir(), Hosts: 36, Keepers: 3})
-	check(b, err)
-	b.Cleanup(func() { check(b, s.Close()) })
+	s := startSwarmWith(b, swarm.Options{Hosts: 36, Keepers: 3})
 	if *roundTrip > 0 {
 		links := []netns.Link{{Addr: swarm.OperatorIP(0), Up: link, Down: link}}
 		for _, h := range s.Hosts() {
