@@ -45,6 +45,13 @@ func (s *store) beginCommitNote(ctx context.Context, keeper rpc.Peer, c api.Copy
 	}
 }
 
+// HasCommitNote reports whether hosts can show that the version was committed. One whose writer failed just after the
+// commit has no note. Until a later version is made, its number then needs a keeper to be read.
+func (s *Snapshot) HasCommitNote(ctx context.Context) bool {
+	h := history{&Name{client: s.client, id: s.name}, s.ref}
+	return s.client.hasCommitNote(ctx, h.rivalsAt(ctx, s.ref.Number).signed[s.ref.Root])
+}
+
 // hasCommitNote reports whether any host at some locations of a version shows its true note.
 func (c *Client) hasCommitNote(ctx context.Context, v foundVersion) bool {
 	for _, loc := range v.locations {

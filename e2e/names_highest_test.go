@@ -3,7 +3,10 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +37,15 @@ func TestWithNoKeeperLsNamesAHighestVersionThatItCannotList(t *testing.T) {
 func TestTheVersionThatPutPrintedNeedsNoKeeper(t *testing.T) {
 	t.Parallel()
 	d, files := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: time.Minute}), fileTree{"a": "1"}
-	pinned := d.named(done, "put", "--name", "blocks", files.write(t))[1].Name + "@1"
+	dir := files.write(t)
+	d.named(done, "put", "--name", "blocks", dir)
+	for _, host := range d.Hosts() { // as if that put had been killed just after its commit
+		notes, err := filepath.Glob(filepath.Join(host.DataDir(), "*.commits"))
+		check(t, err)
+		check(t, os.Remove(notes[0]))
+	}
+	printed := d.named(done, "put", "--name", "blocks", dir)[1]
+	pinned := fmt.Sprint(printed.Name, "@", printed.Version)
 	d.kill(d.Keepers()...)
 	d.wantRestored(pinned, files)
 	reply, err := http.Head(d.Gateway + "/names/" + pinned + "/a")

@@ -25,3 +25,4 @@ Only the last was built.
 
 ## What is left
 A writer that dies between the commit and the note leaves a head with no note. That write was never acknowledged. Until the next write, its number needs a keeper, and with none it is read by its root.
+A second `put` of the same files would have reported that number, so it looks for the note, and makes another version if there is none.

@@ -73,6 +73,10 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
 		return name.Apply(ctx)
 	}
+	// The last run may have been cut off just after its commit. The number that this one reports must need no keeper.
+	if before != nil && p.version == before.Version() && p.failure.Load() == nil && ctx.Err() == nil && !before.HasCommitNote(ctx) {
+		return name.Apply(ctx)
+	}
 	return p.version, nil
 }
 
