@@ -48,7 +48,8 @@ func (r *rig) wantNotes(s *shelftest.Shelf, want ...slot.CommitNote) {
 
 func TestAHostSavesOnlyTheSignersNoteOfAVersionThatItHasAndOnlyOnce(t *testing.T) {
 	r := newRig(t, time.Hour)
-	s := r.stock(5000)
+	s := r.open(5000)
+	r.want("", r.put(s, s.Slots[0]))
 	good := r.addVersion(s)
 	r.want(rpc.NotFound, r.saveNote(api.NoteToSave{Shelf: s.ID, Offset: good.Offset, Note: slot.SignCommit(r.network.Operator(), good.Note.Root())}))
 	r.want(rpc.NotFound, r.saveNote(api.NoteToSave{Shelf: s.ID, Note: slot.SignCommit(r.operator, s.Slots[0].Entry.Root)}))
@@ -61,7 +62,7 @@ func TestAHostSavesOnlyTheSignersNoteOfAVersionThatItHasAndOnlyOnce(t *testing.T
 
 func TestANoteFollowsOneThatWasCutShort(t *testing.T) {
 	r := newRig(t, time.Hour)
-	s := r.stock(5000)
+	s := r.open(5000)
 	first, second := r.addVersion(s), r.addVersion(s)
 	r.want("", disk.WriteFile(disk.Dir(r.cfg.DataDir), notesName(s.ID), append(first.Note[:], second.Note[:40]...)))
 	r.want("", r.saveNote(second))
@@ -72,7 +73,7 @@ func TestNotesOutlastAPowerCutAndGoWithTheirShelf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r, fsys := newRig(t, time.Hour), disktest.New()
 		r.restartOn(fsys)
-		s := r.stock(5000)
+		s := r.open(5000)
 		saved := r.addVersion(s)
 		r.want("", r.saveNote(saved))
 		fsys = fsys.Crash(nil)
