@@ -104,6 +104,7 @@ func TestAMappingIsFoundWhateverItsNameAndProtection(t *testing.T) {
 		{"unlinked", os.O_RDWR, unix.PROT_WRITE, unix.MAP_SHARED, true},
 		{"protected for now", os.O_RDWR, unix.PROT_READ, unix.MAP_SHARED, true},
 		{"a reader's", os.O_RDONLY, unix.PROT_READ, unix.MAP_SHARED, false},
+		{"where a reader's was", os.O_RDWR, unix.PROT_WRITE, unix.MAP_SHARED, true},
 		{"private", os.O_RDWR, unix.PROT_WRITE, unix.MAP_PRIVATE, false},
 	} {
 		dir := tree{c.name: "a"}.write(t)
@@ -113,12 +114,12 @@ func TestAMappingIsFoundWhateverItsNameAndProtection(t *testing.T) {
 		defer f.Close()
 		mapped, err := unix.Mmap(int(f.Fd()), 0, 1, c.prot, c.flags)
 		check(t, err)
-		defer unix.Munmap(mapped)
 		if c.name == "unlinked" {
 			check(t, errors.Join(os.Link(path, path+"2"), os.Remove(path)))
 		}
 		if got := isMapped(f); got != c.want {
 			t.Errorf("%q: found %v", c.name, got)
 		}
+		check(t, unix.Munmap(mapped)) // The next is likely to get its address.
 	}
 }

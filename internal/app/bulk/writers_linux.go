@@ -70,21 +70,18 @@ func isMapped(f *os.File) bool {
 	}
 	defer unix.Munmap(own)
 	var file string
-	for _, m := range mappingsOf("/proc/self") {
+	for _, m := range readMappings("/proc/self/maps") {
 		if fmt.Sprintf("%#x", m.from) == fmt.Sprintf("%p", own) {
 			file = m.file
 		}
 	}
+	ofFile := func(m mapping) bool { return m.file == file }
+	writable := func(m mapping) bool { return m.file == file && m.writable }
 	processes, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
-	for _, process := range processes {
-		for _, m := range mappingsOf(process) {
-			// Its protection can change. Its link has the write bit if the file was opened for writing.
-			if m.file == file && m.shared && canWrite(fmt.Sprintf("%s/map_files/%x-%x", process, m.from, m.to)) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(processes, func(process string) bool {
+		// Only smaps has the flags, but it is slow to read. The modes in map_files can be those of an earlier mapping at that address.
+		return slices.ContainsFunc(readMappings(process+"/maps"), ofFile) && slices.ContainsFunc(readMappings(process+"/smaps"), writable)
+	})
 }
 
 func canWrite(link string) bool {
@@ -93,20 +90,22 @@ func canWrite(link string) bool {
 }
 
 type mapping struct {
-	from, to uint64
-	shared   bool
+	from     uint64
 	file     string // device and inode
+	writable bool   // it is shared, and its protection allows writes or could be changed to
 }
 
-func mappingsOf(process string) (all []mapping) {
-	maps, _ := os.ReadFile(process + "/maps") // The process may have ended, or be another user's.
-	for line := range strings.Lines(string(maps)) {
-		if fields := strings.Fields(line); len(fields) > 5 {
-			from, to, _ := strings.Cut(fields[0], "-")
-			m := mapping{shared: strings.HasSuffix(fields[1], "s"), file: fields[3] + " " + fields[4]}
-			m.from, _ = strconv.ParseUint(from, 16, 64) // The kernel wrote them.
-			m.to, _ = strconv.ParseUint(to, 16, 64)
+func readMappings(path string) (all []mapping) {
+	text, _ := os.ReadFile(path) // The process may have ended, or be another user's.
+	for line := range strings.Lines(string(text)) {
+		switch fields := strings.Fields(line); {
+		case len(fields) >= 5 && !strings.HasSuffix(fields[0], ":"):
+			from, _, _ := strings.Cut(fields[0], "-")
+			m := mapping{file: fields[3] + " " + fields[4]}
+			m.from, _ = strconv.ParseUint(from, 16, 64) // The kernel wrote it.
 			all = append(all, m)
+		case len(all) > 0 && strings.HasPrefix(line, "VmFlags:"):
+			all[len(all)-1].writable = slices.Contains(fields, "sh") && slices.Contains(fields, "mw")
 		}
 	}
 	return all
