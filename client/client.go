@@ -84,6 +84,7 @@ type Client struct {
 	gatherer   *gather.Gatherer
 	throttle   throttle
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	extraParts *semaphore.Weighted // see maxExtraParts
 	maxConns   int
 	byKeepers  *keeperLocator
 	byHosts    *hostLocator
@@ -196,6 +197,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		succession: identity.Succession{Owner: self.ID()},
 		throttle:   newThrottle(o.rate),
 		memory:     semaphore.NewWeighted(memoryBudget),
+		extraParts: semaphore.NewWeighted(maxExtraParts),
 		maxConns:   maxConns(o.descriptors),
 		limiter:    newTicketLimiter(cpu.Overloaded),
 		uplink:     newUplink(),

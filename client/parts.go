@@ -33,6 +33,7 @@ type partList struct {
 	entry  slot.Entry
 	ids    []byte
 	size   int64   // of the file; zero until [partList.prove] has succeeded
+	tail   []byte  // the file's last stripe, which proved that
 	latest *search // for the part that was read last
 }
 
@@ -68,9 +69,10 @@ func (l *partList) prove(ctx context.Context) error {
 	last := l.entry.Parts() - 1
 	defer l.expect(0, l.start(min(last, api.MaxLookup)))() // which are likely to be read next
 	return l.failure(last, l.search(last).read(ctx, func(ctx context.Context, loc api.Location, size int64) (bool, error) {
-		err := l.client.readLastByte(ctx, loc)
+		var tail appender
+		_, err := l.client.gatherer.Fetch(ctx, loc, &tail, lastStripe(size), size)
 		if err == nil {
-			l.size = l.start(last) + size
+			l.size, l.tail = l.start(last)+size, tail
 		}
 		return false, err
 	}))
@@ -107,6 +109,10 @@ func (l *partList) search(i int64) *search {
 
 // copy writes a range of the file to out, and returns how many bytes it wrote. The list must be proved.
 func (l *partList) copy(ctx context.Context, out *sink, from, to int64) (written int64, _ error) {
+	if tailAt := l.size - int64(len(l.tail)); from >= tailAt {
+		n, err := out.Write(l.tail[from-tailAt : to-tailAt])
+		return int64(n), err
+	}
 	defer l.expect(from, to)()
 	for i := from / l.entry.PartSize(); from+written < to; i++ {
 		start, size := l.start(i), l.sizeOf(i)

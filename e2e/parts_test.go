@@ -63,7 +63,14 @@ func TestFilesInPartsThroughTheCommandsAndTheGateway(t *testing.T) {
 	want(t, done, "verify", "--config", d.Config, piped.CID, posted.CID)
 	awaitPage(t, d.Dashboard+"/dashboard/files/"+fromDisk.CID, http.StatusOK, "8,388,609")
 
+	source := filepath.Join(t.TempDir(), "checkpoint")
+	check(t, fromDisk.WriteFile(source))
+	want(t, done, "put", "--config", d.Config, "--name", "large", source)
+
 	d.kill(holders[:2]...)
+	named := t.TempDir()
+	want(t, done, "get", "--config", d.Config, "--name", "large", "--into", named)
+	check(t, fromDisk.CheckFile(filepath.Join(named, source)))
 	d.get(files...)
 	want(t, done, "get", "--config", d.Config, "--list", list, "--into", dir)
 	check(t, fromDisk.CheckFile(filepath.Join(dir, fromDisk.CID)))

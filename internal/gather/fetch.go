@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -68,13 +69,14 @@ func WithSilenceTimeout(ctx context.Context, d time.Duration) context.Context {
 type fetch struct {
 	*run
 	file     *file
+	polled   atomic.Int64 // see [fetch.pollIfCrowded]; in Unix nanoseconds
 	verifier func() (*slot.Verifier, error)
 }
 
 func newFetch(r *run, place group.Place) *fetch {
 	f := &fetch{run: r, file: newFile(place)}
 	r.reader = true
-	if place.Entry.Size > batchBytes {
+	if place.Entry.Size > batchBytes || place.Entry.Kind == slot.Part {
 		r.sourceOrder = rand.Perm(r.code.N)
 	}
 	var verifier *slot.Verifier
@@ -173,6 +175,7 @@ var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // proved blocks, then from the first k alone, which take no arithmetic and so are the least likely to be wrongly encoded, and
 // last from all that there are.
 func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
+	f.pollIfCrowded(ctx, batch)
 	first := batch[0].number
 	good := make([]*[]byte, len(batch))
 	unproved := make([][]claim, len(batch))

@@ -79,6 +79,15 @@ func over(n network, options Options) *Gatherer {
 // Received returns the bytes that hosts have sent to the gatherer so far.
 func (g *Gatherer) Received() int64 { return g.inflow.received.Load() }
 
+// roomyRate is the bytes a second at which our link has room for several long fetches: with four, 64 KiB a second for each request.
+const roomyRate = 4 << 20
+
+// GainsByMoreFetches reports whether one more long fetch is likely to bring more bytes: it is the hosts' links that are full, or
+// ours is fast. On a slow link of our own, more connections would only lose packets to each other.
+func (g *Gatherer) GainsByMoreFetches() bool {
+	return g.inflow.estimate().congested || g.inflow.rate() > roomyRate
+}
+
 // Latency returns how long replies have lately taken to begin, or zero before any has.
 func (g *Gatherer) Latency() time.Duration {
 	if g.Received() == 0 {

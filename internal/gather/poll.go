@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -21,7 +22,19 @@ func (r *run) worthPolling(places group.List) bool {
 	return float64(bytes)*r.code.RepairCost() >= minPollBytes
 }
 
-// pollLoad asks the sources of a rebuild how busy they are. A rebuild of one batch
+// pollIfCrowded keeps the reader of a part informed of its hosts' queues while their links are full. Some of them serve
+// several busy parts, and others only this one. A crowd that cannot tell goes at the pace of the busiest.
+func (f *fetch) pollIfCrowded(ctx context.Context, batch []stripe) {
+	if f.file.Entry.Kind != slot.Part || len(batch) == 1 || !f.inflow.estimate().congested {
+		return
+	}
+	now, last := time.Now().UnixNano(), f.polled.Load()
+	if time.Duration(now-last) > loadHalfLife && f.polled.CompareAndSwap(last, now) {
+		f.pollLoad(ctx)
+	}
+}
+
+// pollLoad asks the sources of a run how busy they are. A rebuild of one batch
 // has no other way to choose idle helpers: what it remembers of their queues is
 // stale, and in a large swarm it has never met them.
 //

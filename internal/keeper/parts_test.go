@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +106,7 @@ func (s *swarm) wantSound(f file, root client.Root, parts int) client.FileReport
 	if err := opened.CopyRange(s.Context(), &found, 0, opened.Size()); err != nil || !bytes.Equal(found.Bytes(), f.data) {
 		s.Fatalf("found and copied %d bytes of %d: %v", found.Len(), len(f.data), err)
 	}
+	s.save(opened, f, nil)
 	report, err := c.Stat(s.Context(), f.cid)
 	if err != nil || report.State != api.FileWhole || report.Size != int64(len(f.data)) || report.Root != root || len(report.Parts) != parts {
 		s.Fatalf("stat of %d bytes: %+v, %v", len(f.data), report, err)
@@ -114,6 +117,21 @@ func (s *swarm) wantSound(f file, root client.Root, parts int) client.FileReport
 		}
 	}
 	return report
+}
+
+// save has a file saved over some bytes that an earlier run left, and returns how many it fetched.
+func (s *swarm) save(opened *client.File, f file, left []byte) (fetched int64) {
+	s.Helper()
+	path := filepath.Join(s.TempDir(), "saved")
+	s.must(os.WriteFile(path, left, 0o600))
+	dst, err := os.OpenFile(path, os.O_RDWR, 0)
+	s.must(err)
+	defer dst.Close()
+	err = opened.SaveTo(s.Context(), dst, func(more, _ int64) { fetched += more })
+	if got, _ := os.ReadFile(path); err != nil || !bytes.Equal(got, f.data) {
+		s.Fatalf("saved %d bytes of %d: %v", len(got), len(f.data), err)
+	}
+	return fetched
 }
 
 // wantUnreadable also checks that a fetch writes nothing but a true start of f.
@@ -157,6 +175,26 @@ func TestFilesOfAwkwardSizesAreStoredInParts(t *testing.T) {
 				if err != nil || !bytes.Equal(got.Bytes(), f.data[min(r[0], size):min(r[1], size)]) {
 					t.Errorf("bytes %v of %d: got %d, %v", r, size, got.Len(), err)
 				}
+			}
+		}
+	})
+}
+
+func TestASaveFetchesOnlyWhatTheFileLacks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWithSmallParts(t)
+		for _, size := range []int{testPart, 3*testPart + 1, 3*testPart + erasure.StripeSize + 5} {
+			f := largeFile(size)
+			s.putLarge(f)
+			opened, err := s.client.Find(t.Context(), f.cid)
+			s.must(err)
+			left := slices.Clone(f.data)
+			if fetched := s.save(opened, f, left); fetched != 0 {
+				t.Errorf("%d bytes were fetched into a file that had all %d", fetched, size)
+			}
+			left[7]++
+			if fetched := s.save(opened, f, left); fetched != testPart {
+				t.Errorf("%d bytes of %d were fetched to mend the first part", fetched, size)
 			}
 		}
 	})

@@ -80,6 +80,12 @@ func (t *tally) skipTo(done int64) {
 	t.done = done
 }
 
+// advance records more bytes that have been fetched, and more that needed no fetching.
+func (t *tally) advance(fetched, kept int64) {
+	t.skipTo(t.done + kept)
+	t.moveTo(t.done + fetched)
+}
+
 func (t *tally) finish() {
 	t.setSize(t.size)
 	t.skipTo(t.size)

@@ -70,10 +70,12 @@ type namedFile struct {
 
 // find reads a small file, as [Source.Find] does, and so leaves it in the client's cache.
 func (f *namedFile) find(ctx context.Context) (File, error) {
-	if f.Size() > client.MaxPacked {
-		return f, nil
+	if f.Size() <= client.MaxPacked {
+		return f, f.CopyRange(ctx, io.Discard, 0, f.Size())
+	} else if large, err := f.client.FindInParts(ctx, f.Content); large != nil || err != nil {
+		return large, err
 	}
-	return f, f.CopyRange(ctx, io.Discard, 0, f.Size())
+	return f, nil
 }
 
 func (f *namedFile) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {

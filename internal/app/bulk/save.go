@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/sections"
 )
 
 // worthResuming is the size from which an interrupted restore keeps a file's start.
@@ -34,7 +35,7 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 }
 
 // Save fetches one file to path, and returns its size. If it fails, it leaves
-// what was at path as it was, and nothing beside it: except the start of a file of over
+// what was at path as it was, and nothing beside it: except what it has of a file of over
 // 256 MiB, under a hidden name, which the next Save of that file to that path goes on from.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
 	old, missing := os.Stat(path)
@@ -69,7 +70,7 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	if err != nil {
 		return 0, err
 	}
-	p.resumable = file.Size() > slot.DefaultPartSize
+	p.resumable = file.Size() > slot.DefaultPartSize || inParts(file) != nil
 	return file.Size(), p.fetch(ctx, file)
 }
 
@@ -220,28 +221,32 @@ func (p part) worthKeeping(hidden string, file File, err error) bool {
 		(errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && written.Size() >= worthResuming)
 }
 
+// fileInParts is a [File] that may be stored in parts, as [client.File] is.
+type fileInParts interface {
+	InParts() bool
+	SaveTo(ctx context.Context, dst *os.File, progress func(fetched, kept int64)) error
+}
+
+// inParts returns a file that is stored in parts, or nil.
+func inParts(file File) fileInParts {
+	if file, ok := file.(fileInParts); ok && file.InParts() {
+		return file
+	}
+	return nil
+}
+
 // fill makes f the whole file, going on from what an earlier run left in it.
 func (p part) fill(ctx context.Context, f *os.File, file File) error {
-	size := file.Size()
-	kept, err := f.Seek(0, io.SeekEnd)
-	if err == nil && kept > size {
-		kept, err = 0, f.Truncate(0)
+	p.tally.setSize(file.Size())
+	p.tally.skipTo(0)
+	if file := inParts(file); file != nil {
+		return file.SaveTo(ctx, f, p.tally.advance)
 	}
-	if err != nil {
-		return err
-	}
-	p.tally.setSize(size)
-	p.tally.skipTo(kept)
-	err = file.CopyRange(ctx, io.MultiWriter(io.NewOffsetWriter(f, kept), p.tally), kept, size)
-	if err != nil || kept == 0 {
-		return err
-	}
-	// What was kept was never synced, and may not have survived a crash.
-	if _, ok := holds(ctx, f, p.cid, p.pieces...); ok {
-		return nil
-	}
-	p.tally.skipTo(size - kept)
-	return file.CopyRange(ctx, io.MultiWriter(io.NewOffsetWriter(f, 0), p.tally), 0, kept)
+	whole := sections.Section{To: file.Size(), Copy: file.CopyRange, IsIn: func(ctx context.Context, f *os.File) bool {
+		_, ok := holds(ctx, f, p.cid, p.pieces...)
+		return ok
+	}}
+	return (&sections.Job{Sections: []sections.Section{whole}, Progress: p.tally.advance}).Fill(ctx, f)
 }
 
 // settle syncs f, and checks that a second restore into the same folder has not

@@ -1,6 +1,9 @@
 package slot
 
 import (
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -38,4 +41,19 @@ func (e Entry) Parts() int64 { return e.Size / merkle.HashSize }
 func (e Entry) HasPart(i int64, part Entry) bool {
 	size := e.PartSize()
 	return part.Kind == Part && part.Start() == i*size && (part.Size == size || part.Size < size && i == e.Parts()-1)
+}
+
+// PartID returns the ID of the part that has the next size bytes of r, and starts at some offset in its file.
+func PartID(r io.Reader, start, size int64) (ContentID, error) {
+	part, stripe := PartAt(start), make([]byte, min(size, erasure.StripeSize))
+	var tree []byte
+	for i := int64(0); i*erasure.StripeSize < size; i++ {
+		stripe = stripe[:min(size-i*erasure.StripeSize, erasure.StripeSize)]
+		if _, err := io.ReadFull(r, stripe); err != nil {
+			return ContentID{}, err
+		}
+		node := part.stripeNode(i, stripe)
+		tree = append(tree, node[:]...)
+	}
+	return part.idOfTree(tree), nil
 }
