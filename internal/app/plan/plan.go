@@ -68,7 +68,7 @@ type Figures struct {
 }
 
 func (n Network) validate() error {
-	switch slots := float64(n.Bytes) / float64(n.FileSize) * float64(n.Code.N); {
+	switch slots := float64(n.Bytes) / float64(n.FileSize) * float64(n.slots(1)); {
 	case n.Hosts <= n.Code.N:
 		return errors.New("a lost slot needs a new host, so there must be more hosts than n")
 	case min(n.Link, n.Disk, n.FileSize) <= 0 || n.Bytes < n.FileSize:
@@ -77,9 +77,11 @@ func (n Network) validate() error {
 		return errors.New("churn is a share between 0 and 1, and storms cannot be negative")
 	case !(n.Spread >= 0 && n.Spread <= 4):
 		return errors.New("the spread of links is between 0 and 4 doublings")
-	case n.file().Validate() != nil:
-		return n.file().Validate()
-	case slots*float64(n.file().Layout().Span())*n.Code.ReadCost() > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
+	case n.FileSize > slot.MaxParts*slot.DefaultPartSize:
+		return errors.New("a file may have 64 TiB at most")
+	case n.entry().Validate() != nil:
+		return n.entry().Validate()
+	case slots*float64(n.entry().Layout().Span())*n.Code.ReadCost() > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
 		return errors.New("that network is too large to reckon with")
 	}
 	return nil
@@ -99,7 +101,7 @@ func (n Network) Figures() (Figures, error) {
 	f.StormHeal, f.Admitted = heal.Seconds(), forecast.Admits(n.Network, held)
 
 	f.Proofs = float64(held.Slots) / n.ProofPeriod().Seconds()
-	proofTraffic := f.Proofs * slot.RoutineProofSize(n.file())
+	proofTraffic := f.Proofs * slot.RoutineProofSize(n.entry())
 	f.Keepers = max(leastKeepers, 1+int(math.Ceil(proofTraffic/proofBytesPerKeeper))) // and one to lose
 	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
 	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
@@ -115,26 +117,40 @@ func (n Network) Figures() (Figures, error) {
 	return f, nil
 }
 
-func (n Network) file() slot.Entry { return slot.Entry{Code: n.Code, Size: n.FileSize} }
+// entriesEach returns how many entries a file is stored as: itself, or its parts and their list.
+func (n Network) entriesEach() int64 {
+	if n.FileSize <= slot.DefaultPartSize {
+		return 1
+	}
+	return 2 + (n.FileSize-1)/slot.DefaultPartSize
+}
+
+// entry returns the average entry.
+func (n Network) entry() slot.Entry {
+	return slot.Entry{Code: n.Code, Size: n.FileSize / n.entriesEach()}
+}
+
+// slots returns how many slots some files have.
+func (n Network) slots(files int64) int64 { return files * n.entriesEach() * int64(n.Code.N) }
 
 func (n Network) holdings(files int64) forecast.Holdings {
-	slots, hosts := files*int64(n.Code.N), int64(n.Hosts)
+	slots, hosts := n.slots(files), int64(n.Hosts)
 	links := int64(n.usable(n.groups(files)) * float64(hosts*n.Link))
-	return forecast.Holdings{Stored: forecast.Stored{}.Plus(n.Code, slots, slots*n.file().Layout().Span()), Links: links, Disks: hosts * n.Disk}
+	return forecast.Holdings{Stored: forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span()), Links: links, Disks: hosts * n.Disk}
 }
 
 // mostFiles returns how many files the keepers would admit.
 func (n Network) mostFiles() int64 {
-	limit := min(math.MaxInt, most/int64(math.Ceil(n.Code.ReadCost()))/int64(n.Code.N)/n.file().Layout().Span())
+	limit := min(math.MaxInt, most/int64(math.Ceil(n.Code.ReadCost()))/n.slots(1)/n.entry().Layout().Span())
 	return int64(sort.Search(int(limit), func(files int) bool { return !forecast.Admits(n.Network, n.holdings(int64(files)+1)) }))
 }
 
 func (n Network) hostBytes(files int64) int64 {
-	return files * int64(n.Code.N) * n.file().Layout().Span() / int64(n.Hosts)
+	return n.slots(files) * n.entry().Layout().Span() / int64(n.Hosts)
 }
 
 func (n Network) groups(files int64) int64 {
 	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(n.hostBytes(files), n.Link, n.Code.RepairCost(), n.Deadline.Move()))
-	each := min(group.MaxFiles, 1+(shelf-1)/n.file().Layout().Span())
-	return 1 + (files-1)/each
+	each := min(group.MaxFiles, 1+(shelf-1)/n.entry().Layout().Span())
+	return 1 + (files*n.entriesEach()-1)/each
 }

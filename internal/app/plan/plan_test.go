@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 func target(t *testing.T, kind erasure.Kind, k, n int) Network {
@@ -119,5 +120,16 @@ func TestLinksThatCannotKeepUpWithChurnLoseFiles(t *testing.T) {
 	n.Link = 2e6 / 8
 	if odds := figures(t, n).YearlyLoss; odds != 1 {
 		t.Errorf("on 2 Mbit/s the odds are %g", odds)
+	}
+}
+
+func TestALargeFileCountsAsItsPartsAndTheirList(t *testing.T) {
+	large, entries := target(t, erasure.Regenerating, 8, 24), target(t, erasure.Regenerating, 8, 24)
+	large.FileSize, large.Bytes = 399*slot.DefaultPartSize, 10_000*399*slot.DefaultPartSize
+	entries.FileSize, entries.Bytes = large.FileSize/400, 10_000*400*(large.FileSize/400)
+	got, err := large.Figures()
+	want, _ := entries.Figures()
+	if err != nil || got.Files != 10_000 || got.Groups != want.Groups || got.Proofs != want.Proofs || got.HostBytes != want.HostBytes {
+		t.Errorf("got %+v, want %+v: %v", got, want, err)
 	}
 }
