@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,19 @@ var (
 type keeperWatch struct {
 	client *Client
 	checks singleflight.Group // by keeper: in a flood, a Hello for each store would be most of the calls
+	met    sync.Once
+}
+
+// meetAll begins a check of each keeper, once, unless they are many. A command's one store then finds
+// out early if its keeper or its witness is silent, and otherwise finds them connected.
+func (w *keeperWatch) meetAll() {
+	w.met.Do(func() {
+		if keepers := w.client.keepers.Ranked(nil); len(keepers) > 1 && len(keepers) <= maxKeepersAsked {
+			for _, keeper := range keepers {
+				w.beginCheck(keeper)
+			}
+		}
+	})
 }
 
 // patience is how long a keeper should need for a Hello on a new connection, which takes three round trips.
@@ -53,11 +67,15 @@ func (w *keeperWatch) await(ctx context.Context, keeper rpc.Peer, redoing time.D
 
 func (w *keeperWatch) sharedCheck(ctx context.Context, keeper rpc.Peer) error {
 	select {
-	case result := <-w.checks.DoChan(keeper.String(), func() (any, error) { return nil, w.check(keeper) }):
+	case result := <-w.beginCheck(keeper):
 		return result.Err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (w *keeperWatch) beginCheck(keeper rpc.Peer) <-chan singleflight.Result {
+	return w.checks.DoChan(keeper.String(), func() (any, error) { return nil, w.check(keeper) })
 }
 
 // check returns nil if a keeper answers a Hello, or any other call meanwhile.

@@ -116,6 +116,7 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 // network returns the signed set, waiting for a keeper until the caller's
 // deadline, or only briefly if there is none.
 func (s *store) network(ctx context.Context) (identity.Set, error) {
+	s.client.keeperWatch.meetAll()
 	for retry := s.client.timing().untilDeadline(ctx); ; {
 		set, err := s.client.welcome(ctx)
 		if err == nil {
