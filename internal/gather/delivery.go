@@ -81,6 +81,8 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	if err := r.readLoad(body, d); err != nil {
 		return err
 	}
+	r.inflow.arriving.Add(1)
+	defer r.inflow.arriving.Add(-1)
 	reply, receipt := metered{body, d, r.inflow, r.watchdog}, api.Receipt{Index: index, Target: q.target}
 	var proved *unchecked
 	if provesShares(q, index, stripes) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -194,7 +193,7 @@ func TestSlowRoundTripsDoNotExcuseAHostThatSaysNothing(t *testing.T) {
 			s.fetch(0)
 		}
 		s.settle()
-		s.scores.hosts = map[identity.ID]*hostScore{} // so that it asks the first k
+		s.forgetHosts() // so that it asks the first k
 		s.hosts[0].silent = true
 		if took := s.fetch(0); took > 9*s.delay/2 {
 			t.Errorf("took %v", took)

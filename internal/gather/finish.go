@@ -14,6 +14,9 @@ import (
 // sending. A race often ends too soon to tell a host that withholds from one that only paused.
 const complaintDelay = 3 * time.Second
 
+// worthFinishing is the rest of a reply that costs less than the handshake for a new connection.
+const worthFinishing = 8 << 10
+
 // fail takes a request's source out of the race.
 func (c *race) fail(q *request, err error) {
 	host, row := q.candidate.Peer.ID, c.rows[q.rows[q.next]]
@@ -88,30 +91,42 @@ func (c *race) slowness(q *request, now time.Time, link linkEstimate) float64 {
 func (c *race) complainOf(q *request) {
 	if q.withheld != nil && !c.isLiar(q.candidate.Peer.ID) {
 		c.complain(q.candidate.Peer.ID, q.withheld.stripe, api.Withheld, nil)
-	} else if q.running() && q.lateness >= lateBy {
-		go c.run.complainIfStalled(q, c.rows[q.rows[q.next]].stripe)
-		return
-	} else if q.running() && len(q.rows) == 1 && q.size <= burst {
-		time.AfterFunc(complaintDelay, q.cancel) // Let a short reply finish: cancelling closes the connection.
+	} else if q.running() && (q.lateness >= lateBy || len(q.rows) == 1 && q.size <= burst) {
+		go c.run.windDown(q, c.rows[q.rows[q.next]].stripe)
 		return
 	}
 	q.cancel()
 }
 
-// complainIfStalled complains of a late request that then sends next to nothing for complaintDelay. It
-// spares a host that is only slow, since the probe that follows a complaint would load it further. It also
-// spares an unreachable host, which keepers notice by themselves.
-func (r *run) complainIfStalled(q *request, at stripe) {
+// windDown ends a request whose bytes are no longer wanted. Once they are flowing it has a round trip more, in which a reply that was
+// on its way ends and leaves its connection for the next. A slow host is thus spared the rest, and also a complaint, since
+// the probe that follows one would load it further.
+func (r *run) windDown(q *request, at stripe) {
 	defer q.cancel()
 	before := q.got.Load()
-	select {
-	case <-q.gone:
-		return
-	case <-time.After(complaintDelay):
+	for began := time.Now(); time.Since(began) < complaintDelay; {
+		flowing := !trickle(q.got.Load()-before, complaintDelay)
+		select {
+		case <-q.gone:
+			return
+		case <-time.After(min(r.peers.RoundTrip()+jitter, complaintDelay-time.Since(began))):
+		}
+		if flowing && q.size-q.got.Load() > worthFinishing {
+			return
+		}
 	}
+	if q.lateness >= lateBy && trickle(q.got.Load()-before, complaintDelay) {
+		r.complainIfReachable(q, at)
+	}
+}
+
+// complainIfReachable complains of a request that has stalled. It spares an unreachable host, which keepers notice by themselves.
+func (r *run) complainIfReachable(q *request, at stripe) {
 	ctx, cancel := context.WithTimeout(context.Background(), complaintDelay)
 	defer cancel()
-	if trickle(q.got.Load()-before, complaintDelay) && r.network.answers(ctx, q.candidate.Peer) {
+	if r.network.answers(ctx, q.candidate.Peer) {
 		r.complain(q.candidate.Peer.ID, at, api.Withheld, nil)
+	} else {
+		r.peers.NoteMiss(q.candidate.Peer.ID, q.started)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 // tiny returns a swarm with one file of two stripes, and a request for it.
@@ -93,7 +94,7 @@ func FuzzReply(f *testing.F) {
 	last.file.head = func() *slot.Head { return &head }
 
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		r, err := over(canned(reply), Options{}).newRun([16]byte{}, s.code, func() []api.Source { return s.sources()[:1] })
+		r, err := over(canned(reply), new(latency.Tracker), Options{}).newRun([16]byte{}, s.code, func() []api.Source { return s.sources()[:1] })
 		must(t, err)
 		got := r.race(t.Context(), provedBy(s.hosts[0].Source), []stripe{last})[0].pieces[0]
 		if got != nil && !bytes.Equal(got, want) {

@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 var (
@@ -52,6 +53,7 @@ type Options struct {
 type Gatherer struct {
 	network network
 	options Options
+	peers   *latency.Tracker
 	scores  scores
 	inflow  *inflow
 
@@ -62,14 +64,15 @@ type Gatherer struct {
 
 // New returns a gatherer that calls hosts through client.
 func New(client *rpc.Client, options Options) *Gatherer {
-	return over(wired{client}, options)
+	return over(wired{client}, client.Latency(), options)
 }
 
-func over(n network, options Options) *Gatherer {
+func over(n network, peers *latency.Tracker, options Options) *Gatherer {
 	return &Gatherer{
 		network: n,
 		options: options,
-		scores:  scores{hosts: map[identity.ID]*hostScore{}},
+		peers:   peers,
+		scores:  scores{peers: peers, hosts: map[identity.ID]*hostScore{}},
 		inflow:  newInflow(),
 
 		readAheads: make(chan struct{}, options.MaxReadAhead),

@@ -118,10 +118,12 @@ func TestHedgingFigures(t *testing.T) {
 		t.Skip("a measurement: run it with -hedging")
 	}
 	for _, c := range hedgingCases {
-		synctest.Test(t, func(t *testing.T) {
-			took, bytesPerByte := c.measure(t)
-			fmt.Printf("%-14s median %6d ms  p99 %6d ms  %.2f bytes a byte\n",
-				c.name, took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), bytesPerByte)
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				took, bytesPerByte := c.measure(t)
+				fmt.Printf("%-14s median %6d ms  p99 %6d ms  %.2f bytes a byte\n",
+					c.name, took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), bytesPerByte)
+			})
 		})
 	}
 }
@@ -163,7 +165,7 @@ func (c hedgingCase) reset(s *swarm) {
 			s.fetch(0)
 		}
 		s.recount()
-		clear(s.scores.hosts)
+		s.forgetHosts()
 	}
 }
 

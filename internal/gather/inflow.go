@@ -21,6 +21,7 @@ const (
 type inflow struct {
 	received atomic.Int64 // bytes, ever
 	requests atomic.Int64 // under way
+	arriving atomic.Int64 // those of them whose replies have begun
 	born     time.Time
 	heard    atomic.Int64 // nanoseconds from born to the last progressBytes, or end, of any reply
 	// Every request reads this, so it has no lock. On a busy machine a lock's holder may wait seconds for a

@@ -14,6 +14,7 @@ import (
 //	pace       all        on course for three times its due, by the other    any slow host sets the pace
 //	                      requests of its race or by our link's rate
 //	overtaken  fetches    the same, by later requests of other fetches       many hung requests excuse each other
+//	unanswered fetches    without a sign for two round trips, unlike most    a silent host is noticed only once the rest are done
 //	straggler  fetches    silent, though most of its peers are done          a late or frozen host costs a second
 //	idle link  all        silent for a second, and so is every other         a new reader waits long for silent hosts
 //	dead copy  rebuilds   a copy, and unanswered for a second                rebuilds wait for the host that left
@@ -63,10 +64,42 @@ func (c *race) lateness(q *request, now time.Time, link linkEstimate) float64 {
 	switch {
 	case c.hasFallback && q.candidate.Doubtful && p.crawling(peers):
 		return max(times, stalledBy)
-	case straggler, idleLink, deadCopy, c.watchdog.waitsFor(p, c.paused):
+	case straggler, c.forReader() && c.unanswered(q, now, link), idleLink, deadCopy, c.watchdog.waitsFor(p, c.paused):
 		return max(times, lateBy)
 	}
 	return times
+}
+
+// unanswered reports whether a request's host has let two round trips pass without taking the next step, be that
+// to connect, to shake hands or to begin its reply, though most of its peers have taken one. No queue on our
+// own link may explain it: either the link is idle, or something that was asked later has been answered.
+// A long fetch does without this rule, as it fills the link, and reads ahead while it waits.
+func (c *race) unanswered(q *request, now time.Time, link linkEstimate) bool {
+	if q.answered.Load() || q.queued.Load() > 0 || c.sourceOrder != nil {
+		return false
+	}
+	since := q.started
+	if sign := c.peers.LastSign(q.candidate.Peer.ID); sign.After(since) {
+		since = sign
+	}
+	var ahead []time.Duration
+	behind := 0
+	for _, other := range c.requests {
+		switch host := other.candidate.Peer.ID; {
+		case other == q || other.candidate.failed || other.lateness >= lateBy:
+		case other.answered.Load() || c.peers.LastSign(host).After(since):
+			ahead = append(ahead, c.peers.RoundTripTo(host))
+		default:
+			behind++
+		}
+	}
+	if len(ahead) <= behind {
+		return false
+	}
+	slices.Sort(ahead)
+	trip := max(c.peers.RoundTrip(), ahead[len(ahead)*3/4])
+	idle := link.quiet > trip/2 && c.inflow.arriving.Load() == 0
+	return now.Sub(since) > 2*trip+jitter && (idle || c.peers.Overtaken(since.Add(trip/2)))
 }
 
 // peersOf returns the progress of the race's other requests that are on time.

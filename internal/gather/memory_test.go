@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 func TestFetchesWithSlowWritersHoldLittleBeyondTheFirstFew(t *testing.T) {
 	const fetches, size = 6, 5 * mib
 	simulate(t, []int{size}, func(t *testing.T, s *swarm) {
-		s.Gatherer = over(s, Options{MaxReadAhead: 1})
+		s.Gatherer = over(s, new(latency.Tracker), Options{MaxReadAhead: 1})
 		resume := make(chan struct{})
 		var running sync.WaitGroup
 		for range fetches {

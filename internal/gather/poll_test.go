@@ -38,11 +38,12 @@ func TestABoastGainsNothing(t *testing.T) {
 		}
 		// A cost also tells how the host's last answer fared on our link, which is
 		// chance. That part fades, and what the hosts said of their links does not.
-		if costs := s.scores.costs(s.sources()[1:], time.Now().Add(100*costHalfLife)); slices.Min(costs) < 0 || slices.Max(costs) > 1e-9 {
-			t.Errorf("the links alone give costs %v", costs)
-		}
 		if costs := s.scores.costs(s.sources()[1:], time.Now()); slices.Min(costs) < 0 || slices.Max(costs) >= costLacking {
 			t.Errorf("costs %v", costs)
+		}
+		time.Sleep(100 * costHalfLife)
+		if costs := s.scores.costs(s.sources()[1:], time.Now()); slices.Min(costs) < 0 || slices.Max(costs) > 1e-9 {
+			t.Errorf("the links alone give costs %v", costs)
 		}
 	})
 }

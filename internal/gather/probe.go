@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -41,7 +42,7 @@ func (g *Gatherer) probe(ctx context.Context, req api.ReadProbeRequest, strict b
 		return api.Unreachable, true
 	}
 	// Use a new gatherer, which sends no complaints and affects no other read's scores.
-	r, err := over(g.network, Options{}).newRun(req.Group, entry.Code, nil)
+	r, err := over(g.network, new(latency.Tracker), Options{}).newRun(req.Group, entry.Code, nil)
 	if err != nil {
 		return api.Unreachable, true
 	}

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Costs of a source that do not depend on its score. See costLacking for the scale.
 const (
 	costParity   = 1 // it must be decoded: outweighed by a queue of four reads
 	costDoubtful = 4
+	costDial     = 0.5 // a short read first spends two round trips on connecting
 	costChance   = 0.4 // at most, at random, so that readers spread over equals
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
 )
@@ -100,6 +102,9 @@ func (c *race) costOf(s api.Source, remembered float64) float64 {
 		cost += costFailed
 	} else if s.Doubtful {
 		cost += costDoubtful
+	}
+	if c.plainRead() && len(c.rows) == 1 && !spread && !c.peers.AnsweredSince(s.Peer.ID, time.Now().Add(-rpc.IdleTimeout)) {
+		cost += costDial
 	}
 	_, hasLane := c.code.Lane(s.Index, c.target)
 	switch {

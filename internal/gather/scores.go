@@ -9,15 +9,16 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 // A host's cost is the log2 of how many times longer than its peers we expect
 // it to take, so that costs add up. An unknown host costs nothing.
 const (
-	costLacking = 1  // it lacked a piece
-	costSlowest = 6  // the most for mere slowness
-	costFailed  = 8  // it refused, or fell silent
-	costLied    = 16 // it sent wrong bytes
+	costLacking = 1                   // it lacked a piece
+	costSlowest = latency.MaxSlowness // the most for mere slowness
+	costFailed  = 8                   // it refused, or fell silent
+	costLied    = 16                  // it sent wrong bytes
 )
 
 const (
@@ -40,15 +41,17 @@ func (f decaying) read(now time.Time, halfLife time.Duration) float64 {
 
 // hostScore is what we have lately seen of one host.
 type hostScore struct {
-	cost       decaying
+	cost       decaying                 // for its conduct
 	load       decaying                 // reads that it said it was serving
 	logUp      float64                  // log2 of its reported upload rate; zero if unknown
 	asked      int                      // our own requests to it, not yet ended
 	complained [api.Wrong + 1]time.Time // by finding
 }
 
-// scores holds each host's score from one read to the next.
+// scores holds each host's score from one read to the next. Who is slow or silent is left to peers, which learns that from other calls too.
 type scores struct {
+	peers *latency.Tracker
+
 	mu    sync.Mutex
 	hosts map[identity.ID]*hostScore
 }
@@ -86,12 +89,15 @@ func (m *scores) costs(sources []api.Source, now time.Time) []float64 {
 	slices.Sort(links)
 	costs := make([]float64, len(sources))
 	for i, s := range sources {
+		if costs[i] = m.peers.Slowness(s.Peer.ID); m.peers.Silent(s.Peer.ID) {
+			costs[i] = costFailed
+		}
 		h := m.hosts[s.Peer.ID]
 		if h == nil {
 			continue
 		}
 		load := max(h.load.read(now, loadHalfLife), float64(h.asked))
-		costs[i] = h.cost.read(now, costHalfLife) + math.Log2(1+load/loadPerDouble)
+		costs[i] = max(costs[i], h.cost.read(now, costHalfLife)) + math.Log2(1+load/loadPerDouble)
 		if h.logUp > 0 {
 			// Only a link below the median counts, so a host gains nothing by overstating its link.
 			costs[i] += min(max(links[len(links)/2]-h.logUp, 0), costSlowest)
@@ -107,11 +113,10 @@ func (m *scores) noteLoad(id identity.ID, load api.Load, now time.Time) {
 
 // noteTime records that a host took so many times as long as it should have.
 func (m *scores) noteTime(id identity.ID, times float64, now time.Time) {
-	seen := min(math.Log2(max(times, 1)), costSlowest)
-	m.with(id, func(h *hostScore) {
-		// A slow reply counts in full, and a quick one by half.
-		h.cost = decaying{max(seen, (h.cost.read(now, costHalfLife)+seen)/2), now}
-	})
+	m.peers.NotePace(id, times)
+	if times < lateBy { // Each good reply halves what is held against it.
+		m.with(id, func(h *hostScore) { h.cost = decaying{h.cost.read(now, costHalfLife) / 2, now} })
+	}
 }
 
 // penalize raises a host's cost to at least the one given.

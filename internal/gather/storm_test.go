@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 var (
@@ -138,7 +139,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 		var most time.Duration // until nine shelves in ten are made, while links can still be full
 		started := time.Now()
 		for id, p := range s.peers {
-			g := over(p, Options{})
+			g := over(p, new(latency.Tracker), Options{})
 			for range max(int(float64(*stormAtOnce)*p.down.rate/(*stormLink*mbit)), 1) {
 				work.Go(func() {
 					for taken.Add(1) <= int64(shelves) {

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/latency"
 )
 
 const (
@@ -131,11 +132,18 @@ func (s *swarm) number(id identity.ID) int {
 // forget gives the swarm a gatherer that knows nothing, and clears the counts.
 func (s *swarm) forget() {
 	s.recount()
-	s.Gatherer = over(s, Options{Complain: func(c api.Complaint) {
+	s.Gatherer = over(s, new(latency.Tracker), Options{Complain: func(c api.Complaint) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.complaints = append(s.complaints, c)
 	}})
+}
+
+// forgetHosts leaves the gatherer with only what it knows of its own link.
+func (s *swarm) forgetHosts() {
+	s.peers = new(latency.Tracker)
+	s.peers.NoteRoundTrip(identity.ID{}, time.Now().Add(-s.delay))
+	s.scores = scores{peers: s.peers, hosts: map[identity.ID]*hostScore{}}
 }
 
 func (s *swarm) recount() {
@@ -273,6 +281,7 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 	s.mu.Lock()
 	s.requests = append(s.requests, req)
 	s.mu.Unlock()
+	asked, peers := time.Now(), s.peers
 	if err := s.reach(ctx, h); err != nil {
 		return nil, err
 	} else if req.Form == api.Shares && h.sharesLag > 0 && sleep(ctx, h.sharesLag) != nil {
@@ -292,7 +301,7 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
-	return io.NopCloser(&transfer{ctx: ctx, swarm: s, host: h, left: h.tamper(req, out.Bytes()), first: out.at}), nil
+	return io.NopCloser(&transfer{ctx: ctx, swarm: s, host: h, peers: peers, asked: asked, left: h.tamper(req, out.Bytes()), first: out.at}), nil
 }
 
 // flushed notes how much of a reply was sent ahead of the rest.
@@ -345,6 +354,8 @@ type transfer struct {
 	ctx           context.Context
 	swarm         *swarm
 	host          *host
+	peers         *latency.Tracker
+	asked         time.Time // zero once the reply has begun
 	first         int
 	left, arrived []byte
 }
@@ -356,6 +367,11 @@ func (x *transfer) Read(p []byte) (int, error) {
 		if err := x.move(); err != nil {
 			return 0, err
 		}
+	}
+	if !x.asked.IsZero() {
+		x.peers.NoteAnswer(x.host.Peer.ID)
+		x.peers.NoteRoundTrip(x.host.Peer.ID, x.asked)
+		x.asked = time.Time{}
 	}
 	n := copy(p, x.arrived)
 	x.arrived = x.arrived[n:]

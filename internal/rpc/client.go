@@ -193,7 +193,10 @@ func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (*conn, er
 		return c.shakeHands(ctx, tcp, to, class, began)
 	}
 	if via == (Peer{}) {
-		return reach(ctx, c.connect, to, secure, (*conn).close)
+		return reach(ctx, c.connect, to, func(ctx context.Context, tcp net.Conn) (*conn, error) {
+			c.latency.NoteRoundTrip(to.ID, began)
+			return secure(ctx, tcp)
+		}, (*conn).close)
 	}
 	tcp, err := c.connectVia(ctx, via, to)
 	if err != nil {

@@ -14,9 +14,9 @@ const (
 	// defaultMaxIdle is 120 MiB, at about 30 KiB a connection.
 	defaultMaxIdle = 4096
 	maxIdlePerPeer = 64
-	// idleTimeout is shorter than a server's stallTimeout, so that it is nearly
+	// IdleTimeout is how long a client keeps an unused connection. It is shorter than a server's stallTimeout, so that it is nearly
 	// always the client that closes.
-	idleTimeout = stallTimeout / 2
+	IdleTimeout = stallTimeout / 2
 	// keepAliveAfter keeps TCP from probing them meanwhile. At Go's 15 s, that took a
 	// fiftieth of a slow link in a storm.
 	keepAliveAfter = stallTimeout
@@ -88,7 +88,7 @@ func (p *pool) keep(c *conn) (surplus *conn) {
 	c.idleSince, c.place = time.Now(), p.byAge.PushBack(c)
 	p.byPeer[c.to] = append(p.byPeer[c.to], c)
 	if p.sweep == nil {
-		p.sweep = time.AfterFunc(idleTimeout, p.closeStale)
+		p.sweep = time.AfterFunc(IdleTimeout, p.closeStale)
 	}
 	return surplus
 }
@@ -97,7 +97,7 @@ func (p *pool) closeStale() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.byAge.Len() > 0 {
-		if left := idleTimeout - time.Since(p.oldest().idleSince); left > 0 {
+		if left := IdleTimeout - time.Since(p.oldest().idleSince); left > 0 {
 			p.sweep.Reset(max(left, minSweepInterval))
 			return
 		}

@@ -46,7 +46,8 @@ type Tracker struct {
 
 type peer struct {
 	heard time.Time
-	trip  time.Duration // smoothed; zero if none has been timed
+	alive time.Time     // when it last ended a round trip, which may be a step of a handshake
+	trip  time.Duration // a long one counts in full, and a short one by half; zero if none has been timed
 
 	missed  time.Time
 	silence time.Duration // how long after that it counts as silent; zero once it has answered
@@ -57,9 +58,9 @@ type peer struct {
 	judged   time.Time // when slowness was set
 }
 
-func (p *peer) silent(now time.Time) bool { return now.Sub(p.missed) < p.silence }
+func (p peer) silent(now time.Time) bool { return now.Sub(p.missed) < p.silence }
 
-func (p *peer) slownessAt(now time.Time) float64 {
+func (p peer) slownessAt(now time.Time) float64 {
 	return p.slowness * math.Exp2(-float64(now.Sub(p.judged))/float64(slownessHalfLife))
 }
 
@@ -78,13 +79,13 @@ func (t *Tracker) update(id identity.ID, change func(*peer)) {
 	change(t.peers[id])
 }
 
-func (t *Tracker) lookUp(id identity.ID) *peer {
+func (t *Tracker) lookUp(id identity.ID) peer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.peers[id]; p != nil {
-		return new(*p)
+		return *p
 	}
-	return new(peer)
+	return peer{}
 }
 
 // NoteAnswer records that a peer has just answered a call, if only to refuse it.
@@ -97,7 +98,7 @@ func (t *Tracker) NoteAnswer(id identity.ID) {
 func (t *Tracker) NoteRoundTrip(id identity.ID, began time.Time) {
 	took := time.Since(began)
 	t.update(id, func(p *peer) {
-		p.trip = (3*cmp.Or(p.trip, took) + took) / 4
+		p.alive, p.trip = began.Add(took), max(took, (p.trip+took)/2)
 		t.trips[t.timed%recentTrips] = took
 		p.lastTrips = [2]time.Duration{took, p.lastTrips[0]}
 		if t.timed++; began.After(t.latestAsked) {
@@ -130,6 +131,9 @@ func (t *Tracker) NotePace(id identity.ID, times float64) {
 func (t *Tracker) AnsweredSince(id identity.ID, since time.Time) bool {
 	return t.lookUp(id).heard.After(since)
 }
+
+// LastSign returns when a peer last ended a round trip. It is zero for a stranger.
+func (t *Tracker) LastSign(id identity.ID) time.Time { return t.lookUp(id).alive }
 
 // Silent reports whether a peer has lately missed a wait, and has not answered since.
 func (t *Tracker) Silent(id identity.ID) bool { return t.lookUp(id).silent(time.Now()) }
