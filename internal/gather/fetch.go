@@ -71,6 +71,8 @@ type fetch struct {
 	file     *file
 	polled   atomic.Int64 // see [fetch.pollIfCrowded]; in Unix nanoseconds
 	verifier func() (*slot.Verifier, error)
+
+	dataFailed atomic.Bool // a read of data lanes has, so it asks for them no more
 }
 
 func newFetch(r *run, place group.Place) *fetch {
@@ -193,7 +195,12 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 		if q.checked() && f.file.head() == nil {
 			return result(errNoHead)
 		}
-		rows := f.race(ctx, q, batch)
+		var rows []*row
+		if q.checked() {
+			rows = f.race(ctx, q, batch)
+		} else {
+			rows = f.raceUnproved(ctx, batch)
+		}
 		batch, failed = nil, nil
 		for _, w := range rows {
 			i := w.number - first

@@ -201,6 +201,38 @@ func TestSlowRoundTripsDoNotExcuseAHostThatSaysNothing(t *testing.T) {
 	})
 }
 
+func TestAShortReadTurnsFromAHostThatLetsTwoRoundTripsPass(t *testing.T) {
+	simulate(t, []int{256 * kib}, func(t *testing.T, s *swarm) {
+		s.delay = 60 * time.Millisecond
+		for _, spoil := range []func(*host){faults["silent"], func(h *host) { h.silent, h.lag = false, 400*time.Millisecond }} {
+			s.forget() // A new reader knows nothing of its link.
+			spoil(s.hosts[3])
+			if took := s.fetch(0); took > 9*s.delay/2 || len(s.requests) != s.code.K+1 {
+				t.Errorf("took %v and %d requests", took, len(s.requests))
+			}
+			if took := s.fetch(0); took > 2*s.delay {
+				t.Errorf("the next fetch took %v", took)
+			}
+		}
+	})
+}
+
+func TestASlowHostThatHasLostItsRaceSendsLittleMore(t *testing.T) {
+	simulate(t, []int{2 * mib}, func(t *testing.T, s *swarm) {
+		slow := s.hosts[0]
+		slow.up.rate = 2 * mbit
+		for range 5 { // so that the reader knows its link
+			s.fetch(0)
+		}
+		s.recount()
+		s.forgetHosts()
+		took := s.fetch(0)
+		if sent, most := s.sent(slow), int(took.Seconds()*slow.up.rate)+2*burst; sent == 0 || sent > most {
+			t.Errorf("it sent %d bytes for a fetch of %v", sent, took)
+		}
+	})
+}
+
 func TestFetchFailsInBoundedTimeWithOneMoreBad(t *testing.T) {
 	eachFault(t, []int{mib}, func(t *testing.T, s *swarm) {
 		for _, h := range s.hosts[:s.code.N-s.code.K] {

@@ -22,7 +22,9 @@ func (c *race) fail(q *request, err error) {
 	host, row := q.candidate.Peer.ID, c.rows[q.rows[q.next]]
 	q.candidate.failed = true
 	q.cancel()
-	c.scores.penalize(host, costFailed, time.Now())
+	if !c.data {
+		c.scores.penalize(host, costFailed, time.Now())
+	}
 	if errors.Is(err, errWrong) {
 		c.caught(host, row.stripe, nil)
 		c.retract(q)
@@ -43,7 +45,7 @@ func (c *race) retract(q *request) {
 }
 
 // finish ends a race's requests and scores their hosts. If every row was filled, it also complains of the
-// hosts that held back.
+// hosts that held back. A read of data lanes that has failed counts against nobody: the race for whole blocks that follows judges its hosts.
 func (c *race) finish(ctx context.Context) {
 	close(c.over)
 	now, link := time.Now(), c.inflow.estimate()
@@ -54,7 +56,7 @@ func (c *race) finish(ctx context.Context) {
 	}
 	won := !slices.ContainsFunc(c.rows, func(w *row) bool { return !c.satisfies(w) })
 	for _, q := range c.requests {
-		if !q.candidate.failed {
+		if !q.candidate.failed && (won || !c.data) {
 			c.score(q, now, link)
 		}
 		if won && !q.candidate.Silent && ctx.Err() == nil {

@@ -42,6 +42,9 @@ func (r *run) truePiece(proof *row, q query, index int) ([]byte, error) {
 	block, err := r.restore(proof, index)
 	if err != nil {
 		return nil, err
+	} else if from, to := r.code.DataLanes(index); q.data {
+		symbol := r.coder.ShareSize(len(block))
+		return block[from*symbol : to*symbol], nil
 	} else if q.form != api.Shares || index == q.target {
 		return trimmed(r.code, nil, block, index, q.trim)
 	}

@@ -17,6 +17,7 @@ type query struct {
 	target      int                   // an index whose piece is enough by itself, or noTarget
 	admits      func(api.Source) bool // nil for every source
 	trim        int                   // of one request for blocks; see trim.go
+	data        bool                  // only the data lanes of the first k blocks; see trim.go
 	hasFallback bool                  // the caller has another query to try, so a stalled source is not waited for
 }
 
@@ -94,7 +95,7 @@ func (q query) worth(s stripe, index int) int {
 
 // message returns the request for some stripes, by rising offset, of one shelf.
 func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequest {
-	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form, Strict: r.strict, Trim: q.trim}
+	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form, Strict: r.strict, Trim: q.trim, Data: q.data}
 	if q.form == api.Shares {
 		req.Target, req.Permit = q.target, r.permit()
 	}
@@ -136,6 +137,8 @@ func (r *run) partSize(q query, s stripe) int {
 func (r *run) pieceSize(q query, s stripe, index int) int64 {
 	if index == q.target {
 		return int64(s.blockLen())
+	} else if from, to := r.code.DataLanes(index); q.data {
+		return int64((to - from) * r.coder.ShareSize(s.blockLen()))
 	}
 	return int64(r.partSize(q, s))
 }

@@ -163,7 +163,7 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 // one stripe asks 2k, unless so many reads are running that their bytes matter more.
 func (c *race) earlySpares() int {
 	const crowd = 96 // requests
-	if c.askedEarlySpares || !c.plainRead() || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.estimate().congested {
+	if c.askedEarlySpares || !c.plainRead() || c.data || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.estimate().congested {
 		return 0
 	}
 	c.askedEarlySpares = true

@@ -124,6 +124,12 @@ func (m *scores) penalize(id identity.ID, cost float64, now time.Time) {
 	m.with(id, func(h *hostScore) { h.cost = decaying{max(cost, h.cost.read(now, costHalfLife)), now} })
 }
 
+// misbehaved reports whether a host has lately failed, lied or lacked a piece.
+func (m *scores) misbehaved(id identity.ID) (lately bool) {
+	m.with(id, func(h *hostScore) { lately = h.cost.read(time.Now(), costHalfLife) > costLacking/2. })
+	return lately
+}
+
 // mayComplain reports whether it is time for another complaint of a host.
 func (m *scores) mayComplain(id identity.ID, finding api.Finding, now time.Time) (ok bool) {
 	m.with(id, func(h *hostScore) {

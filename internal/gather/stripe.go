@@ -179,27 +179,28 @@ func (w *row) take(from *delivery) {
 	}
 }
 
-// A block under the default k is usualBlock and a little padding. Such pieces are
-// reused, as a fetch would otherwise make as much garbage as it reads.
-const (
-	usualBlock = erasure.StripeSize / 8
-	usualPiece = usualBlock + 2<<10
-)
+// Pieces of about a block's length are reused, as a fetch would otherwise make as much garbage as it reads.
+// Each multiple of pieceStep has a pool of its own.
+const pieceStep, minPooledPiece, maxPooledPiece = 2 << 10, 8 << 10, 64 << 10
 
-var usualPieces = sync.Pool{New: func() any { return new([usualPiece]byte) }}
+var piecePools [maxPooledPiece/pieceStep + 1]sync.Pool
 
 func newPiece(size int) []byte {
-	if usualBlock <= size && size <= usualPiece {
-		return usualPieces.Get().(*[usualPiece]byte)[:size]
+	if size < minPooledPiece || size > maxPooledPiece {
+		return make([]byte, size)
 	}
-	return make([]byte, size)
+	steps := (size + pieceStep - 1) / pieceStep
+	if piece, ok := piecePools[steps].Get().(*[]byte); ok {
+		return (*piece)[:size]
+	}
+	return make([]byte, size, steps*pieceStep)
 }
 
 // recycle gives up the row's pieces.
 func (w *row) recycle() {
 	for _, piece := range w.pieces {
-		if cap(piece) == usualPiece {
-			usualPieces.Put((*[usualPiece]byte)(piece[:usualPiece]))
+		if room := cap(piece); room >= minPooledPiece && room <= maxPooledPiece && room%pieceStep == 0 {
+			piecePools[room/pieceStep].Put(new(piece))
 		}
 	}
 	w.pieces = nil

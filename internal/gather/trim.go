@@ -1,15 +1,22 @@
 package gather
 
 import (
+	"context"
 	"iter"
 	"slices"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // Under the lane code a reader asks its first k sources for blocks that are trimmed by 0 to k-1 symbols, and
 // so takes no more bytes than the stripe has. Spare sources send whole blocks, so any k pieces are enough.
+//
+// On a very fast link the processor is the limit, and trimming takes arithmetic at both ends. There a reader first asks the
+// first k hosts for just their data lanes, which are the stripe as it is. No spare can stand in for those, so if
+// one of the hosts fails, the fetch goes on with whole blocks.
 
 // minTrimmedFile is the size below which trimming saves less time on a link of 100 Mbit/s than its arithmetic takes.
 const minTrimmedFile = 16 << 10
@@ -24,10 +31,45 @@ func (f *file) maxTrim() int {
 
 // nextTrim returns the trim for a race's next request. On a very fast link the processor is the limit, so there is none.
 func (c *race) nextTrim() int {
-	if nth := len(c.requests); c.plainRead() && nth <= c.rows[0].file.maxTrim() && c.inflow.rate() < fastRate {
+	if nth := len(c.requests); c.plainRead() && !c.data && nth <= c.rows[0].file.maxTrim() && c.inflow.rate() < fastRate {
 		return nth
 	}
 	return 0
+}
+
+func dataLanes(c erasure.Code) query {
+	q := blocks(c)
+	q.data, q.hasFallback, q.admits = true, true, func(s api.Source) bool { return s.Index < c.K }
+	return q
+}
+
+// raceUnproved is [run.race] for a fetch's first try at a batch.
+func (f *fetch) raceUnproved(ctx context.Context, batch []stripe) []*row {
+	q := dataLanes(f.code)
+	if f.code.MaxTrim() == 0 || f.inflow.rate() < fastRate || f.dataFailed.Load() || !f.allPromising(q) {
+		return f.race(ctx, blocks(f.code), batch)
+	}
+	rows := f.race(ctx, q, batch)
+	if short := slices.IndexFunc(rows, func(w *row) bool { return !q.satisfies(w) }); short >= 0 {
+		f.dataFailed.Store(true)
+		copy(rows[short:], f.race(ctx, blocks(f.code), batch[short:]))
+	}
+	return rows
+}
+
+// allPromising reports whether every index that q needs has a source that a race would not pass over for parity.
+func (f *fetch) allPromising(q query) bool {
+	var found indexes
+	sources, most := f.usable(q), float64(costParity)
+	if f.fastFetch.Load() == f {
+		most *= 2 // Its own batches are a queue that costs about as much.
+	}
+	for i, cost := range f.scores.costs(sources, time.Now()) {
+		if s := sources[i]; cost < most && !s.Silent && !s.Doubtful && !f.scores.misbehaved(s.Peer.ID) {
+			found.add(s.Index)
+		}
+	}
+	return q.enough(&found)
 }
 
 // trimmed returns a block without some symbols' worth, in buf if that has the capacity.
@@ -58,7 +100,9 @@ func trimmedBlocks(stored *slot.Stored, from, to int64, trim int) iter.Seq2[[]by
 // decodeRow is [slot.Layout.Decode] for a row of k blocks or more, which may be trimmed.
 func (r *run) decodeRow(buf []byte, w *row) (slot.Decoded, error) {
 	blocks := w.pieces
-	if w.file.maxTrim() > 0 {
+	if from := w.from[0]; from != nil && from.query.data {
+		return w.file.layout.Join(buf, w.number, blocks), nil
+	} else if w.file.maxTrim() > 0 {
 		room := stripeBuffers.Get().(*[]byte)
 		defer stripeBuffers.Put(room)
 		*room = sized(*room, r.code.MaxTrim()*w.blockLen())

@@ -140,3 +140,17 @@ func TestWhatEachCodeCosts(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDataLanesOfTheFirstKBlocksAreTheStripe(t *testing.T) {
+	for _, c := range laneCodes() {
+		s := newStripe(c, 70_000)
+		var joined []byte
+		for index, block := range s.blocks {
+			from, to := c.DataLanes(index)
+			joined = append(joined, block[from*s.ShareSize(len(block)):to*s.ShareSize(len(block))]...)
+		}
+		if !bytes.Equal(joined, s.data) {
+			t.Errorf("%v: they are not", c)
+		}
+	}
+}

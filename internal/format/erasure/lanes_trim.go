@@ -18,6 +18,16 @@ func (c Code) MaxTrim() int {
 	return c.K - 1
 }
 
+// DataLanes returns which symbols of one of the first K blocks are bytes of the stripe as they are. Those of all K,
+// end to end, are the padded stripe. The range is empty for any other block, and under the other codes.
+func (c Code) DataLanes(index int) (from, to int) {
+	if c.Kind != Lanes || index < 0 || index >= c.K {
+		return 0, 0
+	}
+	from = index - index%(c.N-c.D) // The lanes before are shared with the blocks of earlier classes.
+	return from, from + c.D - index
+}
+
 // Trimmer is a [Coder] that needs less than K whole blocks for a stripe.
 type Trimmer interface {
 	// Trim writes block number index to dst, which is shorter by 1 to [Code.MaxTrim] symbols.

@@ -16,6 +16,9 @@ const (
 	// tileWindow is how many stripes of a tile are read together, in one read for each lane. Their blocks
 	// are held until they have been sent, and take 328 KiB at 8 of 24.
 	tileWindow = 8
+	// wideWindow takes twice the memory, and less processor. Whole leaves are checked,
+	// which is 1.8 times the bytes of a window of 8, and 1.4 times those of this one.
+	wideWindow = 16
 	// provedWindow is shorter, since proofs need the whole leaves that the blocks lie in: 420 KiB for this many.
 	provedWindow = 4
 )
@@ -23,10 +26,32 @@ const (
 // Blocks yields the slot's block, or an error, for each stripe in [from, to). It checks them as a reader
 // would, so that an honest host never passes on its rot. Each is valid until the next.
 func (s *Stored) Blocks(from, to int64) iter.Seq2[[]byte, error] {
-	if s.Entry.Layout().tiled() {
-		return s.pieces(from, to, s.Entry.Layout().windowEnd(tileWindow), s.tiledBlocks)
+	return s.lanes(from, to, tileWindow, s.Entry.Layout().allLanes())
+}
+
+// Data is [Stored.Blocks] for only the [erasure.Code.DataLanes] of each block, of which there must be some.
+// A caller with memory to spare may ask for a wide window, which reads less.
+func (s *Stored) Data(from, to int64, wide bool) iter.Seq2[[]byte, error] {
+	first, end := s.Entry.Code.DataLanes(s.Index)
+	if wide {
+		return s.lanes(from, to, wideWindow, laneSpan{first, end})
 	}
-	return s.pieces(from, to, func(int64) int64 { return to }, s.flatBlocks)
+	return s.lanes(from, to, tileWindow, laneSpan{first, end})
+}
+
+// laneSpan is some neighbouring symbols of a block.
+type laneSpan struct{ from, to int }
+
+func (l Layout) allLanes() laneSpan { return laneSpan{0, l.code.Symbols()} }
+
+func (s *Stored) lanes(from, to, window int64, lanes laneSpan) iter.Seq2[[]byte, error] {
+	end, read := func(int64) int64 { return to }, s.flatBlocks
+	if s.Entry.Layout().tiled() {
+		end, read = s.Entry.Layout().windowEnd(window), s.tiledBlocks
+	}
+	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+		return read(root, from, to, lanes, yield)
+	})
 }
 
 // ProvedBlocks is [Stored.Blocks] with what ties each block to the slot's root. Each
@@ -59,13 +84,16 @@ func (s *Stored) pieces(from, to int64, end func(stripe int64) int64, read stret
 
 var blockBuffers sync.Pool
 
-func (s *Stored) flatBlocks(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+// flatBlocks takes all the lanes, unless there is only one stripe.
+func (s *Stored) flatBlocks(root Hash, from, to int64, lanes laneSpan, yield func([]byte, error) bool) bool {
 	l := s.Entry.Layout()
 	buf := borrow(&blockBuffers, l.code.Block())
 	defer blockBuffers.Put(buf)
 	var body *merkle.RangeReader
 	for stripe := from; stripe < to; stripe++ {
 		_, _, start, length := l.Stripe(stripe)
+		symbol := length / l.code.Symbols()
+		start, length = start+int64(lanes.from*symbol), (lanes.to-lanes.from)*symbol
 		if body == nil {
 			body = s.bodyTree(prefetched{s}).ReadRange(root, start)
 		}
@@ -95,13 +123,13 @@ func (l Layout) windowEnd(stripes int64) func(int64) int64 {
 	return func(from int64) int64 { return min(from+stripes, l.tileEnd(from)) }
 }
 
-// readSymbols checks the symbols of some stripes of one tile, and shows each good one to use, with its stripe's place
+// readSymbols checks some lanes of some stripes of one tile, and shows each good one to use, with its stripe's place
 // among them. It returns an error, or nil, for each stripe. It reads about a window's bytes at once, so
 // that the lanes of a short tile share the leaves in which they meet.
-func (s *Stored) readSymbols(root Hash, from, to int64, use func(i, lane int, symbol []byte)) []error {
+func (s *Stored) readSymbols(root Hash, from, to int64, lanes laneSpan, use func(i, lane int, symbol []byte)) []error {
 	l, errs := s.Entry.Layout(), make([]error, to-from)
-	lane, together := 0, max(tileWindow*l.code.Symbols()/len(errs), 1)
-	for ranges := range slices.Chunk(l.laneRanges(from, to), together) {
+	lane, together := lanes.from, max(tileWindow*l.code.Symbols()/len(errs), 1)
+	for ranges := range slices.Chunk(l.laneRanges(from, to)[lanes.from:lanes.to], together) {
 		runs := s.bodyTree(prefetched{s}).Excerpt(root, ranges)
 		for _, run := range ranges {
 			for i := range errs {
@@ -119,20 +147,23 @@ func (s *Stored) readSymbols(root Hash, from, to int64, use func(i, lane int, sy
 	return errs
 }
 
-var windowBuffers sync.Pool
+var windowBuffers, wideWindowBuffers sync.Pool
 
-func (s *Stored) tiledBlocks(root Hash, from, to int64, yield func([]byte, error) bool) bool {
-	l, pool := s.Entry.Layout(), &windowBuffers
-	start, end := l.BodyRange(from, to)
-	room := tileWindow * l.code.Block()
+func (s *Stored) tiledBlocks(root Hash, from, to int64, lanes laneSpan, yield func([]byte, error) bool) bool {
+	l, pool, stripes := s.Entry.Layout(), &windowBuffers, tileWindow
 	if to-from == 1 {
-		pool, room = &blockBuffers, l.code.Block()
+		pool, stripes = &blockBuffers, 1
+	} else if to-from > tileWindow {
+		pool, stripes = &wideWindowBuffers, wideWindow
 	}
-	buf := borrow(pool, room)
+	buf := borrow(pool, stripes*l.code.Block())
 	defer pool.Put(buf)
-	blocks := slices.Collect(slices.Chunk((*buf)[:end-start], l.code.Block()))
-	for i, err := range s.readSymbols(root, from, to, func(i, lane int, symbol []byte) { copy(blocks[i][lane*len(symbol):], symbol) }) {
-		if !yield(blocks[i], err) {
+	start, end := l.BodyRange(from, to)
+	count := lanes.to - lanes.from
+	pieces := slices.Collect(slices.Chunk((*buf)[:int(end-start)/l.code.Symbols()*count], count*l.code.Symbol))
+	keep := func(i, lane int, symbol []byte) { copy(pieces[i][(lane-lanes.from)*len(symbol):], symbol) }
+	for i, err := range s.readSymbols(root, from, to, lanes, keep) {
+		if !yield(pieces[i], err) {
 			return false
 		}
 	}

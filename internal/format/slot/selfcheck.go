@@ -41,6 +41,16 @@ func (d Decoded) HasZeroPadding() bool {
 	return bytes.Count(d.Padded[d.length:], []byte{0}) == len(d.Padded)-d.length
 }
 
+// Join is [Layout.Decode] given the [erasure.Code.DataLanes] of each of the first k blocks.
+func (l Layout) Join(buf []byte, i int64, data [][]byte) Decoded {
+	_, length, _, _ := l.Stripe(i)
+	padded := slices.Grow(buf[:0], l.code.Padded(length))
+	for _, lanes := range data[:l.code.K] {
+		padded = append(padded, lanes...)
+	}
+	return Decoded{padded, length}
+}
+
 // Decode returns stripe i from any k of its blocks, in buf if that has the capacity.
 func (l Layout) Decode(buf []byte, i int64, blocks [][]byte) (Decoded, error) {
 	coder, err := erasure.For(l.code)

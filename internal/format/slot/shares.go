@@ -88,7 +88,7 @@ func (s *Stored) summedShares(target int, from, to int64) iter.Seq2[[]byte, erro
 		for i := range to - from {
 			shares[i] = make([]byte, symbols*l.laneRange(0, from+i, from+i+1).Len())
 		}
-		errs := s.readSymbols(root, from, to, func(i, lane int, symbol []byte) { add(shares[i], lane, symbol) })
+		errs := s.readSymbols(root, from, to, s.Entry.Layout().allLanes(), func(i, lane int, symbol []byte) { add(shares[i], lane, symbol) })
 		for i, share := range shares {
 			if !yield(share, errs[i]) {
 				return false
