@@ -20,6 +20,9 @@ import (
 )
 
 var (
+	stormK      = flag.Int("storm.k", 8, "of the lane code")
+	stormN      = flag.Int("storm.n", 24, "of the lane code")
+	stormD      = flag.Int("storm.d", 16, "of the lane code")
 	stormHosts  = flag.Int("storm.hosts", 40, "hosts in the simulated storm, of which one in 20 is slow")
 	stormLink   = flag.Float64("storm.mbit", 1.5, "their links")
 	stormFiles  = flag.Int("storm.files", 3, "files on each shelf")
@@ -115,7 +118,7 @@ func (a *arrival) Read(p []byte) (int, error) {
 // Every host rebuilds three shelves at a time, or one if it is slow, while it helps the others. The
 // flags scale it up, for the figures in journal/choosing-sources.md and journal/what-helpers-read.md.
 func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
-	shapes := []erasure.Code{{Kind: erasure.Regenerating, D: 15}, laneShapes[0]}
+	shapes := []erasure.Code{{Kind: erasure.Regenerating, D: 15}, {Kind: erasure.Lanes, K: *stormK, N: *stormN, D: *stormD}}
 	simulateUnder(t, shapes, slices.Repeat([]int{*stormSize * mib}, *stormFiles), func(t *testing.T, files *swarm) {
 		s := &storm{swarm: files, peers: map[identity.ID]*peer{}}
 		s.delay = 30 * time.Millisecond
@@ -133,7 +136,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 			s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
 		}
 
-		shelves := *stormHosts * *stormEach
+		shelves := *stormHosts * *stormEach * s.code.N / 24 // The same hosts hold more shelves of a wider code.
 		var taken, made atomic.Int64
 		var work sync.WaitGroup
 		var most time.Duration // until nine shelves in ten are made, while links can still be full
@@ -166,7 +169,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 			read += float64(h.shelf.read.Load())
 		}
 		floor := lost * s.floor() / links
-		t.Logf("%.3f bytes a byte, and %.2f read for each; nine in ten after %.2f times their floor, all after %.2f", sent/lost, read/sent, most.Seconds()/floor/0.9, took.Seconds()/floor)
+		t.Logf("%.3f bytes a byte, and %.2f read for each; nine in ten after %.2f times their floor, all after %.2f, which is %v", sent/lost, read/sent, most.Seconds()/floor/0.9, took.Seconds()/floor, took.Round(time.Second))
 		if sent/lost > 1.1*s.floor() {
 			t.Errorf("%.3f bytes a byte: more than a tenth was wasted", sent/lost)
 		}

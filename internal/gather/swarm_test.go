@@ -2,6 +2,7 @@ package gather
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -91,7 +92,7 @@ func simulateUnder(t *testing.T, shapes []erasure.Code, sizes []int, test func(*
 	for _, shape := range shapes {
 		t.Run(fmt.Sprint(shape.Kind, shape.D), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				code, err := erasure.Code{Kind: shape.Kind, K: 8, N: 24}.WithHelpers(shape.D)
+				code, err := erasure.Code{Kind: shape.Kind, K: cmp.Or(shape.K, 8), N: cmp.Or(shape.N, 24)}.WithHelpers(shape.D)
 				must(t, err)
 				s := newSwarm(t, code)
 				s.forget()
