@@ -61,5 +61,5 @@ A second reader went through these ways before they were built, and found no fix
 
 ## Known issue
 A hostile host can delete its slots, and answer each challenge by reading the file from the other hosts. `stat`, `status` and `verify` then count slots that
-are not there, and nothing rebuilds them. It costs that host far more in traffic than it saves in disk, and a file is lost only once such hosts and
+are not there, and nothing rebuilds them. It costs that host far more in traffic than it saves in disk (at full size, about 28 Mbit/s for ever to save 190 GB), and a file is lost only once such hosts and
 departed ones together are more than n−k of its n. A user cannot detect it, so read a proof as showing that a slot can be had, and not where it lies.

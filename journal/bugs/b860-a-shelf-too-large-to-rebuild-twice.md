@@ -1,6 +1,6 @@
 # B860: a lying rebuilder can make a shelf late that is too large to be rebuilt twice
 
-Status: partly fixed. Effect: repair.
+Status: limit.
 
 ## How it showed
 By reasoning, in the design of [checked progress](../checked-progress.md), and then in the planner's tests on fake time. It breaks P4 and P58.
@@ -21,9 +21,14 @@ A shelf that needs over a third of the deadline takes a step of its clock whenev
 | 14 minutes | 16 | 6h58m | 1h42m |
 | 40 minutes | 1 | 5h30m | 2h04m |
 
-## What is left
-Such a shelf is still late. Before checked progress, n−k+1 hosts were at work on it after nine minutes, which was in time for shelves of up to 16 minutes. That waste was [B814](b814-many-hosts-rebuilt-one-large-shelf.md).
-Until it stops, the liar does all that an honest host does, so a full fix needs smaller shelves, or a way for the next host to use the liar's checked work.
+Such a shelf is still late. But since files are stored in parts, no new one is that large. A group is full once its shelf would take a twentieth of the deadline,
+and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.6 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
+
+## Why it is a limit
+Until it stops, the liar does all that an honest host does, and afterwards it can refuse its work to the next host. So the keeper must treat the two alike. To be safe from n−k liars, it must have
+n−k+1 hosts at work one rebuild's time before the deadline. For a shelf that takes over half of the seat's time, that is before an honest first host has finished.
+So either every such shelf is begun by seventeen hosts, which was [B814](b814-many-hosts-rebuilt-one-large-shelf.md), or a liar can make one late. The first costs the swarm up to seventeen times the bytes
+of every honest repair of such a shelf, which in a storm makes other seats late. The second costs a liar all the work, and delays one slot of a file that stays readable. We chose the second.
 
 ## Cost
 An honest rebuild of such a shelf gets one rival if it takes twice as long as both its link and other rebuilds would need, and five if it takes four times as long. This was not measured on real processes.
@@ -32,5 +37,5 @@ An honest rebuild of such a shelf gets one rival if it takes twice as long as bo
 `planner/largeshelf_test.go` has the bound and the expected failure. `TestNMinusKLiarsThatDoTheWorkCannotMakeASeatLate` has the sizes that are safe.
 
 ## Known issue
-If one shelf takes over 12 minutes to rebuild, as a 4 GiB file does on links under 11 Mbit/s, a host that does nearly all of that work and then stops can make the repair miss its deadline.
-The repair then takes three times as long, or seven with n−k such hosts. The file stays readable. Use a longer deadline on such links, or store smaller files.
+If one shelf takes over 12 minutes to rebuild, a host that does nearly all of that work and then stops can make the repair take three times as long, or seven with n−k such hosts. The file stays readable.
+Only a large file that release 0f04413 stored whole makes such a shelf, as one of 4 GiB does on links under 11 Mbit/s, unless links are under 0.6 Mbit/s or `--shelf-size` is large. Use a longer deadline on such links.
