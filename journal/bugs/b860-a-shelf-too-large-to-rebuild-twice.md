@@ -22,7 +22,7 @@ A shelf that needs over a third of the deadline takes a step of its clock whenev
 | 40 minutes | 1 | 5h30m | 2h04m |
 
 Such a shelf is still late. But since files are stored in parts, no new one is that large. A group is full once its shelf would take a twentieth of the deadline,
-and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.6 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
+and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.7 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
 
 ## Why it is a limit
 Until it stops, the liar does all that an honest host does, and afterwards it can refuse its work to the next host. So the keeper must treat the two alike. To be safe from n−k liars, it must have
@@ -38,4 +38,4 @@ An honest rebuild of such a shelf gets one rival if it takes twice as long as bo
 
 ## Known issue
 If one shelf takes over 12 minutes to rebuild, a host that does nearly all of that work and then stops can make the repair take three times as long, or seven with n−k such hosts. The file stays readable.
-Only a large file that release 0f04413 stored whole makes such a shelf, as one of 4 GiB does on links under 11 Mbit/s, unless links are under 0.6 Mbit/s or `--shelf-size` is large. Use a longer deadline on such links.
+Only a large file that release 0f04413 stored whole makes such a shelf, as one of 4 GiB does on links under 11 Mbit/s, unless links are under 0.7 Mbit/s or `--shelf-size` is large. Use a longer deadline on such links.
