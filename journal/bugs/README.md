@@ -358,4 +358,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B947](b947-ls-hid-why-the-highest-version-failed.md) | with no keeper, `ls` did not name a highest version that it had found but could not list | fixed |
 | [B948](b948-a-file-that-changed-between-its-parts.md) | a file that changed between two of its parts was acknowledged as a mix of both states | fixed |
 | [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changes during `put`, but keeps its size and time, is stored as it was read | **limit** |
+| [B970](b970-one-lucky-read-ended-a-complaint.md) | a host that seldom served could outlast the deadline by one lucky read | fixed |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |

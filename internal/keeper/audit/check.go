@@ -146,6 +146,8 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	if outcome == judge.Stalled {
 		if held, _, _ = s.latest(held); s.awaitAdmission(ctx, host, c.Group) {
 			outcome = judge.Admitted
+		} else if open.Unserved >= s.Deadline.ReplaceAfter() {
+			held, _, _ = s.latest(held) // Dropping a stray shelf changes the seat too, and must not void so many failed reads.
 		}
 	}
 	// A shelf with a hole that cannot be filled is repaired in place more often than a check can
@@ -275,7 +277,9 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
 	began := time.Now()
 	result, away := s.readWhileUp(ctx, host.Num, req)
-	began = began.Add(away)
+	if began = began.Add(away); away > 0 {
+		found.unserved = time.Millisecond // The host chose when this read was made, so the complaint stays open for one at a random time.
+	}
 	for asked := began; ; result = probe.Read.Run(ctx, s.Node, req) {
 		switch found.served = result == api.Served || result == api.SharesLate; result {
 		case api.Served:
