@@ -45,10 +45,10 @@ func dataLanes(c erasure.Code) query {
 
 // raceUnproved is [run.race] for a fetch's first try at a batch.
 func (f *fetch) raceUnproved(ctx context.Context, batch []stripe) []*row {
-	q := dataLanes(f.code)
-	if f.code.MaxTrim() == 0 || f.inflow.rate() < fastRate || f.dataFailed.Load() || !f.allPromising(q) {
+	if f.code.MaxTrim() == 0 || f.inflow.rate() < fastRate || f.dataFailed.Load() || !f.dataHostsWillDo() {
 		return f.race(ctx, blocks(f.code), batch)
 	}
+	q := dataLanes(f.code)
 	rows := f.race(ctx, q, batch)
 	if short := slices.IndexFunc(rows, func(w *row) bool { return !q.satisfies(w) }); short >= 0 {
 		f.dataFailed.Store(true)
@@ -57,19 +57,24 @@ func (f *fetch) raceUnproved(ctx context.Context, batch []stripe) []*row {
 	return rows
 }
 
-// allPromising reports whether every index that q needs has a source that a race would not pass over for parity.
-func (f *fetch) allPromising(q query) bool {
-	var found indexes
-	sources, most := f.usable(q), float64(costParity)
-	if f.fastFetch.Load() == f {
-		most *= 2 // Its own batches are a queue that costs about as much.
+// dataHostsWillDo reports whether each of the first k indexes has a source that a race would not pass over for a typical other one.
+func (f *fetch) dataHostsWillDo() bool {
+	sources := f.usable(blocks(f.code))
+	costs := f.scores.costs(sources, time.Now())
+	if len(costs) == 0 {
+		return false
 	}
-	for i, cost := range f.scores.costs(sources, time.Now()) {
-		if s := sources[i]; cost < most && !s.Silent && !s.Doubtful && !f.scores.misbehaved(s.Peer.ID) {
+	most := slices.Sorted(slices.Values(costs))[len(costs)/2] + costParity
+	if f.fastFetch.Load() == f {
+		most += costParity // Its own batches are a queue that costs about as much.
+	}
+	var found indexes
+	for i, s := range sources {
+		if s.Index < f.code.K && costs[i] < most && !s.Silent && !s.Doubtful && !f.scores.misbehaved(s.Peer.ID) {
 			found.add(s.Index)
 		}
 	}
-	return q.enough(&found)
+	return found.count() == f.code.K
 }
 
 // trimmed returns a block without some symbols' worth, in buf if that has the capacity.
