@@ -42,6 +42,12 @@
 //   - flood: hosts have a 25th of --link, and other operators offer five times what those links can take. Their
 //     stores may be refused as busy.
 //
+// # The crowd
+//
+// One file in parts is stored, and the swarm starts again on capped links. Readers, each a process with an address
+// and a faster link of its own, then fetch it at the same moment. The figures are shares of what all hosts could have
+// sent until the last reader was done, including hosts that have none of the file. Status is asked every two seconds.
+//
 // # The storm
 //
 // The swarm is first filled, until each host holds what its link would carry in --weight deadlines. It then
