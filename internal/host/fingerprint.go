@@ -8,8 +8,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
-// fingerprintsAtOnce may read and sum a run of blocks together. Each holds 0.5 MB meanwhile under the
-// default code, and 36 KiB while it waits. A turn is one run, so a small store never waits for all of a large one.
+// fingerprintsAtOnce may read and sum a run of blocks together. Each holds 1.4 MB meanwhile under the
+// default code, and 9 KiB while it waits. A turn is one run, so a small store never waits for all of a large one.
 const fingerprintsAtOnce = 4
 
 // fingerprint sums all the slots of a challenge, or returns nil if one is lost. Those on an open shelf were checked against their

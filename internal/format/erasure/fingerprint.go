@@ -12,35 +12,40 @@ import (
 // all n blocks add up the bytes of each symbol with the same factors, over any number of stripes,
 // their sums are again the n blocks of a very short stripe. Those sums are the fingerprints.
 //
-// A byte's factor is the product of four random ones: for its stripe, for its chunk of the symbol, for its
-// vector in the chunk, and for its place in the vector. An error in the encoding is thus a non-zero polynomial
-// of degree four in the factors, which vanishes for at most 4 in 256 of their choices (Schwartz and Zippel).
+// A byte's factor is the product of three random ones: for its stripe, for its chunk of the symbol, and for its
+// place in the chunk. An error in the encoding is thus a non-zero polynomial
+// of degree three in the factors, which vanishes for at most 3 in 256 of their choices (Schwartz and Zippel).
 // The blocks must be fixed before the factors are known.
 
 const (
 	// fingerprintRounds have independent factors, so a wrong encoding passes with odds of at most
-	// (4/256)^8, which is 2^-48.
+	// (3/256)^8, which is under 2^-51.
 	fingerprintRounds = 8
-	// FingerprintRun is the most blocks that are added at a time. One call of the kernel takes them all.
-	FingerprintRun = 8
-	// fingerprintChunk is the bytes that share a factor within a symbol. Shorter chunks spend their time on calls.
-	fingerprintChunk = 512
+	// FingerprintRun is the most blocks that are added at a time.
+	FingerprintRun = 16
+	// fingerprintRow is about the bytes in one chunk of every symbol, which are multiplied together. Shorter rows
+	// spend their time on calls, and longer ones on the last step, which goes a byte at a time.
+	fingerprintRow = 1 << 10
 )
 
 // FingerprintSize returns the length of a fingerprint.
 func (c Code) FingerprintSize() int { return c.Symbols() * fingerprintRounds }
 
 // Fingerprinter makes the fingerprint of the blocks that have one index. Between calls it holds
-// at most 4 KiB for each symbol of a block.
+// a row for each round.
 type Fingerprinter struct {
 	code    Code
 	factors *rand.ChaCha8
-	sums    matrix // for each byte of the fingerprint, a chunk as long as the longest so far
+	chunk   int    // bytes
+	sums    matrix // a row for each round
+	row     []byte // the one that is being added
 }
 
 // NewFingerprinter returns a fingerprinter whose factors follow from seed.
 func (c Code) NewFingerprinter(seed [32]byte) *Fingerprinter {
-	return &Fingerprinter{c, rand.NewChaCha8(seed), newMatrix(c.FingerprintSize(), symbolAlign)}
+	chunk := max(fingerprintRow/symbolAlign/c.Symbols(), 1) * symbolAlign
+	row := c.Symbols() * chunk
+	return &Fingerprinter{c, rand.NewChaCha8(seed), chunk, newMatrix(fingerprintRounds, row), make([]byte, row)}
 }
 
 // Add takes the blocks of the next few stripes, which have one length. Fingerprints can be
@@ -50,54 +55,64 @@ func (f *Fingerprinter) Add(run [][]byte) error {
 	if len(run) == 0 || len(run[0])%(symbols*symbolAlign) != 0 || slices.ContainsFunc(run, func(b []byte) bool { return len(b) != len(run[0]) }) {
 		return fmt.Errorf("code %v has no such run of blocks", f.code)
 	}
+	if len(run) == 1 { // A lone block needs no factor: those of its chunks are new too.
+		f.addChunks(run[0], f.sums, f.draw(f.chunks(run[0])))
+		return nil
+	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	products := slices.Repeat(run[:1], fingerprintRounds) // A lone block needs no factor: those of its chunks are new too.
-	if len(run) > 1 {
-		products = w.blocks(fingerprintRounds, len(run[0]))
-		if err := newKernel(f.draw(len(run))).apply(products, run, false); err != nil {
-			return err
-		}
+	products := w.blocks(fingerprintRounds, len(run[0]))
+	if err := newKernel(f.draw(len(run))).apply(products, run, false); err != nil {
+		return err
 	}
-	size := len(run[0]) / symbols
-	f.widen(min(size, fingerprintChunk))
-	for round, factors := range f.draw((size + fingerprintChunk - 1) / fingerprintChunk) {
-		for symbol := range symbols {
-			addParts(f.sums[symbol*fingerprintRounds+round], products[round][symbol*size:][:size], fingerprintChunk, factors)
-		}
+	factors := f.draw(f.chunks(run[0]))
+	for round, product := range products {
+		f.addChunks(product, f.sums[round:round+1], factors[round:round+1])
 	}
 	return nil
 }
 
-// widen makes the sums at least so long.
-func (f *Fingerprinter) widen(length int) {
-	if len(f.sums[0]) < length {
-		wider := newMatrix(len(f.sums), length)
-		for i, sum := range f.sums {
-			copy(wider[i], sum)
+// chunks returns how many each symbol of a block has. The last may be short.
+func (f *Fingerprinter) chunks(block []byte) int {
+	return (len(block)/f.code.Symbols() + f.chunk - 1) / f.chunk
+}
+
+// addChunks adds a block's chunks to the sums of some rounds, times those rounds' factors.
+func (f *Fingerprinter) addChunks(block []byte, sums, factors matrix) {
+	var lib reedsolomon.LowLevel
+	size := len(block) / f.code.Symbols()
+	for at := 0; at < size; at += f.chunk {
+		length := min(f.chunk, size-at)
+		if length < f.chunk {
+			clear(f.row)
 		}
-		f.sums = wider
+		for offset := 0; offset < length; offset += symbolAlign {
+			gather(f.row[offset:], f.chunk, block[at+offset:], size)
+		}
+		for round, sum := range sums {
+			lib.GalMulSliceXor(factors[round][at/f.chunk], f.row, sum)
+		}
 	}
 }
 
-// addParts cuts b into parts of some length, and adds each to sum times its factor.
-func addParts(sum, b []byte, length int, factors []byte) {
-	var lib reedsolomon.LowLevel
-	for i, factor := range factors {
-		part := b[i*length : min((i+1)*length, len(b))]
-		lib.GalMulSliceXor(factor, part, sum[:len(part)])
+// gather copies the vectors that begin every so many bytes of src. A call of copy for each would take twice as long.
+func gather(dst []byte, dstStep int, src []byte, srcStep int) {
+	for to, from := 0, 0; from < len(src); to, from = to+dstStep, from+srcStep {
+		vector := [symbolAlign]byte(src[from:])
+		*(*[symbolAlign]byte)(dst[to:]) = vector
 	}
 }
 
 // Sum returns the fingerprint. Call it once, after the last Add.
 func (f *Fingerprinter) Sum() []byte {
-	fingerprint, vector := make([]byte, len(f.sums)), make([]byte, symbolAlign)
-	ofVectors, ofBytes := f.draw(len(f.sums[0])/symbolAlign), f.draw(symbolAlign)
-	for i, chunk := range f.sums {
-		clear(vector)
-		addParts(vector, chunk, symbolAlign, ofVectors[i%fingerprintRounds])
-		for at, factor := range ofBytes[i%fingerprintRounds] {
-			fingerprint[i] ^= mul(factor, vector[at])
+	fingerprint := make([]byte, f.code.FingerprintSize())
+	for round, factors := range f.draw(f.chunk) {
+		for symbol := range f.code.Symbols() {
+			var total byte
+			for at, b := range f.sums[round][symbol*f.chunk:][:f.chunk] {
+				total ^= mul(factors[at], b)
+			}
+			fingerprint[symbol*fingerprintRounds+round] = total
 		}
 	}
 	return fingerprint

@@ -113,7 +113,7 @@ func TestACheckedFingerprintFindsRot(t *testing.T) {
 // BenchmarkFingerprint counts bytes of one slot.
 func BenchmarkFingerprint(b *testing.B) {
 	for _, size := range []int{1 << 10, 64 << 10, erasure.StripeSize, 32 << 20} {
-		f := encode(msr(8, 24, 16), randomBytes(size))
+		f := encode(must(erasure.NewCode(erasure.Lanes, 8, 24)), randomBytes(size))
 		stored := must(Open(f.shelve(b, 9), shelfStart))
 		b.Run(fmt.Sprint(size>>10, "KiB"), func(b *testing.B) {
 			b.SetBytes(f.Layout().Body())
