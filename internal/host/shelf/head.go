@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -91,6 +92,28 @@ func decodeHead(p []byte) (h Head, ok bool) {
 	return h, err == nil && (r.List == 0 || r.List == 1) && h.Label.Layout == group.SlotsInOrder && h.Seal.Contents.Fits()
 }
 
+// knownHeads are some pages that have lately been decoded, by a byte of their digests. Every call on a shelf reads its
+// head, and to hash and decode it again was a twentieth of a host's work for a small file.
+var knownHeads [16]atomic.Pointer[knownHead]
+
+type knownHead struct {
+	page [page]byte
+	head Head
+}
+
+// decodeKnownHead is [decodeHead]. It compares the whole page, so it finds rot just as well.
+func decodeKnownHead(p *[page]byte) (Head, bool) {
+	place := &knownHeads[int(p[digestAt])%len(knownHeads)]
+	if known := place.Load(); known != nil && known.page == *p {
+		return known.head, true
+	}
+	h, ok := decodeHead(p[:])
+	if ok {
+		place.Store(&knownHead{*p, h})
+	}
+	return h, ok
+}
+
 // ofLaterVersion reports whether a copy of a head that does not decode was written
 // by another program. If its hash is wrong it has rotted, and its version means nothing.
 func ofLaterVersion(p []byte) bool { return bytes.HasPrefix(p, []byte(magicStem)) && hasDigest(p) }
@@ -111,7 +134,7 @@ func readHead(r io.ReaderAt, id group.ShelfID) (Head, error) {
 		}
 		if found && pages[i] == pages[best.copy] {
 			best.copiesMatch = true
-		} else if h, ok := decodeHead(pages[i][:]); !ok {
+		} else if h, ok := decodeKnownHead(&pages[i]); !ok {
 			undecoded = append(undecoded, pages[i][:])
 		} else if h.Label.Shelf == id && (!found || h.serial > best.serial) {
 			best, best.copy, found = h, i, true
