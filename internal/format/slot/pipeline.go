@@ -15,7 +15,7 @@ import (
 type pipeline struct {
 	entry Entry
 	each  func(*encodedStripe) error       // is called on the goroutine that encoded the stripe
-	use   func(run []*encodedStripe) error // is then given the stripes in order, a few at a time
+	use   func(run []*encodedStripe) error // is then given the stripes in order, one or more at a time
 }
 
 // runsAtOnce share a pipeline's width: one is being used, while the next are read and encoded.
@@ -58,7 +58,9 @@ func (p pipeline) run(r io.Reader, width int) error {
 					run.encoding.Go(func() error { return p.encode(s) })
 				}
 			}
-			runs <- run
+			if len(run.stripes) > 0 {
+				runs <- run
+			}
 		}
 	}()
 	for run := range runs {

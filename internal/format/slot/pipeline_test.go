@@ -56,6 +56,18 @@ func TestAWideReplayEmitsNothingFromAFaultOn(t *testing.T) {
 	}
 }
 
+func TestAWideEncodingEndsWhereverItsFileDoes(t *testing.T) {
+	data := randomBytes(5 * erasure.StripeSize)
+	for _, width := range widths {
+		for size := 0; size < len(data); size += erasure.StripeSize {
+			_, err := EncodeWide(Entry{Size: int64(len(data)), Code: rs(4, 6)}, bytes.NewReader(data[:size]), width, inOrder(nil))
+			if !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("width %d, %d bytes: %v", width, size, err)
+			}
+		}
+	}
+}
+
 // startingDisk notes what it held whenever it was told to start a sync.
 type startingDisk struct {
 	disk
