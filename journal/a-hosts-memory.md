@@ -59,7 +59,20 @@ With the three changes together, the repair of 100,000 files took the largest ho
 | an HTTP head of a thousand fields | 199 |
 | a message of 64 KiB | 203 |
 
+## Under the lane code
+A block of a tile lies in 16 places, so a host reads eight stripes at a time, and an upload fills 16 pieces side by side. By arithmetic that added 140 MiB to the 250 of all the limits together.
+
+| change | saves, of the limits |
+|---|---|
+| A long read copies its blocks out of their leaves before it waits for its caller | 0.3 MB a read; 28 MiB. A batch also takes 265 µs, not 331 |
+| A large upload takes three turns | two thirds of the uploads; 70 MiB, now that each holds 1.1 MiB |
+| Excerpts have a pool for each size, so a short read gets no long read's buffer | not measured |
+
+With 150 restores of large files from 26 hosts at 20 Mbit/s, on three cores, the largest host then had 164 MiB after 35 s. Under `msr` it had 116.
+Narrower windows in a crowd were not built: a window of two stripes hashes four times what it sends, just when the host is busiest.
+
 ## What is left
+- Under the lane code the limits add up to 315 MiB (`host/limits.go`).
 - The limits were not all reached at once in any run. Such a flood, with every turn and upload stalled on the heads of 4 GiB files, would pass 256 MiB by arithmetic. So would a code with k = 1, whose blocks are eight times as long. The total is still bounded.
 - A stranger with 96 addresses can stall every long turn, and make others wait two minutes for each 96 that it has. Readers then use the file's other hosts.
 - A host can claim a crowd that it does not have. A reader asks other hosts meanwhile, but waits up to 30 minutes for a host that it cannot do without.

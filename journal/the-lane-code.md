@@ -5,7 +5,7 @@ In a storm the hosts' uploads are over 90% busy, so only fewer bytes can shorten
 target `holdfast plan` admits 1.5 PB of the 2 PB that are wanted.
 
 ## The design
-The lane code (`--code lanes`) is a minimum-bandwidth regenerating code. `erasure/lanes.go` defines it. At 8 of 24 with 16 helpers a stripe has 100 symbols, each slot keeps 16, and each
+The lane code, now [the default](the-default-code.md), is a minimum-bandwidth regenerating code. `erasure/lanes.go` defines it. At 8 of 24 with 16 helpers a stripe has 100 symbols, each slot keeps 16, and each
 stored symbol lies in two slots. So a rebuild copies one *lane* from each of 16 slots. It takes 3.84 bytes of disk for a byte of file, where the other codes take 3.
 
 - **Tiles.** A body holds 128 stripes at a time lane by lane (`slot/tiles.go`), and the slot's root is the hash of the body in that order. So a helper reads one run, and checks it alone.
@@ -15,7 +15,7 @@ stored symbol lies in two slots. So a rebuild copies one *lane* from each of 16 
 - **A wrong share names its sender.** For files from about 3 MiB, a reply ends with a proof of each run against the helper's own root, of about 1.5 KiB. If that fails the reply is thrown away and one
   more helper is asked: the rebuild moves 1.08 bytes a byte, and reads no block. Smaller files, stand-ins and patch shares are judged by the finished slot, as under the other codes.
   All shares are still signed for, so the complaint carries evidence.
-- **Stand-ins.** The seven other slots of the lost one's class can work out a share, but must read all their lanes for it. They are asked when a helper is gone, or seems three or four times as slow.
+- **Stand-ins.** The seven other slots of the lost one's class can work out a share, but must read all their lanes for it. They are asked when a helper is gone, or [seems three times as slow as the median one](what-helpers-read.md).
 - **The patch.** With fewer than 16 helpers, each missing share takes one more symbol from each of any 8: a top coefficient of its row. That depends neither on the target nor on who else helps, so any helper
   can replace a late one. One missing helper costs 1.44 bytes a byte, and eight cost 4.5, where whole blocks cost 8.
 - **Readers take trimmed blocks.** Eight whole blocks are 28% longer than their stripe. So the first eight hosts are asked for the highest 16, 15, … 9 coefficients of their rows, which is just the stripe's length,
@@ -62,4 +62,4 @@ The arithmetic, in MB/s of file on one core of a busy machine (`go test ./intern
 ## What it costs
 - A read of eight stripes is 16 reads of a host's disk, and 1.8 times its bytes. A read of one stripe of a large file is seven times its bytes. No hard disk was measured.
 - One bad leaf costs a slot up to eight stripes, where it cost one or two.
-- A long read holds 0.6 MB more of a host's memory, and an upload 0.4 MB more.
+- Long reads and uploads hold [more of a host's memory](a-hosts-memory.md#under-the-lane-code).

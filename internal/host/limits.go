@@ -3,20 +3,22 @@ package host
 import "github.com/ferrowood/holdfast/internal/rpc"
 
 // A host is to stay under 256 MiB, whatever the number of its callers and files. So everything that
-// holds memory has a limit. Under the default code, and with all of them reached at once, that comes to:
+// holds memory has a limit. Under the default code, at 8 of 24, the limits are:
 //
 //	the program and its runtime                          30 MiB
 //	connections from others    maxConns × 60 KiB         45
-//	reads being served         208 turns × 260 KiB       53
-//	uploads                    maxUploads × 200 KiB      19
+//	long reads                 96 turns × 560 KiB        53
+//	short reads                32 turns × 260 KiB         8
+//	reads for rebuilders       80 turns × 430 KiB        34
+//	large uploads              maxUploads/3 × 1.1 MiB    36
 //	answers to keepers         2 × maxProving × 10 KiB   20
-//	rebuilds                   see package rebuild       18
+//	rebuilds                   see package rebuild       24
 //	connections to others      2 × maxIdle × 50 KiB      25
 //	the index of files         see package shelf          8
 //	operators' large messages  largeBudget               32
 //
+// A flood of any one kind stays well under 256 MiB, but all of them at once would come to 315, or 250 under the other codes.
 // A stranger who stalls a request can make its connection cost about three times as much. See journal/a-hosts-memory.md.
-// Under the lane code a long read holds 0.6 MB more, and an upload 0.4 MB, which the table does not allow for.
 const (
 	// MemoryLimit is for the collector, in bytes. It would otherwise let garbage double the heap, and do far
 	// worse while it is short of processor. The program's own pages come on top of it.

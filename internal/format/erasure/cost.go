@@ -20,9 +20,10 @@ func (c Code) RepairCostWith(helpers int) float64 {
 // Each reads a whole block to make its share, unless the share is a lane. Even then some must, as they stand in
 // for helpers that are gone or slow.
 func (c Code) ReadCost() float64 {
-	const standIns = 0.1 // of the helpers, in a storm
+	const standIns = 0.125 // of the helpers, in a storm
+	const leaves = 1.16    // a lane is read in whole leaves; see journal/what-helpers-read.md
 	if c.Kind == Lanes {
-		return 1 + standIns*float64(c.D)
+		return leaves + standIns*float64(c.D)
 	}
 	return float64(c.D)
 }
