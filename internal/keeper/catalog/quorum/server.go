@@ -96,7 +96,7 @@ func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_
 		cfg:  cfg,
 		etcd: etcd,
 		peers: &http.Server{
-			Handler:           etcdhttp.NewPeerHandler(etcd.Logger(), etcd),
+			Handler:           etcdhttp.NewPeerHandler(etcd.Logger(), promptRenewals{etcd}),
 			ReadHeaderTimeout: handshakeTimeout,
 			ErrorLog:          slog.NewLogLogger(cfg.logger().Handler(), slog.LevelDebug),
 		},
