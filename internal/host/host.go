@@ -119,6 +119,7 @@ type Host struct {
 	trashNeeds trashNeeds
 	trashDue   chan struct{}
 	scrubDue   chan struct{}
+	joined     chan struct{}
 	pinged     chan struct{}
 	marksRead  chan struct{} // closed once state has taken in the marks on the shelves
 
@@ -154,6 +155,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		suspects:  make(chan slotAt, maxSuspects),
 		trashDue:  make(chan struct{}, 1),
 		scrubDue:  make(chan struct{}, 1),
+		joined:    make(chan struct{}, 1),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
@@ -272,11 +274,16 @@ func (h *Host) save() {
 }
 
 // findLimits finds the link's capacity from the delay to a keeper. A keeper's link carries no files, so any
-// queue on the way is the host's own.
+// queue on the way is the host's own. It lets the join go first, since keepers may have thousands of those to answer.
 func (h *Host) findLimits(ctx context.Context) {
-	id := h.cfg.Self.ID()
+	select {
+	case <-h.joined:
+	case <-time.After(h.deadline().Grace() / 4): // Reads go on without a quorum, and joins do not.
+	case <-ctx.Done():
+		return
+	}
 	meter := link.NewDelayMeter(h.client, h.cfg.Source, h.cfg.Dial, func() (rpc.Peer, bool) {
-		if keepers := h.keepers.Ranked(id[:]); len(keepers) > 0 {
+		if keepers := h.keepers.Ranked(h.ownKeeperFirst()); len(keepers) > 0 {
 			return keepers[0], true
 		}
 		return rpc.Peer{}, false
@@ -287,6 +294,10 @@ func (h *Host) findLimits(ctx context.Context) {
 // deadline returns the network's deadline, from which most timers follow. It is the
 // signed set's, so that no keeper can shorten the life of the trash.
 func (h *Host) deadline() settings.Deadline { return h.cfg.Self.Trust().Set().Deadline }
+
+// firstRound returns the first wait of a task that runs once in a grace. It is random, or hosts that start
+// together would for ever call the keepers together, and read a disk that they share together.
+func (h *Host) firstRound() time.Duration { return h.deadline().Grace() - rand.N(h.deadline().Grace()) }
 
 // signal sends on a channel of capacity one, without waiting.
 func signal(c chan struct{}) {

@@ -23,6 +23,8 @@ const (
 	// firstRetry to two beats, or to lastRetry until a keeper has first answered.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 2 * time.Second
+	// busyTries is how often a host goes back to a keeper that has said that it is busy.
+	busyTries = 2
 	// minJoinTimeout is [Host.joinTimeout] where the deadline is short.
 	minJoinTimeout = 10 * time.Second
 )
@@ -51,7 +53,10 @@ type problem struct {
 // stayJoined joins at the start, and again whenever the pings stop: the keepers
 // may have forgotten the host, or its address may have changed. It also joins when they lack its voucher.
 func (h *Host) stayJoined(ctx context.Context) {
-	for unpinged := 0; h.join(ctx); {
+	// The first try goes to the keeper that will ping the host. Its call back leaves it a connection for that, and
+	// the host one for measuring its link, so a join costs two handshakes and not four.
+	for unpinged, rankKey := 0, h.ownKeeperFirst(); h.join(ctx, rankKey); rankKey = anyKeeperFirst() {
+		signal(h.joined)
 		// A keeper with many new hosts is late with their first pings, and more joins would make it later.
 		joined, silence := time.Now(), h.backOff(rejoinAfter*h.deadline().Beat(), unpinged)
 		// A keeper does not call back an address that it already has.
@@ -107,10 +112,10 @@ func (h *Host) keeperToAsk() (rpc.Peer, bool) {
 
 // join tries until it succeeds. It returns false if ctx ends first. It waits longer after a try
 // that was slow or was refused as busy, since the keepers may be overloaded by other hosts' joins.
-func (h *Host) join(ctx context.Context) bool {
+func (h *Host) join(ctx context.Context, rankKey []byte) bool {
 	for wait, overloads := firstRetry, 0; ; {
 		began := time.Now()
-		address, err := h.joinOnce(ctx)
+		address, err := h.joinOnce(ctx, rankKey)
 		if err == nil {
 			h.log.Info("joined the swarm", "addr", address.Addr)
 			return true
@@ -119,6 +124,10 @@ func (h *Host) join(ctx context.Context) bool {
 		}
 		if time.Since(began) > h.deadline().Beat() || rpc.CodeOf(err) == rpc.Busy {
 			wait, overloads = max(wait, h.backOff(h.deadline().Prompt(), overloads)), overloads+1
+		}
+		// A busy keeper may be recording the host, and has a connection to it. Otherwise a new order gets past silent keepers.
+		if rpc.CodeOf(err) != rpc.Busy || overloads > busyTries {
+			rankKey = anyKeeperFirst()
 		}
 		if !pause.For(ctx, wait/2+rand.N(wait)) {
 			return false
@@ -131,9 +140,16 @@ func (h *Host) join(ctx context.Context) bool {
 	}
 }
 
-func (h *Host) joinOnce(ctx context.Context) (nat.Address, error) {
-	// One order of keepers for the whole try lets its calls share a connection. A new one for each gets past silent keepers.
-	rankKey := binary.BigEndian.AppendUint64(nil, rand.Uint64())
+// ownKeeperFirst returns the key by which the keepers, too, choose the one that looks after this host.
+func (h *Host) ownKeeperFirst() (rankKey []byte) {
+	id := h.cfg.Self.ID()
+	return id[:]
+}
+
+func anyKeeperFirst() (rankKey []byte) { return binary.BigEndian.AppendUint64(nil, rand.Uint64()) }
+
+// joinOnce asks the keepers in one order throughout, so that its calls share a connection.
+func (h *Host) joinOnce(ctx context.Context, rankKey []byte) (nat.Address, error) {
 	address, family, err := h.locate(ctx, rankKey)
 	if err != nil {
 		return address, err
@@ -192,7 +208,7 @@ func (h *Host) awaitSilence(ctx context.Context, silence time.Duration) bool {
 			return false
 		case <-h.pinged:
 		case <-check:
-			if _, err := h.joinOnce(ctx); err != nil { // The record stands, and pings show whether it is good.
+			if _, err := h.joinOnce(ctx, anyKeeperFirst()); err != nil { // The record stands, and pings show whether it is good.
 				h.log.Debug("cannot confirm this host's addresses", "error", err)
 			}
 			check = h.nextAddressCheck()

@@ -113,7 +113,7 @@ func (h *Host) locateFiles(ctx context.Context, from rpc.Caller, req api.LocateR
 // indexShelves reads the shelves that have changed into the index, once in a grace. The first question would
 // otherwise have to wait for that: over a minute, for 600 shelves on a hard disk.
 func (h *Host) indexShelves(ctx context.Context) {
-	for pause.For(ctx, h.deadline().Grace()) {
+	for wait := h.firstRound(); pause.For(ctx, wait); wait = h.deadline().Grace() {
 		for _, id := range h.store.Unindexed() {
 			if h.locates.step(ctx, func() { h.store.Places(id) }) != nil {
 				return

@@ -70,8 +70,9 @@ func (h *Host) scrub(ctx context.Context) {
 	h.damageLoaded.Store(ctx.Err() == nil)
 
 	// Each round reads its share before it pauses, or a host that never runs for a grace would scrub nothing.
-	owed, grace := 1.0, h.deadline().Grace
-	for last := time.Now().Add(-grace()); ctx.Err() == nil; pause.For(ctx, grace()) {
+	owed, grace, wait := 1.0, h.deadline().Grace, h.firstRound()
+	rest := func() { pause.For(ctx, wait); wait = grace() }
+	for last := time.Now().Add(-grace()); ctx.Err() == nil; rest() {
 		ids, err := h.store.Shelves()
 		if err != nil {
 			h.log.Warn("cannot list the shelves to check them", "error", err)

@@ -59,12 +59,12 @@ func (n *trashNeeds) useful(id group.ShelfID) bool { return n.of(id) == api.Usef
 
 // tendTrash empties the trash once in a grace, and whenever a drop may have put it over a lowered limit.
 func (h *Host) tendTrash(ctx context.Context) {
-	for {
+	for wait := h.firstRound(); ; wait = h.deadline().Grace() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.trashDue:
-		case <-time.After(h.deadline().Grace()):
+		case <-time.After(wait):
 		}
 		h.emptyTrash(ctx)
 	}

@@ -7,10 +7,11 @@ import (
 
 const (
 	// sampleEvery is how often the delay of a busy link is sampled. An idle link is sampled every
-	// sampleIdleEvery, to learn its delay with no queue.
+	// sampleIdleEvery, to learn its delay with no queue. That is before its connection would be closed as idle.
 	sampleEvery     = 500 * time.Millisecond
-	sampleIdleEvery = time.Minute
-	// sampleRetry is the wait after a sample that failed on an idle link.
+	sampleIdleEvery = 50 * time.Second
+	// sampleRetry is the wait after a sample that failed on an idle link. It doubles with each failure in a row,
+	// since the next needs a handshake, and the peer may be too busy with those of other hosts.
 	sampleRetry = 2 * time.Second
 )
 
@@ -31,16 +32,16 @@ func (l *Link) FindLimits(ctx context.Context, g Gauges) {
 	up.ceiling.given, down.ceiling.given = float64(l.up.given), float64(l.down.given)
 	tuned := l.window(dialWindow)
 	var due time.Time
-	for {
+	for retry := sampleRetry; ; {
 		now, next := time.Now(), time.After(sampleEvery)
 		up.readPacer(now)
 		down.readPacer(now)
 		mayWait := up.ceiling.trusted() && down.ceiling.trusted() && now.Sub(up.sampledAt) < trustedEvery
 		if max(up.rate, down.rate) >= leastLimit && !mayWait || now.After(due) {
-			due = now.Add(sampleRetry)
+			due, retry = now.Add(retry), min(2*retry, sampleIdleEvery)
 			sent, received := g.Totals()
 			if upQueue, downQueue, err := g.Queues(ctx); err == nil {
-				due = now.Add(sampleIdleEvery)
+				due, retry = now.Add(sampleIdleEvery), sampleRetry
 				up.noteSample(sent, upQueue)
 				down.noteSample(received, downQueue)
 			}
