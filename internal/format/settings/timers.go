@@ -58,6 +58,9 @@ func (d Deadline) LateTick() time.Duration { return 3 * d.Beat() }
 // Startup is how long a keeper that has just started takes to learn who is in the swarm.
 func (d Deadline) Startup() time.Duration { return 2 * d.Beat() }
 
+// JoinWait is how long a host's join waits for the catalog. The host gives each keeper a beat.
+func (d Deadline) JoinWait() time.Duration { return max(d.Beat()/2, 2*time.Second) }
+
 // Heartbeats.
 
 // Prompt is how soon a host that is well answers. One that takes longer is slow, or silent.

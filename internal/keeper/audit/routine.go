@@ -56,6 +56,9 @@ func (s *Service) ProbeSoon(w *members.Monitor) {
 // by files. Most files are small and most bytes are in large ones, so either draw alone would let a
 // host withhold the other kind. A bad report is treated as a complaint, which the keeper checks for itself.
 func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
+	if s.Catalog.ShelfCount(host.Num) == 0 {
+		return // To draw a reader takes a walk through the swarm, which a rush of joins would make for every host.
+	}
 	readers := probe.Hosts(s.View(), 1, host.Num)
 	if len(readers) == 0 {
 		return

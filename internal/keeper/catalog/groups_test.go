@@ -336,6 +336,30 @@ func TestEachHostGetsOneNumber(t *testing.T) {
 	}
 }
 
+func TestThousandsOfHostsAreEnrolledInAFewWrites(t *testing.T) {
+	a, b := twoKeepers(t)
+	const n = 3000
+	var wg sync.WaitGroup
+	for i := range n {
+		wg.Go(func() {
+			id := identity.ID{1, byte(i >> 8), byte(i)}
+			if h, err := []*keeper{a, b}[i%2].AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: id}}); err != nil || h.Peer.ID != id {
+				t.Errorf("added as %+v, %v", h, err)
+			}
+		})
+	}
+	wg.Wait()
+	a.sync()
+	hosts, byWrite, largest := a.Hosts(), map[int64]int{}, 0
+	for _, h := range hosts {
+		byWrite[h.Revision]++
+		largest = max(largest, byWrite[h.Revision])
+	}
+	if len(hosts) != n || hosts[n-1].Num != n || largest <= 128 {
+		t.Errorf("%d hosts have numbers, and the largest of %d writes had %d", len(hosts), len(byWrite), largest)
+	}
+}
+
 func TestOnlyAHostLongGoneAndEmptyGivesUpItsNumber(t *testing.T) {
 	a, b := twoKeepers(t)
 	add := func(k *keeper, id byte, standing api.Standing, sinceMS int64) group.HostNum {

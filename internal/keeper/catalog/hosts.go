@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // Host is the catalog's account of a host.
@@ -97,9 +101,21 @@ func (c *Catalog) Host(num group.HostNum) (Host, bool) {
 	return h, h.Num != group.Vacant
 }
 
-// HasHost reports whether a key has a number. It is much cheaper than reading the record.
-func (c *Catalog) HasHost(num group.HostNum, id identity.ID) bool {
-	return read(c, func(s *state) bool { return s.hostNums[id] == num })
+// Enrolled is one line of [Catalog.Roll].
+type Enrolled struct {
+	ID      identity.ID
+	Shelves int
+}
+
+// Roll returns the key and the count of seats of each host, by number. It is much cheaper than reading the records.
+func (c *Catalog) Roll() []Enrolled {
+	return read(c, func(s *state) []Enrolled {
+		roll := make([]Enrolled, s.lastHost+1)
+		for id, num := range s.hostNums {
+			roll[num] = Enrolled{id, len(s.shelves[num])}
+		}
+		return roll
+	})
 }
 
 // HostByID returns the host with a key.
@@ -108,8 +124,13 @@ func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
 	return h, h.Num != group.Vacant
 }
 
-// maxEnrolments is the most hosts in a transaction, where etcd allows 128 conditions.
-const maxEnrolments = 100
+// Only one keeper's enrolments succeed in a round trip to etcd, so 40,000 hosts that start at once must go in few. Etcd allows
+// a transaction 128 conditions or writes, less those of the one around it, and 1.5 MiB.
+const (
+	maxEnrolments  = 1024 // whose records take under 1 KiB each
+	maxReused      = 100  // numbers among them, which need a condition each
+	enrolledAtOnce = 16   // in one inner transaction
+)
 
 // forgetAfter is the days after which a host that is gone, and has no seat left,
 // gives up its number to a newcomer. Every keeper has tables by number, and at
@@ -143,14 +164,32 @@ func (c *Catalog) AddHost(ctx context.Context, h Host) (Host, error) {
 // next number, and only one wins in each round trip.
 func (c *Catalog) serveEnrolments(ctx context.Context) {
 	for batch := range batches(ctx, c.enrolments, maxEnrolments) {
-		err := c.transact(ctx, func(t *txn, _ uint64) error {
-			c.planEnrolments(t, batch)
-			return nil
-		})
+		took, err := c.tryEnrolling(ctx, batch)
+		// Those that have lost spread their next tries over a round trip each. If all tried at once, each
+		// batch that got through would cost etcd as many as there are keepers, and delay all other writes.
+		for ; err == errLostRace && pause.For(ctx, rand.N(1+min(took*time.Duration(len(c.Keepers())), c.etcdTimeout()))); took, err = c.tryEnrolling(ctx, batch) {
+			batch = takeWaiting(c.enrolments, batch, maxEnrolments)
+		}
 		for _, request := range batch {
 			request.done <- err
 		}
 	}
+}
+
+var errLostRace = fmt.Errorf("another keeper has enrolled hosts meanwhile: %w", ErrConflict)
+
+// tryEnrolling gives up on a batch of many hosts at its first conflict. A few hosts are cheaper to send again at once.
+func (c *Catalog) tryEnrolling(ctx context.Context, batch []enrolment) (took time.Duration, _ error) {
+	began, tried := time.Now(), false
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		if tried && len(batch) > enrolledAtOnce {
+			return errLostRace
+		}
+		tried = true
+		c.planEnrolments(t, batch)
+		return nil
+	})
+	return time.Since(began), err
 }
 
 // planEnrolments writes the roll each time. So if that is as the mirror has it,
@@ -163,10 +202,11 @@ func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 	if s.lastHost >= manyHosts {
 		memory = c.opts.Deadline.Grace()
 	}
-	free, last := s.forgettable(time.Now().Add(-memory), len(batch)), s.lastHost
+	free, last := s.forgettable(time.Now().Add(-memory), min(len(batch), maxReused)), s.lastHost
 	for _, request := range batch {
 		free = slices.DeleteFunc(free, func(num group.HostNum) bool { return num == s.hostNums[request.host.Peer.ID] })
 	}
+	var records []clientv3.Op
 	for _, request := range batch {
 		h := request.host
 		if _, known := s.hostNums[h.Peer.ID]; known || added[h.Peer.ID] {
@@ -174,12 +214,19 @@ func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 		}
 		if added[h.Peer.ID] = true; len(free) > 0 {
 			h.Num, free = free[0], free[1:]
+			t.require(stillAt(hostKey(h.Num), s.hosts[h.Num].Revision))
 		} else {
 			last++
 			h.Num = last
 		}
-		t.require(stillAt(hostKey(h.Num), s.hosts[h.Num].Revision))
-		t.do(put(hostKey(h.Num), h))
+		records = append(records, put(hostKey(h.Num), h))
+	}
+	for ; len(records) > enrolledAtOnce; records = records[enrolledAtOnce:] {
+		t.do(clientv3.OpTxn(nil, records[:enrolledAtOnce], nil))
+	}
+	t.do(records...)
+	if last > s.lastHost {
+		t.require(stillAt(hostKey(s.lastHost+1), 0).WithRange(hostKey(last + 1)))
 	}
 	if len(added) > 0 {
 		t.require(stillAt(kindRoll, s.roll.revision))

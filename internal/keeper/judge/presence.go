@@ -127,6 +127,9 @@ func (h *Host) Met() bool { return h.met }
 // Silent reports whether the host has left a ping unanswered for two beats.
 func (h *Host) Silent(now Time) bool { return h.silence(now) > h.deadline.Prompt() }
 
+// LongSilent reports whether the host has been silent for so long that a probe's result could give it to another keeper.
+func (h *Host) LongSilent(now Time) bool { return h.silence(now) > h.deadline.PassOnAfter() }
+
 // SilentSince returns the real time at which the present silence began, perhaps under an earlier keeper.
 func (h *Host) SilentSince() time.Duration {
 	if !h.met {
@@ -190,6 +193,6 @@ func (h *Host) GoneAgain(now Time) bool {
 // OutOfReach reports whether the host would be better off with a keeper that
 // has reached it. A slow host has the whole grace to answer this one.
 func (h *Host) OutOfReach(now Time) bool {
-	return h.probeResult == Reached && h.silence(now) > h.deadline.PassOnAfter() ||
+	return h.probeResult == Reached && h.LongSilent(now) ||
 		h.OnlySlow(now) && h.silence(now) > h.deadline.Grace()
 }

@@ -45,6 +45,15 @@ func (s *Service) HasRoomFor(kind *task.Kind) bool {
 	return s.Tasks.Count(kind) < max(1, s.queue.size()/2)
 }
 
+// AwaitProcessor returns once the run queue is short, or after a twentieth of a second. It is for work that comes in
+// millions of small pieces. Thousands of those at once would do no more, and every step of a write or a ping would wait behind them all.
+func (s *Service) AwaitProcessor() {
+	const step, steps = 5 * time.Millisecond, 10
+	for i := 0; i < steps && cpu.Overloaded(); i++ {
+		time.Sleep(step)
+	}
+}
+
 // acceptPause is some fifty times what a handshake costs.
 const acceptPause = 20 * time.Millisecond
 
@@ -52,6 +61,9 @@ const acceptPause = 20 * time.Millisecond
 // pings call every keeper in turn, and they are better left in the kernel's backlog than as
 // handshakes in the run queue. It never stops accepting, since a caller may be the member of
 // etcd that a quorum lacks.
+//
+// A caller that has given up by its turn costs no handshake. Otherwise a backlog of such callers would take all
+// the keeper's time, and those behind them would give up too.
 type slowListener struct {
 	net.Listener
 	slow func() bool
@@ -61,7 +73,13 @@ func (l slowListener) Accept() (net.Conn, error) {
 	if l.slow() {
 		time.Sleep(acceptPause)
 	}
-	return l.Listener.Accept()
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || !hasHungUp(conn) {
+			return conn, err
+		}
+		conn.Close()
+	}
 }
 
 // NoteStorm records that the repairs that are waiting would take much of the deadline.

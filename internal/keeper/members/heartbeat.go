@@ -157,12 +157,15 @@ func (s *Service) pingHosts(v *view.View) {
 		}
 		if w.history.Silent(now) {
 			w.returning, w.interrupted = false, (w.returning || w.interrupted) && !w.history.GoneAgain(now)
-			if !retired {
-				silent = append(silent, h.record)
-				s.startPatientProbe(v, w, h.record)
-			} else {
+			switch {
+			case retired:
 				w.history.StillGone(now)
 				gone = append(gone, h.record)
+			case v.Host(w.num).Shelves > 0:
+				silent = append(silent, h.record)
+				s.startPatientProbe(v, w, h.record)
+			case w.history.LongSilent(now): // Until then nothing depends on a host with no seat, and a rush of joins silences thousands.
+				silent = append(silent, h.record)
 			}
 		}
 		if !t.blind {

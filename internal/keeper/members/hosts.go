@@ -1,7 +1,6 @@
 package members
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +23,7 @@ type hostTable struct {
 	mu       sync.Mutex
 	clock    *judge.Clock
 	hosts    map[group.HostNum]*host
+	last     group.HostNum // the highest that there has been
 	monitors []*Monitor    // by the numbers of their hosts
 	working  []identity.ID // the keepers among whom the hosts were last shared out
 	changed  bool          // some host's record has changed since the last view
@@ -34,6 +34,7 @@ type hostTable struct {
 type host struct {
 	record     catalog.Host
 	invitation identity.InvitationID // zero for a guest; it may have been revoked since
+	family     rpc.Family            // of its record
 	keeper     identity.ID
 	status     view.Status // from our own pings, or from its keeper's gossip
 	statusAt   time.Time   // when the ping that brought it was sent
@@ -94,12 +95,21 @@ func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID) 
 	if record.Peer != h.record.Peer {
 		h.called = rpc.Peer{}
 	}
-	h.record, h.invitation, t.changed = record, invitation, true
+	h.record, h.invitation, h.family = record, invitation, record.Family()
+	t.last, t.changed = max(t.last, record.Num), true
 }
 
 // A view's count of hosts is reused for countCost for each host in the swarm. Counting a host
 // takes about a fiftieth of that.
 const countCost = 50 * time.Microsecond
+
+// countInterval is longer on a keeper that is short of processor, so that counts take about a tenth of what it has.
+// The bound by hosts keeps one stall from delaying the news of a small swarm.
+func (s *Service) countInterval(hosts int) time.Duration {
+	usual := time.Duration(hosts) * countCost
+	starved := min(10*s.countTook, 20*usual, s.Deadline.OverloadHold())
+	return max(starved, s.load.UpkeepInterval(min(usual, s.Deadline.IdleTick())))
+}
 
 // Look moves the keeper's clock on, and publishes a view. A small swarm's hosts
 // are counted again at every tick, and 40,000 every two seconds.
@@ -119,10 +129,12 @@ func (s *Service) Look() *view.View {
 	}
 
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
-	stale := now.Real-last.Counted >= s.load.UpkeepInterval(min(time.Duration(len(last.Hosts))*countCost, s.Deadline.IdleTick()))
+	stale := now.Real-last.Counted >= s.countInterval(len(last.Hosts))
 	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) ||
 		!slices.Equal(v.Generation.Witnesses, last.Generation.Witnesses) || s.Self.Trust().Set().Number != last.SetNumber {
+		began := time.Now()
 		s.Count(&v)
+		s.countTook = time.Since(began)
 	}
 	v.Holdings = s.holdings(&v)
 	s.SetView(&v)
@@ -154,7 +166,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 func (s *Service) Count(v *view.View) {
 	last := s.View()
 	now, blind := s.table.now()
-	v.Recount(now.Real)
+	v.Counted = now.Real
 	// Newcomers come of age without any record changing.
 	changed := s.shareOut(v)
 	v.Guarded = v.HasOlderHolders(s.Code().K)
@@ -184,7 +196,9 @@ func (s *Service) Count(v *view.View) {
 	v.Capacity = v.Measure(s.Code())
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
-	v.Refilling = v.Session != 0 && s.refill.Update(s.Catalog.Totals(), now.Real, s.Settings)
+	if v.Refilling, v.Trickling = false, false; v.Session != 0 {
+		v.Refilling, v.Trickling = s.refill.Update(s.Catalog.Totals(), now.Real, s.Settings)
+	}
 }
 
 // shareOut assigns each host to a keeper, and adds it to v. It reports whether any host's record
@@ -199,18 +213,22 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	v.Closed, v.SetNumber = set.Closed, set.Number
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	roll := s.Catalog.Roll() // Under our lock, so that it has every host that the table has been told of.
+	v.Recount(len(roll))
 	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
 	changed, t.changed, t.working, t.monitors = t.changed, false, v.Working, nil
-	for _, num := range slices.Sorted(maps.Keys(t.hosts)) { // The view's tables are filled faster in order.
+	for num := range t.last + 1 {
 		h := t.hosts[num]
-		if !s.Catalog.HasHost(num, h.record.Peer.ID) {
+		if h == nil {
+			continue
+		} else if int(num) >= len(roll) || roll[num].ID != h.record.Peer.ID {
 			delete(t.hosts, num) // the catalog has gone back to before it joined
 			continue
 		}
 		if reshare || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
-		shelves := s.Catalog.ShelfCount(num)
+		shelves := roll[num].Shelves
 		if shelves == 0 || h.retired() {
 			h.status.Proved = v.Counted // It owes no proof.
 		} else if starting || h.status.Proved == 0 {
@@ -228,18 +246,19 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)
 		}
-		v.Add(s.stateOf(h, set, wall))
+		v.Add(s.stateOf(h, shelves, &set, wall))
 	}
 	return changed
 }
 
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
-func (s *Service) stateOf(h *host, set identity.Set, now time.Time) view.Host {
-	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt, ReadersPeer: h.readersPeer()}
-	state.NeedsIPv4 = s.needsIPv4(h.record)
+func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time) (state view.Host) {
+	state.Record, state.Keeper, state.Status, state.StatusAt = h.record, h.keeper, h.status, h.statusAt
+	state.Shelves, state.ReadersPeer = shelves, h.readersPeer()
+	state.NeedsIPv4 = h.family == rpc.IPv6 && s.needsIPv4(h.record)
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
-	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
+	if state.Status.Standing == api.Good && h.record.Offences != (judge.Offences{}) && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow
 	}
 	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
@@ -252,7 +271,6 @@ func (s *Service) stateOf(h *host, set identity.Set, now time.Time) view.Host {
 	} else {
 		state.Guest = set.Closed
 	}
-	state.Shelves = s.Catalog.ShelfCount(state.Num)
 	return state
 }
 

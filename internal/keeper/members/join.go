@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 func (s *Service) hello(_ context.Context, from rpc.Caller, _ rpc.None) (api.Welcome, error) {
@@ -64,6 +65,9 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return s.welcomeHost(known), nil
 	}
 
+	if s.joins.isRecording(from.ID) {
+		return api.Welcome{}, s.joins.busy(stillRecording)
+	}
 	end, err := s.beginJoin(from, req.Addr, known)
 	if err != nil {
 		return api.Welcome{}, err
@@ -90,16 +94,37 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	if err != nil {
 		return api.Welcome{}, err
 	}
-	ctx := s.Tasks.Context()
-	// Before anything is written, so that a catalog that is behind knows it first.
-	if err = s.generation.CheckMark(ctx, applicant, called.reply); err == nil {
-		err = s.enrol(ctx, applicant, starting)
+	if err := s.record(applicant, called, starting); err != nil {
+		return api.Welcome{}, err
 	}
-	if err != nil {
-		return api.Welcome{}, s.Unavailable()
-	}
-	s.Log.Info("host joined", "host", from.ID.Short(), "addr", called.peer.Addr, "alt", called.peer.Alt, "region", req.Region)
 	return s.welcomeHost(applicant), nil
+}
+
+// record writes a join to the catalog. If that takes long it goes on in the background, and the host is told to ask
+// again. Left waiting, the host would turn to one keeper after another, and each would call it back and write the same.
+func (s *Service) record(applicant catalog.Host, called answer, starting bool) error {
+	end, err := s.joins.beginRecord(applicant.Peer.ID)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	s.Tasks.Go(func(ctx context.Context) {
+		done <- guard.Do(func() error {
+			defer end()
+			// Before anything is written, so that a catalog that is behind knows it first.
+			if s.generation.CheckMark(ctx, applicant, called.reply) != nil || s.enrol(ctx, applicant, starting) != nil {
+				return s.Unavailable()
+			}
+			s.Log.Info("host joined", "host", applicant.Peer.ID.Short(), "addr", called.peer.Addr, "alt", called.peer.Alt, "region", applicant.Region)
+			return nil
+		})
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(s.Deadline.JoinWait()):
+		return s.joins.busy(stillRecording)
+	}
 }
 
 func (s *Service) welcomeHost(h catalog.Host) api.Welcome {

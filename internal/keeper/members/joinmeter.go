@@ -39,6 +39,7 @@ type joinMeter struct {
 	total      int
 	joining    map[string]int // call backs under way: by machine, or by key for a host with seats
 	allJoining int
+	recording  map[identity.ID]bool // the joins that are being written to the catalog
 }
 
 func newJoinMeter(d settings.Deadline) *joinMeter {
@@ -48,6 +49,7 @@ func newJoinMeter(d settings.Deadline) *joinMeter {
 		changes:   recent.NewLimiter[identity.ID](changesPerHost, d.Grace()),
 		seatless:  map[string]int{},
 		joining:   map[string]int{},
+		recording: map[identity.ID]bool{},
 	}
 }
 
@@ -76,6 +78,29 @@ func (m *joinMeter) beginJoin(name string, hasSeats bool) (end func(), _ error) 
 			delete(m.joining, name)
 		}
 	}, nil
+}
+
+const stillRecording = "the keepers have yet to record this host, as many are joining; it may ask again soon"
+
+// beginRecord refuses a join when too many are waiting for the catalog, or one of the same host is. Otherwise end must be called.
+func (m *joinMeter) beginRecord(id identity.ID) (end func(), _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.recording[id] || len(m.recording) >= 2*maxJoining {
+		return nil, m.busy(stillRecording)
+	}
+	m.recording[id] = true
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.recording, id)
+	}, nil
+}
+
+func (m *joinMeter) isRecording(id identity.ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.recording[id]
 }
 
 // admitChange refuses a host that has had its record rewritten too often.

@@ -59,7 +59,7 @@ var patientProbeTask = &task.Kind{Name: "patient ping probe", Limit: 1024}
 // startPatientProbe has other keepers wait a whole grace for a silent host. An ordinary probe
 // waits two beats and misses a slow host, which would be gone once its own keeper was cut off from it.
 func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Host) {
-	if len(v.Working) < 2 || v.Host(silent.Num).Shelves == 0 {
+	if len(v.Working) < 2 {
 		return
 	}
 	s.Tasks.Start(patientProbeTask, silent.Num, func(ctx context.Context) error {

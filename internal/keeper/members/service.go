@@ -9,6 +9,7 @@ package members
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -43,6 +44,8 @@ type Service struct {
 
 	complaints  savedComplaints
 	failedJoins failedJoins
+
+	countTook time.Duration // the last count of hosts; only the tick uses it
 
 	keepersHaveIPv4 atomic.Pointer[bool] // nil until that is known; see [Service.needsIPv4]
 }

@@ -67,7 +67,9 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	s.startReadingLostFiles(needs)
 	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
 	if v.Phase == view.Scanning {
-		needs = slices.DeleteFunc(needs, func(need seats.Need) bool { return need.Reason != seats.Lost && !need.Endangered })
+		needs = slices.DeleteFunc(needs, func(need seats.Need) bool {
+			return !need.Endangered && (need.Reason != seats.Lost || need.Holder == group.Vacant && v.Trickling)
+		})
 		for i, need := range needs {
 			needs[i] = duringScan(v, need)
 		}

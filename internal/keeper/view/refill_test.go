@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -22,10 +23,32 @@ func TestRepairsWaitOnlyWhileSeatsComeBackFast(t *testing.T) {
 		var refill Refill
 		v := View{Phase: Scanning}
 		for ; v.RepairsWait(time.Now(), network.Deadline); v.ScanAge += time.Second {
-			v.Refilling = refill.Update(c.at(int64(v.ScanAge.Seconds())), v.ScanAge, network)
+			v.Refilling, _ = refill.Update(c.at(int64(v.ScanAge.Seconds())), v.ScanAge, network)
 		}
 		if v.ScanAge < c.least || v.ScanAge > c.most {
 			t.Errorf("%s: repairs wait for %v, want %v to %v", name, v.ScanAge, c.least, c.most)
+		}
+	}
+}
+
+func TestTheLastSeatsAreAwaitedWhileAnEighthOfThemComeEachMinute(t *testing.T) {
+	n, k := int64(network.Code.N), int64(network.Code.K)
+	for name, c := range map[string]struct {
+		missing func(minutes float64) float64 // a share of all seats
+		awaited bool
+	}{
+		"a hundredth halves each minute":    {func(m float64) float64 { return 0.01 * math.Exp2(-m) }, true},
+		"a hundredth is away":               {func(float64) float64 { return 0.01 }, false},
+		"a hundredth is away, and few come": {func(m float64) float64 { return 0.01 - 0.0005*m }, false},
+	} {
+		var refill Refill
+		var bulk, tail bool
+		for now := time.Duration(0); now <= 3*time.Minute; now += time.Second {
+			seats := int64(float64(1e6*n) * (1 - c.missing(now.Minutes())))
+			bulk, tail = refill.Update(catalog.Totals{Groups: 1e6, Seats: seats, RecoveredSeats: seats * k / n}, now, network)
+		}
+		if bulk || tail != c.awaited {
+			t.Errorf("%s: all repairs wait: %v; those of vacant seats: %v", name, bulk, tail)
 		}
 	}
 }

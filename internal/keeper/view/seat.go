@@ -9,11 +9,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
+// vacancy is the holder of a vacant seat.
+var vacancy = HolderOf(catalog.Host{})
+
 // Holder tells repair about the host in a seat.
 func (v *View) Holder(num group.HostNum) seats.Holder {
 	switch {
 	case num == group.Vacant:
-		return HolderOf(catalog.Host{})
+		return vacancy
 	case int(num) >= len(v.holders): // it joined since the last count
 		return seats.Holder{}
 	case !v.unusual[num]:

@@ -36,6 +36,7 @@ type View struct {
 	Phase      Phase
 	ScanAge    time.Duration // since this keeper began the generation's recovery scan
 	Refilling  bool          // see [Refill]
+	Trickling  bool          // likewise, of its last seats
 	Keepers    []catalog.Keeper
 	Working    []identity.ID
 	ProofLag   time.Duration // of the slowest keeper
@@ -70,17 +71,16 @@ type View struct {
 	Rebuilding map[group.ID]bool
 }
 
-// Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
-func (v *View) Recount(now time.Duration) {
-	v.Counted, v.Hosts, v.holders, v.unusual, v.Own, v.Guests = now, make([]Host, 0, len(v.Hosts)), nil, nil, nil, 0
+// Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete. It makes room for numbers below size.
+func (v *View) Recount(size int) {
+	v.Hosts, v.holders, v.unusual = make([]Host, 0, size), make([]seats.Holder, 0, size), make([]bool, 0, size)
+	v.Own, v.Guests = nil, 0
 }
 
 // Add counts a host.
 func (v *View) Add(h Host) {
-	if missing := int(h.Num) + 1 - len(v.Hosts); missing > 0 {
-		v.Hosts = append(v.Hosts, make([]Host, missing)...)
-		v.holders = append(v.holders, make([]seats.Holder, missing)...)
-		v.unusual = append(v.unusual, make([]bool, missing)...)
+	if size := int(h.Num) + 1; size > len(v.Hosts) {
+		v.Hosts, v.holders, v.unusual = grown(v.Hosts, size), grown(v.holders, size), grown(v.unusual, size)
 	}
 	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
 	v.unusual[h.Num] = v.holders[h.Num] != seats.Holder{}
@@ -91,6 +91,9 @@ func (v *View) Add(h Host) {
 		v.Own = append(v.Own, h.Num)
 	}
 }
+
+// grown lengthens a table whose spare room has never been written to.
+func grown[Row any](table []Row, size int) []Row { return slices.Grow(table, size-len(table))[:size] }
 
 // Host returns a vacant host for a number that the view lacks.
 func (v *View) Host(num group.HostNum) *Host {
@@ -293,17 +296,20 @@ func (v *View) Others() []rpc.Peer {
 // HeardSince returns a time since which k hosts have answered a ping, or as many as the swarm
 // has left. It is zero if there is no such time, or no host.
 func (v *View) HeardSince(k int) time.Time {
-	var times []time.Time
+	var latest []time.Time // the k latest so far, rising
 	for h := range v.All() {
-		if !h.Retired() {
-			times = append(times, h.StatusAt)
+		if h.Retired() || len(latest) == k && !h.StatusAt.After(latest[0]) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(latest, h.StatusAt, time.Time.Compare)
+		if latest = slices.Insert(latest, at, h.StatusAt); len(latest) > k {
+			latest = slices.Delete(latest, 0, 1)
 		}
 	}
-	if len(times) == 0 {
+	if len(latest) == 0 {
 		return time.Time{}
 	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[max(0, len(times)-k)]
+	return latest[0]
 }
 
 // ProvedThrough returns the steady time through which every host's shelves have
