@@ -29,8 +29,8 @@ type Catalog struct {
 	truth *catalog.Catalog // the drill's own, to check answers by
 }
 
-// listCall is how one keeper asks another for a packing list.
-var listCall = rpc.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
+// listsCall is how one keeper asks another for packing lists.
+var listsCall = rpc.Call[[]group.ID, [][]byte]{Path: "/v1/keepers/lists", From: identity.Keeper, Limit: 2 << 20}
 
 // Run returns the keeper's memory, calm and in a storm, its cost of look-ups, and its times to serve.
 func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
@@ -55,9 +55,12 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 	etcd.stop()
 	p.truth = c
 	var asked atomic.Int64
-	listCall.Handle(other.server, func(_ context.Context, _ rpc.Caller, id group.ID) (group.List, error) {
-		asked.Add(1)
-		return r.listOf(id), nil
+	listsCall.Handle(other.server, func(_ context.Context, _ rpc.Caller, ids []group.ID) (lists [][]byte, _ error) {
+		asked.Add(int64(len(ids)))
+		for _, id := range ids {
+			lists = append(lists, r.listOf(id).Encode())
+		}
+		return lists, nil
 	})
 	var gossiping atomic.Bool // not at first: a keeper that knew of good hosts would ask them for the lists
 	gossipCall.Handle(other.server, func(context.Context, rpc.Caller, time.Duration) (gossip, error) {

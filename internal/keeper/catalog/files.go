@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/index"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
@@ -92,31 +94,52 @@ func (c *Catalog) StaysIndexed() func() bool {
 // AddList gives the index a sealed group's packing list, from whatever source:
 // it is checked against the group's record. One that the index refuses is kept in memory.
 func (c *Catalog) AddList(id group.ID, list group.List) error {
-	valid := list.Validate() == nil
-	var contents group.Contents
-	if valid {
-		contents = list.Contents()
-	}
-	c.adding.Lock() // so that the mirror waits for one list, and not for hundreds
-	defer c.adding.Unlock()
-	c.applying.Lock()
-	defer c.applying.Unlock()
-	rec, ok := c.Group(id)
-	if !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
-		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
-	}
-	err := c.addToIndex(id, list)
-	if c.awaitsIndex(rec, list) && len(c.state.entries.byFile) <= maxEntries {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.state.entries.drop(id)
-		c.state.entries.add(id, list)
-	}
-	return err
+	return c.AddLists(Listed{Group: id, List: list})
 }
 
-func (c *Catalog) addToIndex(id group.ID, list group.List) error {
-	return c.report(&c.health.add, "add to the index", c.index.Add(id, list))
+// Listed is a group's packing list.
+type Listed = index.Listed
+
+// AddLists is [Catalog.AddList] for many lists, at the price in locks of one. It goes on after a list that does not match.
+func (c *Catalog) AddLists(lists ...Listed) (err error) {
+	if len(lists) == 0 {
+		return nil
+	}
+	contents := make([]*group.Contents, len(lists)) // nil for one that is not valid
+	for i, l := range lists {
+		if l.List.Validate() == nil {
+			contents[i] = new(l.List.Contents())
+		}
+	}
+	c.adding.Lock() // so that the mirror waits for one caller, and not for hundreds
+	defer c.adding.Unlock()
+	c.applying.Lock() // So the state cannot change, and may be read without c.mu.
+	defer c.applying.Unlock()
+	var matching []Listed
+	for i, l := range lists {
+		if rec := c.state.group(l.Group).value; rec != nil && contents[i] != nil && rec.Stage != group.Open && rec.Contents == *contents[i] {
+			matching = append(matching, l)
+		} else {
+			err = fmt.Errorf("group %v is not sealed with that packing list: %w", l.Group, ErrConflict)
+		}
+	}
+	if len(matching) == 0 {
+		return err
+	}
+	failure := c.addToIndex(matching...)
+	for _, l := range matching {
+		if failure != nil && c.awaitsIndex(c.state.group(l.Group).value, l.List) && len(c.state.entries.byFile) <= maxEntries {
+			c.mu.Lock()
+			c.state.entries.drop(l.Group)
+			c.state.entries.add(l.Group, l.List)
+			c.mu.Unlock()
+		}
+	}
+	return cmp.Or(failure, err)
+}
+
+func (c *Catalog) addToIndex(lists ...Listed) error {
+	return c.report(&c.health.add, "add to the index", c.index.AddAll(lists...))
 }
 
 // Totals sums up the swarm.

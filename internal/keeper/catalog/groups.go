@@ -32,15 +32,19 @@ func (c *Catalog) LargestShelf() int64 {
 func (c *Catalog) Groups() iter.Seq[*group.Record] {
 	return func(yield func(*group.Record) bool) {
 		s := read(c, func(s *state) *state { return s }) // Positions hold only within one state.
-		for at := 0; ; at++ {
-			rec := read(c, func(*state) *group.Record {
-				if at < len(s.groups) {
-					return s.groups[at].value
+		var batch [256]*group.Record                     // To take the lock for each would keep a busy mirror waiting.
+		for at, n := 0, len(batch); n == len(batch); at += n {
+			n = read(c, func(*state) int {
+				some := s.groups[at:min(at+len(batch), len(s.groups))]
+				for i, g := range some {
+					batch[i] = g.value
 				}
-				return nil
+				return len(some)
 			})
-			if rec == nil || !yield(rec) {
-				return
+			for rec := range Walk(batch[:n]) {
+				if !yield(rec) {
+					return
+				}
 			}
 		}
 	}

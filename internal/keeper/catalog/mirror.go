@@ -192,7 +192,7 @@ func (c *Catalog) indexLists(groups []*group.Record) {
 			continue
 		}
 		list := c.state.entries.lists[rec.ID]
-		if len(list) == 0 || !matches(list, rec) || c.addToIndex(rec.ID, list) != nil {
+		if len(list) == 0 || !matches(list, rec) || c.addToIndex(Listed{Group: rec.ID, List: list}) != nil {
 			c.index.Want(rec.ID, rec.Contents.List)
 		}
 	}
@@ -228,7 +228,7 @@ func (c *Catalog) indexAwaiting() error {
 		if rec == nil {
 			continue
 		} else if c.awaitsIndex(rec, lists[id]) {
-			if err := c.addToIndex(id, lists[id]); err != nil {
+			if err := c.addToIndex(Listed{Group: id, List: lists[id]}); err != nil {
 				return err
 			}
 		}

@@ -62,6 +62,9 @@ const (
 	maxRecord = 16 << 20
 	// minRewrite keeps a small log from being rewritten every few seconds.
 	minRewrite = 1 << 20
+	// While each flush has busyBatch changes, as after a lost catalog, the log may grow to busyGrowth
+	// times its size. To rewrite a million groups takes 15 s of a core that the keeper then needs.
+	busyBatch, busyGrowth = 1000, 8
 )
 
 var (
@@ -130,7 +133,11 @@ func (s *saved) flush(syncFirst func() error) error {
 	if err := syncFirst(); err != nil {
 		return err
 	}
-	if err := s.writeBatch(); err != nil || s.end < max(2*s.live, minRewrite) {
+	growth := int64(2)
+	if len(s.unwritten.changes) >= busyBatch {
+		growth = busyGrowth
+	}
+	if err := s.writeBatch(); err != nil || s.end < max(growth*s.live, minRewrite) {
 		return err
 	}
 	return s.rewrite()

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"iter"
+	"slices"
 	"weak"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -29,6 +31,40 @@ func (c *Catalog) GroupsWith(hosts []group.HostNum) []*group.Record {
 		}
 		return records
 	})
+}
+
+// warmAtOnce records fit the processor's first cache.
+const warmAtOnce = 32
+
+// Walk yields some records, faster than a loop does when they are many. Each lies somewhere else in a gigabyte, so a
+// loop would spend its time waiting for memory. Walk first reads a little of the next few, and those waits overlap.
+func Walk(records []*group.Record) iter.Seq[*group.Record] {
+	return func(yield func(*group.Record) bool) {
+		for some := range slices.Chunk(records, warmAtOnce) {
+			warm(some)
+			for _, rec := range some {
+				if !yield(rec) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// warm reads the parts of records that a search for needs does. It returns their sum, so that the reads are not optimised away.
+//
+//go:noinline
+func warm(records []*group.Record) (sum int) {
+	const seatsInALine = 8 // of the cache
+	for _, rec := range records {
+		sum += int(rec.ID[0]) + rec.Contents.Files + len(rec.Seats) + len(rec.WriteOffs) + int(rec.Redraw.Order) + rec.Redraw.Due.Count()
+	}
+	for _, rec := range records {
+		for i := 0; i < len(rec.Seats); i += seatsInALine {
+			sum += int(rec.Seats[i].Host)
+		}
+	}
+	return sum
 }
 
 // A Cursor says which records a caller of [Catalog.ChangedGroups] has seen. The zero Cursor has seen none.

@@ -17,6 +17,8 @@ type index struct {
 	unindexed map[group.ID]*progress // open or sealed
 	open      map[group.ID]bool
 	faulty    map[group.ID]bool // with a fault, a vacant seat, or one that is to be drawn anew
+
+	mostFaulty int // since that map was made
 }
 
 // progress is how far this keeper has come in indexing a group, with one packing list.
@@ -43,6 +45,10 @@ func (x *index) note(rec *group.Record) {
 	}
 	include(x.open, rec.ID, rec.Stage == group.Open)
 	include(x.faulty, rec.ID, Damaged(rec) || rec.IndexOf(group.Vacant) >= 0 || rec.Redraw.Due.Count() > 0)
+	// A map never shrinks, and after a lost catalog each copy of this one would still cost a million entries.
+	if x.mostFaulty = max(x.mostFaulty, len(x.faulty)); x.mostFaulty > 4*len(x.faulty)+1024 {
+		x.faulty, x.mostFaulty = maps.Collect(maps.All(x.faulty)), len(x.faulty)
+	}
 }
 
 func include(set map[group.ID]bool, id group.ID, in bool) {
@@ -66,10 +72,13 @@ func (x *index) toAdvance(v *view.View) map[group.ID]*progress {
 	return groups
 }
 
-func (x *index) faultyGroups() map[group.ID]bool {
+func (x *index) faultyGroups(most int) (map[group.ID]bool, bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return maps.Clone(x.faulty)
+	if len(x.faulty) > most {
+		return nil, false
+	}
+	return maps.Clone(x.faulty), true
 }
 
 func (x *index) unindexedGroups() []group.ID {

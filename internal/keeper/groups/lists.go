@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -17,29 +18,74 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-var listCall = rpc.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
+// listsCall returns the encoded packing lists of some groups, in order. One that the keeper lacks is empty, and the
+// reply stops early once it has maxListBytes.
+var listsCall = rpc.Call[[]group.ID, [][]byte]{Path: "/v1/keepers/lists", From: identity.Keeper, Limit: maxListBytes + 2*group.MaxListSize}
 
-func (s *Service) serveList(_ context.Context, _ rpc.Caller, id group.ID) (group.List, error) {
-	if list, ok := s.Catalog.Places(id); ok {
-		return list, nil
+const (
+	listsAtOnce  = 128
+	maxListBytes = 1 << 20
+)
+
+func (s *Service) serveLists(_ context.Context, _ rpc.Caller, ids []group.ID) (lists [][]byte, _ error) {
+	size := 0
+	for _, id := range ids[:min(len(ids), listsAtOnce)] {
+		list, _ := s.Catalog.Places(id)
+		lists = append(lists, list.Encode())
+		if size += len(list) * group.PlaceSize; size >= maxListBytes {
+			break
+		}
 	}
-	return nil, rpc.Errorf(rpc.NotFound, "%v", node.ErrNoList)
+	return lists, nil
 }
 
-// fetchLists fills the gaps in our index, left by groups that were indexed
-// while we were away.
+// fetchLists fills the gaps in our index, left by groups that were indexed while we were away, or that another
+// keeper has recovered. A list from a host costs a handshake, so many lists are first asked of the keepers.
 func (s *Service) fetchLists(ctx context.Context) error {
-	const workers = 256 // a million lists in 15 minutes, at 200 ms each
-	missing := s.Catalog.MissingLists()
-	errs := make([]error, min(workers, len(missing)))
+	const keepersAtOnce, hostsAtOnce = 8, 256 // The hosts alone give a million lists in 15 minutes, at 200 ms each.
+	missing, fetch := s.Catalog.MissingLists(), s.FetchList
+	if len(missing) >= listsAtOnce {
+		var failed sync.Map
+		_ = task.EachOf(slices.Collect(slices.Chunk(missing, listsAtOnce)), keepersAtOnce, func(ids []group.ID) error {
+			s.fetchFromKeepers(ctx, ids, &failed)
+			return nil
+		})
+		missing, fetch = slices.DeleteFunc(missing, func(id group.ID) bool { return !s.Catalog.Lacks(id) }), s.fetchFromHosts
+	}
+	errs := make([]error, min(hostsAtOnce, len(missing)))
 	task.Each(len(errs), func(w int) {
-		for i := w; i < len(missing) && ctx.Err() == nil; i += workers {
-			if !s.FetchList(ctx, missing[i]) {
+		for i := w; i < len(missing) && ctx.Err() == nil; i += hostsAtOnce {
+			if !fetch(ctx, missing[i]) {
 				errs[w] = fmt.Errorf("cannot fetch or keep the packing list of group %v", missing[i])
 			}
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// fetchFromKeepers asks the other keepers, in a random order, for those of some lists that are still missing.
+// It passes over the keepers in failed, and adds those that do not answer.
+func (s *Service) fetchFromKeepers(ctx context.Context, ids []group.ID, failed *sync.Map) {
+	keepers := s.View().Others()
+	node.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	for _, keeper := range keepers {
+		wanted := slices.DeleteFunc(slices.Clone(ids), func(id group.ID) bool { return !s.Catalog.Lacks(id) })
+		for _, skip := failed.Load(keeper); len(wanted) > 0 && !skip; _, skip = failed.Load(keeper) {
+			lists, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), listsCall, keeper, wanted)
+			if err != nil || len(lists) == 0 || len(lists) > len(wanted) {
+				failed.Store(keeper, true)
+				break
+			}
+			var found []catalog.Listed
+			for i, encoded := range lists {
+				if list, err := group.DecodeList(encoded); err == nil && len(list) > 0 {
+					found = append(found, catalog.Listed{Group: wanted[i], List: list})
+				}
+			}
+			_ = s.Catalog.AddLists(found...) // Any that it refuses stay missing.
+			wanted = wanted[len(lists):]
+		}
+	}
 }
 
 // FetchList reports whether the index has a group's list, having got it if need
@@ -49,6 +95,14 @@ func (s *Service) fetchLists(ctx context.Context) error {
 // It need trust nobody, as the catalog has the list's hash. Hosts are asked
 // before keepers, since there are more of them to share the work.
 func (s *Service) FetchList(ctx context.Context, id group.ID) bool {
+	if s.fetchFromHosts(ctx, id) {
+		return true
+	}
+	s.fetchFromKeepers(ctx, []group.ID{id}, new(sync.Map))
+	return !s.Catalog.Lacks(id)
+}
+
+func (s *Service) fetchFromHosts(ctx context.Context, id group.ID) bool {
 	rec, ok := s.Catalog.Group(id)
 	if !ok || !s.Catalog.Lacks(id) {
 		return true
@@ -63,10 +117,7 @@ func (s *Service) FetchList(ctx context.Context, id group.ID) bool {
 			return err == nil
 		}
 	}
-	return slices.ContainsFunc(s.View().Others(), func(keeper rpc.Peer) bool {
-		list, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), listCall, keeper, id)
-		return err == nil && s.Catalog.AddList(id, list) == nil
-	})
+	return false
 }
 
 // listHolder is a host that has a shelf of a group, and so should have its list.

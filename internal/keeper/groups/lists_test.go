@@ -8,12 +8,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -37,6 +39,36 @@ func TestAListIsFetchedFromAnyHostInReach(t *testing.T) {
 			check(t, k.FetchLists(t.Context()))
 		})
 	}
+}
+
+func TestManyListsComeFromAnotherKeeperInAFewCalls(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const missing = 300
+		k := newRig(t)
+		for range missing {
+			k.CreateGroup(group.NewID(), 0, keepertest.OneFile.Contents(), nil)
+		}
+		var fromHost, fromKeeper atomic.Int32
+		api.Describe.Handle(k.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+			fromHost.Add(1)
+			return api.Description{Places: keepertest.OneFile}, nil
+		})
+		other := rpctest.Start(t, k.Network.Keeper())
+		groups.ListsCall.Handle(other.Server, func(_ context.Context, _ rpc.Caller, ids []group.ID) (lists [][]byte, _ error) {
+			fromKeeper.Add(1)
+			for _, id := range ids[:min(len(ids), 100)] { // as if they were long
+				if lists = append(lists, keepertest.OneFile.Encode()); id == k.Rec.ID {
+					lists[len(lists)-1] = group.List{{Offset: slot.Align, Entry: keepertest.OneFile[0].Entry}}.Encode() // a false one
+				}
+			}
+			return lists, nil
+		})
+		k.EditView(func(v *view.View) { v.Keepers = append(v.Keepers, catalog.Keeper{Peer: other.Peer}) })
+		check(t, k.FetchLists(t.Context()))
+		if !k.Catalog.HasAllLists() || fromHost.Load() != 1 || fromKeeper.Load() != 5 {
+			t.Errorf("%d lists are missing after %d calls to the host and %d to the keeper", len(k.Catalog.MissingLists()), fromHost.Load(), fromKeeper.Load())
+		}
+	})
 }
 
 func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {

@@ -27,14 +27,14 @@ func New(n *node.Node, generation *generation.Service) *Service {
 
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
-	listCall.Handle(server, s.serveList)
+	listsCall.Handle(server, s.serveLists)
 }
 
 // Note takes in a group's record whenever the catalog loads or changes it.
 func (s *Service) Note(rec *group.Record) { s.index.note(rec) }
 
-// Faulty returns the groups that have a damaged shelf or a vacant seat.
-func (s *Service) Faulty() map[group.ID]bool { return s.index.faultyGroups() }
+// Faulty returns the groups that have a damaged shelf or a vacant seat, or false if there are over most.
+func (s *Service) Faulty(most int) (map[group.ID]bool, bool) { return s.index.faultyGroups(most) }
 
 // Unindexed returns the groups whose packing lists are not yet on all their shelves.
 func (s *Service) Unindexed() []group.ID { return s.index.unindexedGroups() }

@@ -190,7 +190,7 @@ func TestASeatThatWasHealedMeanwhileGainsNoSource(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := newClaim(t)
 		successor, _ := c.AddHost()
-		found, err := c.gather(t.Context(), c.Stray, api.Holding{Shelf: c.Shelf.ID, Assigned: true})
+		found, err := c.gather(t.Context(), c.Stray, api.Holding{Shelf: c.Shelf.ID, Assigned: true}, false)
 		check(t, err)
 		c.Edit(func(rec *group.Record) {
 			seats.Swap(rec, seats.Rebuilt{Index: shelftest.Index, Host: successor.Num, Order: rec.Version}, seats.Need{Reason: seats.Lost})

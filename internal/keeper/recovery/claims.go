@@ -90,6 +90,14 @@ func (w *claimWait) holds(held int, now, timeout time.Duration) bool {
 	return now < w.until
 }
 
+// extend keeps a wait going that has not ended. While seats come back in bulk a claim may queue for minutes. A second
+// inventory would write its seat alone, and such writes would take etcd from the queues, so that more hosts gave up waiting.
+func (w *claimWait) extend(now, timeout time.Duration) {
+	if now < w.until {
+		w.until = now + timeout
+	}
+}
+
 // claimPage returns how many claims keepers have accepted. It gives up on a slow host, whose seats should not wait for each other.
 func (s *Service) claimPage(ctx context.Context, generation uint64, h catalog.Host, page []api.Holding) (sent int) {
 	unseated := slices.DeleteFunc(slices.Clone(page), func(held api.Holding) bool {
@@ -114,10 +122,10 @@ func (s *Service) checkClaims(ctx context.Context, h catalog.Host, shelves []api
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Move())
 	defer cancel()
 	var mu sync.Mutex
-	err := task.EachOf(shelves, ShelvesAtOnce, func(held api.Holding) error {
-		f, err := s.gather(ctx, h, held)
+	err := task.EachOfPaced(shelves, ShelvesAtOnce, s.load.AwaitProcessor, func(held api.Holding) error {
+		f, err := s.gather(ctx, h, held, true)
 		if errors.Is(err, catalog.ErrConflict) { // Another host has just brought the group back.
-			f, err = s.gather(ctx, h, held)
+			f, err = s.gather(ctx, h, held, true)
 		}
 		if err == nil && s.isPlainClaim(f) {
 			mu.Lock()
@@ -135,7 +143,10 @@ func (s *Service) isPlainClaim(f finding) bool {
 	if f.Shelf == nil || f.Shelf.SignerRemoved || f.seen.Stage == group.Open || seatOf(f.seen, index).Host != group.Vacant {
 		return false
 	}
-	list, listed := s.Catalog.ListOf(f.seen)
+	list, listed := f.Shelf.Places, true
+	if list.Contents() != f.seen.Contents {
+		list, listed = s.Catalog.ListOf(f.seen)
+	}
 	f.List = list
 	next, _ := Reconcile(f.seen, f.Evidence)
 	return listed && len(f.Shelf.Lacking(list)) == 0 && seatOf(next, index).Host == f.Host.Num

@@ -43,7 +43,11 @@ func TestAnInventoryWaitsForClaimsOnlyWhileTheyAreBeingWritten(t *testing.T) {
 	if done := w; done.holds(600, 31, timeout) {
 		t.Error("it waits though all have been written")
 	}
-	if w.holds(1, 36, timeout) || w.holds(2, 37, timeout) {
+	queued := w
+	if queued.extend(34, timeout); !queued.holds(1, 50, timeout) {
+		t.Error("it gave up while the keepers' queues were long")
+	}
+	if w.extend(36, timeout); w.holds(1, 36, timeout) || w.holds(2, 37, timeout) {
 		t.Error("it waits for claims that were lost")
 	}
 }

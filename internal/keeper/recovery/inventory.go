@@ -62,6 +62,7 @@ func (s *Service) startInventories(v *view.View) {
 // Keys are free, so each machine's second host with no seat comes after every machine's first.
 func (s *Service) dueInventories(generation uint64) (due []*members.Monitor) {
 	last, seatlessOn := map[*members.Monitor]time.Duration{}, map[*members.Monitor]string{}
+	refilling := s.View().Refilling || s.View().Trickling
 	for h := range s.members.Own() {
 		if !h.Ready || h.CheckedIn != generation {
 			continue
@@ -72,6 +73,9 @@ func (s *Service) dueInventories(generation uint64) (due []*members.Monitor) {
 				schedule.next = 0
 			}
 			seats := s.Catalog.ShelfCount(h.Record.Num)
+			if refilling {
+				schedule.claims.extend(h.Now.Real, s.Deadline.CallOverdue())
+			}
 			held := schedule.heldIn == generation && h.Now.Real < schedule.heldUntil || schedule.claims.holds(seats, h.Now.Real, s.Deadline.CallOverdue())
 			if !held && (h.Now.Real >= schedule.next || h.Status.Scanned != generation) {
 				due, last[h.Monitor] = append(due, h.Monitor), schedule.last

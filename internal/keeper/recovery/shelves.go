@@ -31,7 +31,7 @@ const reconcileTries = 3
 // reconcileShelf gathers the evidence on one shelf, and brings its group's record up to date.
 func (s *Service) reconcileShelf(ctx context.Context, h catalog.Host, held api.Holding) (f finding, err error) {
 	for range reconcileTries {
-		if f, err = s.gather(ctx, h, held); err == nil && f.seen != nil {
+		if f, err = s.gather(ctx, h, held, false); err == nil && f.seen != nil {
 			f.action, err = s.record(ctx, f)
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
@@ -49,8 +49,8 @@ func (s *Service) reconcileShelf(ctx context.Context, h catalog.Host, held api.H
 }
 
 // gather asks for as much evidence as the rule can use: for most shelves, none beyond
-// the inventory. The finding has no record if there is nothing to reconcile.
-func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) (finding, error) {
+// the inventory. The finding has no record if there is nothing to reconcile. claiming means that it is for a claim.
+func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding, claiming bool) (finding, error) {
 	v, id, index := s.View(), held.Shelf.Group, held.Shelf.Index
 	e := Evidence{Host: h, Held: held, Building: slices.Contains(v.Host(h.Num).Status.Building, held.Shelf), Scanning: v.Phase == view.Scanning}
 	rec, known := s.Catalog.Group(id)
@@ -76,7 +76,10 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 	if err != nil {
 		return finding{}, err
 	}
-	s.learnList(ctx, *e.Shelf)
+	// After a lost catalog every keeper lacks every list. It gets them much faster in bulk, from those that made the records.
+	if !claiming || e.Shelf.Places.Contents() != rec.Contents {
+		s.learnList(ctx, *e.Shelf)
+	}
 
 	v = s.View() // The first is not kept through calls that may take a grace.
 	holder := seatOf(rec, index).Host
@@ -121,7 +124,7 @@ const sampleSize = 2
 // names none has nothing to prove: its seat would be all holes, and be repaired at once.
 func (s *Service) failsSample(ctx context.Context, h catalog.Host, rec *group.Record, shelf seats.Shown) bool {
 	id := shelf.Label.Shelf
-	list, _ := s.Catalog.Places(rec.ID)
+	list, _ := s.listFor(rec, shelf)
 	named := slices.DeleteFunc(list.Without(shelf.Lacking(list)), func(p group.Place) bool { return seats.WrittenOff(rec, id.Index, p.Offset) })
 	node.Rand.Shuffle(len(named), func(i, j int) { named[i], named[j] = named[j], named[i] })
 	sample := slices.SortedFunc(slices.Values(named[:min(len(named), sampleSize)]), group.ByOffset)
@@ -129,6 +132,14 @@ func (s *Service) failsSample(ctx context.Context, h catalog.Host, rec *group.Re
 	defer cancel()
 	passed, _ := s.Challenger.Passed(ctx, s.Client, challenge.NewQuestion(h.Peer, id, sample))
 	return len(passed) == 0 && len(sample) > 0
+}
+
+// listFor returns a record's packing list. That is the shelf's own if it matches, which spares a read of the index.
+func (s *Service) listFor(rec *group.Record, shelf seats.Shown) (group.List, bool) {
+	if rec.Stage != group.Open && shelf.Places.Contents() == rec.Contents {
+		return shelf.Places, true
+	}
+	return s.Catalog.Places(rec.ID)
 }
 
 // seatOf returns a vacant seat for an index that the record lacks.

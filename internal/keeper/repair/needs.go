@@ -5,14 +5,22 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// troubled yields each group that has a fault, or a seat whose host is away or is shedding shelves. No other has a need.
+// manyFaulty groups, as after a lost catalog, take longer to look up one by one than a million take to walk.
+const manyFaulty = 100_000
+
+// troubled yields at least each group that has a fault, or a seat whose host is away or is shedding shelves. No other has a need.
 func (s *Service) troubled(v *view.View) iter.Seq[*group.Record] {
 	return func(yield func(*group.Record) bool) {
-		faulty := s.groups.Faulty()
+		faulty, few := s.groups.Faulty(manyFaulty)
+		if !few {
+			s.Catalog.Groups()(yield)
+			return
+		}
 		for id := range faulty {
 			if rec, ok := s.Catalog.Group(id); ok && !yield(rec) {
 				return
@@ -24,7 +32,7 @@ func (s *Service) troubled(v *view.View) iter.Seq[*group.Record] {
 				hosts = append(hosts, h.Num)
 			}
 		}
-		for _, rec := range s.Catalog.GroupsWith(hosts) {
+		for rec := range catalog.Walk(s.Catalog.GroupsWith(hosts)) {
 			if !faulty[rec.ID] && !yield(rec) {
 				return
 			}
@@ -32,11 +40,12 @@ func (s *Service) troubled(v *view.View) iter.Seq[*group.Record] {
 	}
 }
 
-// Needs yields each of the swarm's groups that has needs, whichever keeper it belongs to.
+// Needs yields each of the swarm's groups that has needs, whichever keeper it belongs to. The next group's needs overwrite them.
 func (s *Service) Needs(v *view.View) iter.Seq2[*group.Record, []seats.Need] {
 	return func(yield func(*group.Record, []seats.Need) bool) {
+		var needs []seats.Need
 		for rec := range s.troubled(v) {
-			if needs := seats.Needs(rec, v.Holder); len(needs) > 0 && !yield(rec, needs) {
+			if needs = seats.NeedsInto(needs, rec, v.Holder); len(needs) > 0 && !yield(rec, needs) {
 				return
 			}
 		}

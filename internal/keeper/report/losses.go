@@ -9,30 +9,32 @@ import (
 
 // countLosses reads only the groups that have needs, and keeps none of those: a storm has over a million.
 func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
-	copies, unreadable := s.repair.NewCopySearch(), 0
+	copies, unreadable, undated := s.repair.NewCopySearch(), 0, 0
 	shelvesSince := map[int64]int{} // by the date of their loss, which all of a host's share
 	for rec, needs := range s.repair.Needs(v) {
-		replaced, readable := copies.Replaced(rec, needs), true
+		replaced, readable, all := copies.Replaced(rec, needs), true, int64(s.ContentsOf(rec).Files)
 		r.CopiesRetired += int64(len(replaced))
-		for _, need := range needs {
-			files, holes, allReplaced := s.slotsAtStake(rec, need, replaced)
+		for i := range needs {
+			need := &needs[i]
+			files, holes, allReplaced := slotsAtStake(rec, all, need, replaced)
 			if r.Holes += holes; need.Reason == seats.Lost {
 				r.SlotsLost += files
 			} else if holes > 0 && !v.Host(need.Holder).Status.Unrecorded.Gone { // else all its slots are counted later
 				r.SlotsLost += holes
 			}
-			if need.Reason != seats.Departing && files > 0 && !allReplaced {
-				readable = readable && need.Margin >= 0
-				if shelvesSince[need.SinceMS]++; need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
-					s.noteLoss(r, rec.RecoveredMS)
-				}
+			if need.Reason == seats.Departing || files <= 0 || allReplaced {
+				continue
+			}
+			if readable = readable && need.Margin >= 0; need.SinceMS != 0 {
+				shelvesSince[need.SinceMS]++
+			} else if undated++; v.Phase != view.Scanning { // Until then its holder may be heard.
+				s.noteLoss(r, rec.RecoveredMS)
 			}
 		}
 		if !readable {
 			unreadable++
 		}
 	}
-	undated := 0
 	for sinceMS, shelves := range shelvesSince {
 		if s.noteLoss(r, sinceMS); s.isUndated(v, sinceMS) {
 			undated += shelves
@@ -47,11 +49,14 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	r.Moving = s.members.MovesUnderWay(v)
 }
 
-// slotsAtStake returns how many slots a need's seat owes, and how many of them are holes. Both leave
+// slotsAtStake returns how many slots a need's seat owes, of all its group's files, and how many of them are holes. Both leave
 // out the files that are whole elsewhere. allReplaced means that the need is for holes of such files alone.
-func (s *Service) slotsAtStake(rec *group.Record, need seats.Need, replaced map[int64]bool) (files, holes int64, allReplaced bool) {
+func slotsAtStake(rec *group.Record, all int64, need *seats.Need, replaced map[int64]bool) (files, holes int64, allReplaced bool) {
 	index := need.Shelf.Index
-	files = int64(s.ContentsOf(rec).Files - rec.WriteOffs.OnShelf(index))
+	files = all - int64(rec.WriteOffs.OnShelf(index))
+	if len(replaced) == 0 && len(rec.Faults) == 0 { // as for nearly all the needs of a storm or a lost catalog
+		return files, 0, false
+	}
 	for offset := range replaced {
 		if !seats.WrittenOff(rec, index, offset) {
 			files--

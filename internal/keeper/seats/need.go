@@ -68,14 +68,22 @@ type Need struct {
 
 // Needs returns the work that a group needs.
 func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
-	var needs []Need
+	return NeedsInto(nil, rec, holder)
+}
+
+// NeedsInto is [Needs], written over buffer. It is for a walk through many groups: a lost catalog has 24 million needs.
+func NeedsInto(buffer []Need, rec *group.Record, holder func(group.HostNum) Holder) []Need {
+	needs := buffer[:0]
 	sound := len(rec.Faults) == 0 && rec.Redraw.Due.Count() == 0
 	for i, seat := range rec.Seats {
 		h := holder(seat.Host)
 		if sound && h == (Holder{}) { // A storm has this run for millions of seats.
 			continue
 		}
-		fault := FaultOf(rec, i)
+		var fault group.Fault
+		if !sound {
+			fault = FaultOf(rec, i)
+		}
 		reason, since := reasonFor(rec, fault, h)
 		if reason == 0 && rec.Redraw.Due.Has(i) {
 			reason, since = Departing, h.SinceMS
@@ -98,6 +106,17 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 func setMargins(rec *group.Record, needs []Need) {
 	spare := rec.Code.N - rec.Code.K
 	margin := spare
+	if len(rec.Faults) == 0 { // so there are no holes
+		for i := range needs {
+			if needs[i].Reason != Departing {
+				margin--
+			}
+		}
+		for i := range needs {
+			needs[i].setMargin(margin, spare)
+		}
+		return
+	}
 	var holes map[int64]int // by file, on shelves that are otherwise good
 	for _, need := range needs {
 		if known := knownHoles(rec, need); len(known) > 0 {
@@ -121,12 +140,15 @@ func setMargins(rec *group.Record, needs []Need) {
 		}
 	}
 	for i, need := range needs {
-		// The loss of a region with 5% of the hosts endangers one group in a thousand.
-		needs[i].Margin, needs[i].Endangered = margin-worst, 3*(margin-worst) < 2*spare
+		needs[i].setMargin(margin-worst, spare)
 		if known := knownHoles(rec, need); len(known) > 0 && !slices.ContainsFunc(known, func(offset int64) bool { return holes[offset] <= spare }) {
 			needs[i].Margin, needs[i].Endangered = margin-holes[known[0]], false
 		}
 	}
+}
+
+func (n *Need) setMargin(margin, spare int) {
+	n.Margin, n.Endangered = margin, 3*margin < 2*spare // The loss of a region with 5% of the hosts endangers one group in a thousand.
 }
 
 // knownHoles returns the slots that a need's shelf lacks, unless it may lack all of them.

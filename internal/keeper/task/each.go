@@ -8,9 +8,15 @@ import (
 
 // EachOf runs f on all the items, so many at a time.
 func EachOf[T any](items []T, atOnce int, f func(T) error) error {
+	return EachOfPaced(items, atOnce, func() {}, f)
+}
+
+// EachOfPaced is [EachOf], but calls pace before it starts each.
+func EachOfPaced[T any](items []T, atOnce int, pace func(), f func(T) error) error {
 	var g errgroup.Group
 	g.SetLimit(atOnce)
 	for _, item := range items {
+		pace()
 		g.Go(func() error { return guard.Do(func() error { return f(item) }) })
 	}
 	return g.Wait()

@@ -85,35 +85,56 @@ type Found struct {
 	Place group.Place
 }
 
-// Add takes a group's valid packing list, in place of any other.
-func (x *Index) Add(id group.ID, list group.List) error {
-	encoded := list.Encode()
-	c := listHeader{group: id, hash: merkle.Sum(encoded), files: uint32(len(list))}
-	x.adding.Lock()
-	defer x.adding.Unlock()
-	if !x.Holds(id, c.hash) {
-		if err := x.append(c, list, encoded); err != nil {
-			return fmt.Errorf("index the packing list of group %v: %w", id, err)
-		}
-	}
-	x.Unwant(id)
-	return nil
+// Listed is a group's packing list.
+type Listed struct {
+	Group group.ID
+	List  group.List
 }
 
-func (x *Index) append(c listHeader, list group.List, encoded []byte) error {
-	if x.err != nil {
-		return x.err
-	} else if x.end.rows > math.MaxUint32-c.files {
-		return errors.New("the index is full")
-	}
-	if err := errors.Join(x.spill(), x.rows.write(x.end.rows, c.group, encoded)); err != nil {
-		return err
+// Add takes a group's valid packing list, in place of any other.
+func (x *Index) Add(id group.ID, list group.List) error { return x.AddAll(Listed{id, list}) }
+
+// AddAll is [Index.Add] for the lists of different groups. It waits for readers only once, and takes all the lists or none.
+func (x *Index) AddAll(lists ...Listed) error {
+	x.adding.Lock()
+	defer x.adding.Unlock()
+	headers, err := x.writeRows(lists)
+	if err != nil {
+		return fmt.Errorf("index the packing list of group %v: %w", lists[0].Group, err)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.unflushed = c.append(x.unflushed, x.end)
-	x.enter(c, list)
+	for i, l := range lists {
+		if c := headers[i]; c != nil {
+			x.unflushed = c.append(x.unflushed, x.end)
+			x.enter(*c, l.List)
+		}
+		delete(x.wanted, l.Group)
+	}
+	if len(x.wanted) == 0 {
+		x.wanted = map[group.ID]slot.Hash{} // A map never shrinks, and this one may have had a million lists.
+	}
 	return nil
+}
+
+// writeRows puts lists after the last row, and returns their headers: nil for one that is held already. The caller holds x.adding.
+func (x *Index) writeRows(lists []Listed) ([]*listHeader, error) {
+	headers, next := make([]*listHeader, len(lists)), x.end.rows
+	for i, l := range lists {
+		encoded := l.List.Encode()
+		c := listHeader{group: l.Group, hash: merkle.Sum(encoded), files: uint32(len(l.List))}
+		if x.Holds(c.group, c.hash) {
+			continue
+		} else if x.err != nil {
+			return nil, x.err
+		} else if next > math.MaxUint32-c.files {
+			return nil, errors.New("the index is full")
+		} else if err := errors.Join(x.spill(), x.rows.write(next, c.group, encoded)); err != nil {
+			return nil, err
+		}
+		headers[i], next = &c, next+c.files
+	}
+	return headers, nil
 }
 
 // enter takes in the next header, with its list unless a run has the pointers.

@@ -33,10 +33,10 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 	away := func(s group.Seat) bool { return int(s.Host) >= len(here) || !here[s.Host] }
 
 	o.Spare = make([]int64, o.Settings.Code.N-o.Settings.Code.K+1)
+	var needs []seats.Need
 	for rec := range groups {
-		var needs []seats.Need
-		if len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, away) {
-			needs = seats.Needs(rec, holder)
+		if needs = needs[:0]; len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, away) {
+			needs = seats.NeedsInto(needs, rec, holder)
 		}
 		held := contents(rec)
 		countGroup(o, rec, int64(held.Files), needs)
