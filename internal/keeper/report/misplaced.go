@@ -17,6 +17,8 @@ type misplacedGroups struct {
 	cursor catalog.Cursor
 	rules  placementRules
 	found  map[group.ID]misplacement
+	// Beside small invitations most groups have surplus guests. Those with files, and nothing else wrong, are kept apart and never walked.
+	onlySurplus surplusSet
 }
 
 // misplacement is all that is wrong with where one group lies.
@@ -56,12 +58,17 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v, s.Code())) {
-		if wrong := m.rules.check(v, rec); wrong != (misplacement{rec: rec}) {
+		delete(m.found, rec.ID)
+		m.onlySurplus.remove(rec.ID)
+		switch wrong := m.rules.check(v, rec); {
+		case wrong == misplacement{rec: rec}:
+		case wrong == misplacement{rec: rec, withGuests: wrong.withGuests} && rec.Contents.Files > 0:
+			m.onlySurplus.add(rec.ID, wrong.withGuests)
+		default:
 			m.found[rec.ID] = wrong
-		} else {
-			delete(m.found, rec.ID)
 		}
 	}
+	sum.surplusGuests = m.onlySurplus.sum()
 	for _, wrong := range m.found {
 		if s.ContentsOf(wrong.rec).Files > 0 { // An open group gains files without a new record.
 			sum.machines.add(wrong.machine)
@@ -81,14 +88,14 @@ func (m *misplacedGroups) outdated(c *catalog.Catalog, rules placementRules) (re
 	}
 	written, all := c.ChangedGroups(&m.cursor)
 	if all {
-		m.found = map[group.ID]misplacement{}
+		m.found, m.onlySurplus = map[group.ID]misplacement{}, newSurplusSet()
 		return written
 	}
-	changed, someLeft := rules.hostsChangedSince(old)
-	if someLeft { // A host that leaves adds to no crowd, so a storm does not have most groups checked.
-		for _, wrong := range m.found {
-			records = append(records, wrong.rec)
-		}
+	changed, left := rules.hostsChangedSince(old)
+	if len(m.found)+len(m.onlySurplus.hosts) > 0 { // A host that leaves adds to no crowd, so a storm does not have most groups checked.
+		records = slices.DeleteFunc(c.GroupsWith(left), func(rec *group.Record) bool {
+			return m.found[rec.ID].rec == nil && m.onlySurplus.hosts[rec.ID] == group.Vacant
+		})
 	}
-	return slices.Concat(records, written, c.GroupsWith(changed))
+	return slices.Concat(written, records, c.GroupsWith(changed))
 }

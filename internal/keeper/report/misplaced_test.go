@@ -142,3 +142,20 @@ func TestAReportChecksOnlyTheGroupsThatHaveChanged(t *testing.T) {
 		want("after a host has moved", s.Catalog.ShelfCount(s.hosts[1].Num))
 	})
 }
+
+func TestAHostThatLeavesHasOnlyItsOwnGroupsWithSurplusGuestsChecked(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newShiftingSwarm(t)
+		s.limits.PerInvitation = 2
+		for i := range s.hosts {
+			s.hosts[i].Invitation, s.hosts[i].Guest = identity.InvitationID(i%2), i%2 == 0
+		}
+		if surplus := s.countMisplaced(s.view()).surplusGuests.groups; surplus < len(s.groups)*2/3 {
+			t.Fatalf("only %d groups have surplus guests", surplus)
+		}
+		s.hosts[0].Record.Standing = api.Gone
+		if got, own := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view(), s.Code()))), s.Catalog.ShelfCount(1); got == 0 || got > own {
+			t.Errorf("%d groups are checked, and the host has %d", got, own)
+		}
+	})
+}

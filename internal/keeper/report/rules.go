@@ -82,8 +82,8 @@ func (r *placementRules) sameLimits(old placementRules) bool {
 }
 
 // hostsChangedSince returns the hosts that have changed in a way that could make a group misplaced.
-// someLeft means that others have only gone out of reach, or lost their standing.
-func (r *placementRules) hostsChangedSince(old placementRules) (changed []group.HostNum, someLeft bool) {
+// Those that have only gone out of reach, or lost their standing, come apart.
+func (r *placementRules) hostsChangedSince(old placementRules) (changed, left []group.HostNum) {
 	for num := range group.HostNum(max(len(r.hosts), len(old.hosts))) {
 		is, was := rowOf(r.hosts, num), rowOf(old.hosts, num)
 		if is == was {
@@ -91,12 +91,12 @@ func (r *placementRules) hostsChangedSince(old placementRules) (changed []group.
 		}
 		was.present, was.member, was.retired = was.present && is.present, was.member && is.member, was.retired || is.retired
 		if is == was {
-			someLeft = true
+			left = append(left, num)
 		} else {
 			changed = append(changed, num)
 		}
 	}
-	return changed, someLeft
+	return changed, left
 }
 
 // rowOf returns the zero row for a host that joined after a table was made.

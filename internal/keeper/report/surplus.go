@@ -21,6 +21,39 @@ func (c *surplusGuests) add(m misplacement) {
 	}
 }
 
+// surplusSet is such groups, each with a host of its largest invitation.
+type surplusSet struct {
+	hosts  map[group.ID]group.HostNum
+	groups map[group.HostNum]int // that have each as that host
+}
+
+func newSurplusSet() surplusSet {
+	return surplusSet{map[group.ID]group.HostNum{}, map[group.HostNum]int{}}
+}
+
+// add takes a group that is not in the set.
+func (s surplusSet) add(id group.ID, host group.HostNum) {
+	s.hosts[id] = host
+	s.groups[host]++
+}
+
+func (s surplusSet) remove(id group.ID) {
+	if host, in := s.hosts[id]; in {
+		delete(s.hosts, id)
+		if s.groups[host]--; s.groups[host] == 0 {
+			delete(s.groups, host)
+		}
+	}
+}
+
+func (s surplusSet) sum() surplusGuests {
+	sum := surplusGuests{groups: len(s.hosts)}
+	for host := range s.groups {
+		sum.example = max(sum.example, host)
+	}
+	return sum
+}
+
 func (c surplusGuests) report(v *view.View, r *api.SwarmReport) {
 	if c.groups > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("in %d groups the guests and one invitation, such as %q, together hold more slots than a file can spare, "+
