@@ -17,7 +17,7 @@ type Key [32]byte
 func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
 	for try := range fillTries {
 		all, order := slices.Clone(seated), p.rank(key, try, ok)
-		if len(order.hosts) < count {
+		if len(order.hosts) < count || order.older+max(0, l.Newcomers) < count { // No other order would do better.
 			break
 		}
 		// Invited seats are filled first, so that no guest uses up a region or a machine that they need.
@@ -45,6 +45,7 @@ type ranked struct {
 // of 40,000, so the others are sorted only if it does.
 type ranking struct {
 	hosts  []ranked
+	older  int // those of them that are no newcomers
 	sorted int // those from here on are in any order, but score no lower than those before
 }
 
@@ -83,6 +84,9 @@ func (p *Pool) rank(key Key, try int, ok func(Host) bool) *ranking {
 			prf.Encrypt(out[:], in[:])
 			uniform := float64(binary.LittleEndian.Uint64(out[:])>>11+1) / (1 << 53) // in (0, 1]
 			order.hosts = append(order.hosts, ranked{i, -math.Log(uniform) / p.rounded[i]})
+			if !h.Newcomer {
+				order.older++
+			}
 		}
 	}
 	order.sortUpTo(sortedAtFirst / p.Weight()) // A host scores under x with a chance of about x times its weight.
