@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
@@ -108,7 +107,7 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50) // The heap is mostly the catalog, which is never garbage.
+		go limitGarbage(ctx)
 	}
 	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
 	return monitored(ctx, metricsAddr, metrics.OfKeeper(k), func(ctx context.Context) error { return k.Run(ctx, listener) })
