@@ -355,8 +355,8 @@ func isSlow(h *view.Host) bool { return h.SlowLink || h.Standing() == api.Slow }
 // sources than some number.
 func (s *Service) rebuildsLack(num group.HostNum, sources func(erasure.Code) int) bool {
 	v := s.View()
-	return isSlow(v.Host(num)) && len(v.Rebuilding) > 0 && slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
-		return v.Rebuilding[rec.ID] && v.Swarm.QuickSources(rec) < sources(rec.Code)
+	return isSlow(v.Host(num)) && len(v.Rebuilds) > 0 && slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
+		return v.Rebuilding(rec.ID) && v.Swarm.QuickSources(rec) < sources(rec.Code)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -60,14 +59,13 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		}
 		locations += len(found[i])
 	}
-	rebuilds := sync.OnceValue(func() map[group.ID][]catalog.Spare { return rebuildsIn(v) })
 	knowsAll := req.Fresh && judged().KnowsAll
 	for i := range reply {
 		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
 		for _, c := range s.healthiestFirst(v, found[i]) {
 			sources := s.sourcesOf(v, c, req.Fresh)
 			if req.Fresh {
-				sources = s.withRebuilds(v, c, s.groups.WithSpares(v, c.record, sources), rebuilds)
+				sources = s.withRebuilds(v, c, s.groups.WithSpares(v, c.record, sources))
 			}
 			// A reader who needs more than these asks about that one file.
 			sources = sources[:min(len(sources), maxSources/locations)]
@@ -160,26 +158,15 @@ func (s *Service) sourcesOf(v *view.View, c copyOf, fresh bool) []api.Source {
 
 // withRebuilds adds to the sources of a copy that is short of slots the shelves that are being rebuilt for it.
 // One that is finished may have to wait out the grace before it has its seat.
-func (s *Service) withRebuilds(v *view.View, c copyOf, sources []api.Source, rebuilds func() map[group.ID][]catalog.Spare) []api.Source {
+func (s *Service) withRebuilds(v *view.View, c copyOf, sources []api.Source) []api.Source {
 	if c.count(v, view.Held) == c.record.Code.N {
 		return sources
 	}
-	for _, shelf := range rebuilds()[c.record.ID] {
+	for _, shelf := range v.Rebuilds[c.record.ID] {
 		if source, ok := s.groups.Source(v, shelf.Host, true); ok {
 			source.Index, source.Doubtful = shelf.Index, true
 			sources = groups.AddSource(sources, source)
 		}
 	}
 	return sources
-}
-
-// rebuildsIn returns the shelves for whose rebuilding hosts have shown a keeper's order.
-func rebuildsIn(v *view.View) map[group.ID][]catalog.Spare {
-	shelves := map[group.ID][]catalog.Spare{}
-	for h := range v.All() {
-		for _, order := range h.Status.Orders {
-			shelves[order.Shelf.Group] = append(shelves[order.Shelf.Group], catalog.Spare{Index: order.Shelf.Index, Host: h.Num})
-		}
-	}
-	return shelves
 }

@@ -67,8 +67,8 @@ type View struct {
 	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
 	Witnessed time.Time
 	rival     rivalTimer
-	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
-	Rebuilding map[group.ID]bool
+	// Rebuilds has the shelves for whose rebuilding hosts have shown a keeper's order.
+	Rebuilds map[group.ID][]catalog.Spare
 }
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete. It makes room for numbers below size.
@@ -90,6 +90,11 @@ func (v *View) Add(h Host) {
 	if h.Keeper == v.Self {
 		v.Own = append(v.Own, h.Num)
 	}
+}
+
+// Rebuilding reports whether a host in reach has an order to rebuild one of a group's shelves.
+func (v *View) Rebuilding(id group.ID) bool {
+	return slices.ContainsFunc(v.Rebuilds[id], func(shelf catalog.Spare) bool { return v.Host(shelf.Host).Reachable() })
 }
 
 // grown lengthens a table whose spare room has never been written to.
@@ -190,12 +195,10 @@ func (v *View) Weigh() {
 	v.Pool = placement.NewPool(hosts)
 
 	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
-	v.sources, v.Rebuilding = make([]api.Source, len(v.Hosts)), map[group.ID]bool{}
+	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {
-			if h.Reachable() {
-				v.Rebuilding[order.Shelf.Group] = true
-			}
+			v.Rebuilds[order.Shelf.Group] = append(v.Rebuilds[order.Shelf.Group], catalog.Spare{Index: order.Shelf.Index, Host: h.Num})
 		}
 		v.sources[h.Num] = h.Source(h.Record)
 		v.Swarm.Hosts[h.Num] = planner.Host{
