@@ -359,4 +359,10 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B948](b948-a-file-that-changed-between-its-parts.md) | a file that changed between two of its parts was acknowledged as a mix of both states | fixed |
 | [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changes during `put`, but keeps its size and time, is stored as it was read | **limit** |
 | [B970](b970-one-lucky-read-ended-a-complaint.md) | a host that seldom served could outlast the deadline by one lucky read | fixed |
+| [B1010](b1010-renewals-fail-behind-a-busy-leader.md) | keepers lost their sessions while etcd's leader was busy | fixed |
+| [B1011](b1011-handshakes-for-callers-that-had-left.md) | an abrupt start of all hosts still fed itself | fixed |
+| [B1012](b1012-the-last-seats-were-rebuilt.md) | the last seats of a lost catalog were rebuilt, though their hosts had them | fixed |
+| [B1013](b1013-lists-came-one-at-a-time.md) | after a lost catalog every keeper fetched every packing list from a host | fixed |
+| [B1014](b1014-surplus-guests-were-walked.md) | the warning of surplus guests had each report walk most groups | fixed |
+| [B1015](b1015-every-keeper-ordered-every-host.md) | at the start of a storm every keeper sent every host an order | fixed |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |

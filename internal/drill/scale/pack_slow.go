@@ -2,6 +2,7 @@ package scale
 
 import (
 	"encoding/hex"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
-// slowRebuilds has the rebuild of a made-up shelf take half of a move, about as long as one of 250 MB does. Otherwise a storm would
+// slowRebuilds has the rebuild of a made-up shelf take half of a move on average, about as long as one of 250 MB does. Otherwise a storm would
 // be over before its moves had filled the keepers' budgets. It sets inStorm at the first.
 func slowRebuilds(d *memDisk, deadline settings.Deadline, inStorm *atomic.Bool) {
 	var begun sync.Map
@@ -21,7 +22,7 @@ func slowRebuilds(d *memDisk, deadline settings.Deadline, inStorm *atomic.Bool) 
 			return
 		} else if _, again := begun.LoadOrStore(name, true); !again {
 			inStorm.Store(true)
-			time.Sleep(deadline.Move() / 2)
+			time.Sleep(deadline.Move()/4 + rand.N(deadline.Move()/2))
 		}
 	}
 }

@@ -32,6 +32,9 @@ func newCallBudget(cfg *Config) callBudget {
 // MaxLongPolls returns how many calls may be waiting for rebuilds to end. The rest of the budget is left for pings, challenges and orders.
 func (c *Config) MaxLongPolls() int { return c.Connections(holderCalls) / 2 }
 
+// MaxNewOrders returns how many orders to rebuild may be waiting for their answers.
+func (c *Config) MaxNewOrders() int { return c.Connections(holderCalls / 12) }
+
 // Connections scales one of a keeper's limits on connections down to its descriptors. Some must
 // always be left for files, since etcd stops for good at the first that it cannot open.
 func (c *Config) Connections(usual int) int {

@@ -29,6 +29,7 @@ type move struct {
 	labelOrder uint32        // the version of the group's record that the new label names
 	seated     *group.Record // the group's record after the swap; nil until then
 	calledOff  bool          // the seat no longer needed it, as when its holder came back
+	answered   func()        // if not nil, is told when the order has been answered, or has failed
 	inRing     bool          // it is one of the moves that undo a ring, and not the planner's
 	// The packing list that was sent with the order. Files that join the list later are holes in the new
 	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
@@ -58,7 +59,11 @@ var (
 // Only a verdict ends the host's rebuild: the shelf has its seat, or is not wanted, or its host has failed.
 // After trouble of the keeper's own the order stands, and this keeper or the next resumes it.
 func (s *Service) move(ctx context.Context, mv *move) error {
-	if err := s.order(ctx, mv); err != nil {
+	err := s.order(ctx, mv)
+	if mv.answered != nil {
+		mv.answered()
+	}
+	if err != nil {
 		return s.excuseHost(err)
 	}
 	report, err := s.rebuildAndSeat(ctx, mv)

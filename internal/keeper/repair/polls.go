@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,28 @@ func (p *longPolls) begin(endsSoon bool) bool {
 }
 
 func (p *longPolls) end() { p.open.Add(-1) }
+
+// newOrders bounds the orders that hosts have yet to answer. When a storm begins every keeper sees every host idle. If each
+// sent them all an order, nearly all would be refused, and pings would wait a minute for the budget of calls.
+type newOrders struct {
+	limit int64
+	open  atomic.Int64
+}
+
+func (o *newOrders) room() int { return int(o.limit - o.open.Load()) }
+
+// begin counts an order until answered is called, but only for a beat, so that hosts that stall hold up no other
+// repair. wake is called when half of the room has come free.
+func (o *newOrders) begin(beat time.Duration, wake func()) (answered func()) {
+	o.open.Add(1)
+	end := sync.OnceFunc(func() {
+		if o.open.Add(-1) == o.limit/2 {
+			wake()
+		}
+	})
+	late := time.AfterFunc(beat, end)
+	return func() { late.Stop(); end() }
+}
 
 // rebuildPace is what a host has claimed to have made since its move's first poll.
 type rebuildPace struct {

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -53,6 +55,45 @@ func TestMovesLeaveRoomForThePingsOfASlowHost(t *testing.T) {
 		for range 6 {
 			if _, err := api.Ping.Do(t.Context(), k.Client, swarm.Host.Peer, api.PingRequest{}); err != nil {
 				t.Errorf("a slow host's ping: %v", err)
+			}
+		}
+	})
+}
+
+func TestAKeeperAwaitsAFewOrdersAtATimeButOnlyForABeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		swarm := keepertest.OneGroup(t)
+		swarm.Base.OpenFiles = 200
+		k := serviceOn(swarm)
+		swarm.FillSeats()
+		for range 20 {
+			swarm.CreateGroup(group.NewID(), 0, keepertest.OneFile.Contents(), keepertest.OneFile)
+			swarm.Edit(func(rec *group.Record) { rec.Seats[1].Host, rec.Seats[2].Host = 2, 3 })
+		}
+		var orders atomic.Int64
+		for range 20 {
+			to, server := swarm.AddHost()
+			api.Rebuild.Handle(server, func(ctx context.Context, _ rpc.Caller, _ api.RebuildOrder) (rpc.None, error) {
+				orders.Add(1)
+				<-ctx.Done()
+				return rpc.None{}, ctx.Err()
+			})
+			swarm.Members.MonitorOf(to.Num).Publish(func(p *view.Status) { p.Spare, p.Free = 2, 1<<30 })
+		}
+		swarm.Recount()
+		swarm.EndScan()
+		swarm.EditView(func(v *view.View) {
+			for i := range v.Swarm.Hosts {
+				v.Swarm.Hosts[i].AsOf = time.Now()
+			}
+		})
+		for beats := range 2 {
+			for range 3 {
+				k.dispatch(k.View(), k.plan(k.View()))
+				time.Sleep(k.Deadline.Beat() * 2 / 5)
+			}
+			if want := (beats + 1) * k.MaxNewOrders(); orders.Load() != int64(want) {
+				t.Fatalf("%d orders were sent in %d beats, and not %d", orders.Load(), beats+1, want)
 			}
 		}
 	})

@@ -92,6 +92,9 @@ func duringScan(v *view.View, need seats.Need) seats.Need {
 // dispatch starts a move for each need that has a free host, and returns the rest of the queue.
 func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 	swarm := v.Swarm
+	if swarm.MaxOrders = s.orders.room(); swarm.MaxOrders <= 0 {
+		return queue
+	}
 	swarm.Planner, swarm.Planners = slices.Index(v.Working, v.Self), len(v.Working)
 	swarm.Group = func(id group.ID) (*group.Record, bool) {
 		if !v.Ours(id) {
@@ -118,7 +121,7 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 	s.scheduler.awaitingHandover.Store(int64(s.scheduler.planner.AwaitingHandover()))
 	s.scheduler.underWay.Add(int64(len(moves)))
 	for _, planned := range moves {
-		mv := &move{Move: planned, to: v.Host(planned.To).Record}
+		mv := &move{Move: planned, to: v.Host(planned.To).Record, answered: s.orders.begin(s.Deadline.Beat(), s.RepairDue.Raise)}
 		s.Tasks.Go(func(ctx context.Context) { s.endMove(mv, guard.Do(func() error { return s.move(ctx, mv) })) })
 	}
 	return rest

@@ -30,6 +30,7 @@ type Service struct {
 
 	scheduler   scheduler
 	polls       longPolls
+	orders      newOrders
 	checked     checkedFiles
 	spreader    spreader
 	unmet       unmetNeeds
@@ -57,6 +58,7 @@ func New(n *node.Node, deps Deps) *Service {
 	}
 	s.scheduler.init(n.Deadline)
 	s.polls.limit = int64(n.MaxLongPolls())
+	s.orders.limit = int64(n.MaxNewOrders())
 	s.checked.gatherer = gather.New(n.Client, gather.Options{})
 	return s
 }

@@ -104,7 +104,9 @@ func (r *round) assign(mv *Move, begun bool) {
 }
 
 // exhausted reports whether the round can draw no more hosts. It can still resume inherited rebuilds.
-func (r *round) exhausted() bool { return r.capacity <= 0 || r.searched > maxSearch }
+func (r *round) exhausted() bool {
+	return r.capacity <= 0 || r.searched > maxSearch || r.MaxOrders > 0 && len(r.started) >= r.MaxOrders
+}
 
 // begunBy returns the host whose earlier rebuild of a shelf is to be resumed, or Vacant.
 //

@@ -19,6 +19,8 @@ type Swarm struct {
 	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
 	// order.
 	Planner, Planners int
+	// MaxOrders, if not zero, is the most hosts that one round may draw.
+	MaxOrders int
 	// Group returns the record of a group that this planner may work on now.
 	Group func(group.ID) (*group.Record, bool)
 	// OtherSource, if not nil, reports whether a seat's slots may be had from any but a holder that answers pings.
