@@ -96,6 +96,7 @@ type Client struct {
 	uplink     *uplink
 	guestLies  guestLies
 	silent     silentHosts
+	spoilers   spoilers
 	background backgroundCalls
 
 	keeperWatch  keeperWatch

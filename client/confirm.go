@@ -36,21 +36,26 @@ var (
 	errGuest      = errors.New("it is a guest, and only an invited host counts in that seat")
 )
 
-// confirm challenges a copy's hosts, and returns the errors of those that failed,
-// by index. The caller has checked that the places have its own files' entries.
-//
-// The proofs of duplicates can fill our link. So if good ones came slowly, the hosts that ran out of
-// time are asked again before they are blamed. Each keeps its seed, so silence gains no second draw.
-func (s *store) confirm(ctx context.Context, c api.Copy, sample bool) map[int]error {
+// challengesOf returns a challenge for each of a copy's hosts, by index. The caller has checked that the places have its own files' entries.
+func challengesOf(c api.Copy, sample bool) map[int]api.Confirmation {
 	asked := map[int]api.Confirmation{}
 	for i := range c.Hosts {
 		q := api.Confirmation{Shelf: group.ShelfID{Group: c.Group, Index: i}, Places: c.Places, Sample: sample}
 		rand.Read(q.Seed[:])
 		asked[i] = q
 	}
+	return asked
+}
+
+// confirm challenges the hosts of a copy that the swarm had already, and returns the errors of those that failed, by index.
+//
+// The proofs of duplicates can fill our link. So if good ones came slowly, the hosts that ran out of
+// time are asked again before they are blamed. Each keeps its seed, so silence gains no second draw.
+func (s *store) confirm(ctx context.Context, c api.Copy) map[int]error {
+	asked := challengesOf(c, false)
 	failed := map[int]error{}
 	for range maxConfirmRounds {
-		if slow := s.confirmRound(ctx, c, sample, asked, failed); !slow || sample || ctx.Err() != nil {
+		if slow := s.confirmRound(ctx, c, false, asked, failed); !slow || ctx.Err() != nil {
 			break
 		}
 		maps.DeleteFunc(asked, func(i int, _ api.Confirmation) bool { return !errors.Is(failed[i], context.DeadlineExceeded) })
@@ -188,7 +193,7 @@ func (s *store) confirmEach(ctx context.Context, copies []api.Copy) (failed []ma
 	var calls errgroup.Group
 	calls.SetLimit(copiesAtOnce)
 	for i, c := range copies {
-		calls.Go(func() error { failed[i] = s.confirm(ctx, c, false); return nil })
+		calls.Go(func() error { failed[i] = s.confirm(ctx, c); return nil })
 	}
 	calls.Wait()
 	return failed

@@ -131,12 +131,17 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		return nil, err
 	}
 	d.challenged = true
+	suspects, others := d.splitBySuspicion(sent)
+	if failed := d.confirmSent(ctx, sent, suspects); len(failed) > 0 {
+		d.spoiled = true
+		return failed, ctx.Err()
+	}
 	confirming, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unconfirmed := make(chan map[int]error, 1)
 	if !d.offer.Alone {
-		go func() { unconfirmed <- d.confirm(confirming, sent, true) }()
-	} else if failed := d.confirm(ctx, sent, true); len(failed) > 0 {
+		go func() { unconfirmed <- d.confirmSent(confirming, sent, others) }()
+	} else if failed := d.confirmSent(ctx, sent, others); len(failed) > 0 {
 		d.spoiled = true
 		return failed, ctx.Err()
 	} else {

@@ -32,7 +32,7 @@ var (
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
 	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 262,144 parts, which is 64 TiB unless this is a test network: split it")
 	// ErrSpoiled matches the error of a store that gave up because its tries kept leaving copies. Another would leave as many.
-	ErrSpoiled = errors.New("no more tries are made, as each leaves a copy")
+	ErrSpoiled = errors.New("no more tries are made, as each may leave a copy")
 	// ErrUnverified matches the verdict on a file that [Client.Verify] had no time for. It says nothing of the file.
 	ErrUnverified error = &rpc.Error{Code: Unavailable, Cause: "unverified", Message: "the file had not been verified yet"}
 	// ErrChanged is the error for a file that was written to during its store.

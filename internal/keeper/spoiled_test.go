@@ -103,6 +103,24 @@ func TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy(t *testing.T) {
 	}
 }
 
+// Every try has a hostile host. Each of those can spoil one that leaves a copy, and is then challenged first.
+func TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		const hostile = 4
+		s.spoilStores(s.hosts[:hostile])
+		for range 4 {
+			if _, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000); client.CodeOf(err) != client.Busy {
+				t.Fatalf("a store got %v", err)
+			}
+		}
+		time.Sleep(2 * s.deadline.Grace()) // Copies that were never committed are listed after the seal.
+		if copies := s.anyStatus().Files; copies > hostile {
+			t.Fatalf("four stores left %d copies", copies)
+		}
+	})
+}
+
 func TestASpoiledStoreLeavesOneCopy(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
