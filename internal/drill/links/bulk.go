@@ -84,11 +84,11 @@ func (s *stage) store(ctx context.Context) error {
 	if err := load.Each(ctx, files, 16, func(ctx context.Context, _ int, f load.File) error { return gateway.Fetch(ctx, f) }); err != nil {
 		return err
 	}
-	code, err := s.shape(ctx, files[0])
+	cost, err := s.diskCost()
 	if err != nil {
 		return err
 	}
-	slots := load.TotalSize(files) * int64(code.N) / int64(code.K)
+	slots := int64(float64(load.TotalSize(files)) * cost)
 	s.report("store", "%.1f%% of the link in slot bytes; %.2f bytes sent for each; %d files in %.1f s; client peak %d MiB",
 		s.percent(slots, took), float64(sent)/float64(slots), len(files), took.Seconds(), usage.PeakMemory>>20)
 	return nil

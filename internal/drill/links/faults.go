@@ -97,7 +97,7 @@ func (s *stage) unreachableHost(ctx context.Context) error {
 // flood has other operators offer stores at a fixed rate, however few of them end. Most cannot
 // be taken, so to be told "busy" is no failure here.
 func (s *stage) flood(ctx context.Context) error {
-	perLink, err := s.filesASecond(ctx)
+	perLink, err := s.filesASecond()
 	if err != nil {
 		return err
 	}
@@ -140,13 +140,9 @@ func (s *stage) flood(ctx context.Context) error {
 }
 
 // filesASecond returns how many files' slots fit through an operator's link.
-func (s *stage) filesASecond(ctx context.Context) (float64, error) {
-	file := load.NewFile(s.rng.Uint64(), fileSize)
-	if err := s.fill(ctx, []load.File{file}); err != nil {
-		return 0, err
-	}
-	code, err := s.shape(ctx, file)
-	return float64(s.Swarm.Link.In(time.Second)) * float64(code.K) / float64(int64(code.N)*fileSize), err
+func (s *stage) filesASecond() (float64, error) {
+	cost, err := s.diskCost()
+	return float64(s.Swarm.Link.In(time.Second)) / (cost * float64(fileSize)), err
 }
 
 func verdict(met bool) string {

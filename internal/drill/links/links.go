@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
@@ -199,6 +200,15 @@ func (s *stage) hostIPs() netns.Addrs { return swarm.IPs(s.swarm.Hosts()...) }
 // percent returns how much of one link some bytes took.
 func (s *stage) percent(bytes int64, took time.Duration) float64 {
 	return 100 * float64(bytes) / float64(s.Swarm.Link.In(took))
+}
+
+// diskCost returns the bytes of slots for each byte of a new file.
+func (s *stage) diskCost() (float64, error) {
+	operator, err := config.LoadClient(s.swarm.Config)
+	if err != nil {
+		return 0, err
+	}
+	return operator.Self.Trust().Set().Code.DiskCost(), nil
 }
 
 // shape returns a stored file's code and hosts.

@@ -27,8 +27,8 @@ type pace struct {
 	longestGap   time.Duration // between two files, after the fault
 }
 
-func (s *stage) newLongPut(ctx context.Context) (*longPut, error) {
-	perSecond, err := s.filesASecond(ctx)
+func (s *stage) newLongPut() (*longPut, error) {
+	perSecond, err := s.filesASecond()
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (s *stage) measure(ctx context.Context, w workload, fault func(context.Cont
 		}
 	}
 	if w.longPut {
-		if put, err = s.newLongPut(ctx); err != nil {
+		if put, err = s.newLongPut(); err != nil {
 			return m, err
 		}
 		defer os.RemoveAll(put.dir)
