@@ -74,6 +74,7 @@ var Kinds = []Kind{
 	{Name: "host-mid-repair", Text: "a host loses power while it repairs a damaged slot", inject: hostMidRepair, lasts: 0.5, needs: simulator, whole: true},
 	{Name: "host-return", Text: "a host is back with stray shelves while another is silent", inject: hostReturn, lasts: 0.5, extra: true},
 	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
+	{Name: "host-unplugged", Text: "as crowds and rogues store, a host is cut off from all, one from clients alone, and one is late", inject: unpluggedUnderStores, lasts: 2.6, needs: simulator, added: true},
 	{Name: "host-mostly-down", Text: "some hosts answer for only a moment in each grace", inject: hostsMostlyDown, lasts: 1.5, extra: true, harsh: true},
 	{Name: "region", Text: "a whole region is frozen for longer than the deadline", inject: regionOut, lasts: 1.2},
 	{Name: "blackout", Text: "over half of the hosts are frozen for less than the grace", inject: tooFewHosts(short), lasts: 0.2},

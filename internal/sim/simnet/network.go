@@ -134,6 +134,17 @@ func (n *Network) SetDelay(ip netip.Addr, delay time.Duration) {
 	n.machines[ip].delay = delay
 }
 
+// AddDelay lengthens a machine's delay, until undo is called.
+func (n *Network) AddDelay(ip netip.Addr, more time.Duration) (undo func()) {
+	add := func(more time.Duration) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.machines[ip].delay += more
+	}
+	add(more)
+	return func() { add(-more) }
+}
+
 // Cap limits a machine that has sockets to rate bytes a second, both ways. Packets
 // queue without bound, and none is dropped.
 func (n *Network) Cap(ip netip.Addr, rate int64) {
