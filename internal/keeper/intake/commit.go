@@ -120,6 +120,7 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 	if err != nil {
 		return rpc.Peer{}, err
 	}
+	s.table.beginSwap(t)
 	g := t.group
 	g.replacing.Lock()
 	defer g.replacing.Unlock()

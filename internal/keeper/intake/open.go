@@ -31,6 +31,9 @@ const (
 
 // place gives a ticket a place in an open group, opening one if need be.
 func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*group.Record, error) {
+	if err := s.awaitRoomOnLinks(ctx, t); err != nil {
+		return nil, err
+	}
 	// An operator that hangs up must not make the hosts seem to fail.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())
 	defer cancel()

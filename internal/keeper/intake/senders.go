@@ -42,7 +42,8 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 //
 // The keeper's own wait for a group does not use up a turn, as nothing can be sent meanwhile.
 // A turn is also longer by proofTime once its commit has begun. It is then a host that is
-// slow, and each sender that was let in would leave a copy that the others must keep.
+// slow, and each sender that was let in would leave a copy that the others must keep. So it is once the sender
+// has asked for another host, but only to its own operator, as no other may count on a copy that it insists on.
 func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTime time.Duration) *ticket {
 	for _, t := range s.tickets[senderKey(entry)] {
 		began := t.claimed
@@ -52,7 +53,8 @@ func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTim
 		if t.reservedBy != nil { // A keeper too has one turn, since it could name any number of operators.
 			began = slices.MinFunc([]time.Time{began, s.turnBegan(turn{entry, *t.reservedBy})}, time.Time.Compare)
 		}
-		if took := time.Since(began) - t.waitForGroup(); took < length || t.proving && took < length+proofTime {
+		hostIsSlow := t.proving || t.swapping && t.operator == operator
+		if took := time.Since(began) - t.waitForGroup(); took < length || hostIsSlow && took < length+proofTime {
 			return t
 		}
 	}

@@ -33,6 +33,7 @@ type ticketTable struct {
 	groups  map[group.ID]*openGroup
 	keys    [maxShared]sharedKey
 	senders senders
+	sending sendQueue
 	waste   waste
 
 	reservations map[reservationKey]*ticket // which are among the senders, and in nothing else
@@ -60,6 +61,7 @@ type ticket struct {
 	expires  time.Time
 	admitted int64 // the span of its files, once they count against what the swarm can take
 	yields   bool  // it has one file, of which the swarm had no copy, so it ends if another store makes one
+	swapping bool  // it has asked for a host to be replaced
 	proving  bool  // its commit has begun
 	advance  advance
 	done     chan struct{}
@@ -79,6 +81,7 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.loads, tt.groups, tt.opening = map[identity.ID]operatorLoad{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	tt.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
 	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
+	tt.sending.countFor, tt.sending.started = deadline.Prompt(), map[*ticket]queued{}
 	tt.unbilled, tt.reservations = map[group.ID]uncommitted{}, map[reservationKey]*ticket{}
 	for i := range tt.keys {
 		tt.keys[i] = newSharedKey()
@@ -203,6 +206,13 @@ func (tt *ticketTable) beginCommit(t *ticket) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
 	t.proving = true
+	tt.sending.leave(t)
+}
+
+func (tt *ticketTable) beginSwap(t *ticket) {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	t.swapping = true
 }
 
 func (tt *ticketTable) release(t *ticket) {
@@ -226,6 +236,7 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	}
 	delete(tt.tickets, t)
 	close(t.done)
+	tt.sending.leave(t)
 	if t.unreserve != nil {
 		t.unreserve()
 	}

@@ -9,7 +9,7 @@ import (
 // Means is what a host says that it has, and what is known of it.
 type Means struct {
 	Free     int64 // bytes
-	Up       int64 // bytes a second; zero if unknown
+	Up, Down int64 // bytes a second; zero if unknown
 	Shelves  int   // that have files, and so have been proved
 	Siblings int   // other hosts on its machine
 	Newcomer bool
@@ -63,6 +63,11 @@ func up(m Means) int64   { return m.Up }
 
 // Link returns the link of the host of a typical shelf, or zero if that is unknown, as in a swarm that holds nothing.
 func Link(all []Means) int64 { return median(all, byShelves, up) }
+
+// DownLink is [Link] for what a host can receive.
+func DownLink(all []Means) int64 {
+	return median(all, byShelves, func(m Means) int64 { return m.Down })
+}
 
 // Typical returns the disk and link against which hosts are weighed, and the shelves that a
 // machine with such a link would bear if all that hold any bore the same load.

@@ -57,6 +57,7 @@ type View struct {
 	Shaped    time.Duration   // when that of machines last changed
 	Pool      *placement.Pool // the hosts that are answering and have room
 	Link      int64           // of the host of a typical shelf, in bytes a second; zero if unknown
+	DownLink  int64           // the same, for what it can receive
 	Holders   int             // hosts that are answering, and have shelves
 	Guests    int             // that have shelves
 	Capacity  Capacity
@@ -176,7 +177,7 @@ func (v *View) Weigh() {
 	v.Holders = 0
 	for i, h := range answering {
 		means[i] = placement.Means{
-			Free: h.Status.Free, Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled, Siblings: onMachine[h.Machine] - 1, Newcomer: h.Newcomer,
+			Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Shelves: h.Shelves - h.Unfilled, Siblings: onMachine[h.Machine] - 1, Newcomer: h.Newcomer,
 		}
 		if h.Guest {
 			means[i].Siblings += guestsOn[h.Machine]
@@ -186,7 +187,7 @@ func (v *View) Weigh() {
 		v.Holders += min(1, h.Shelves)
 	}
 	typical := placement.Typical(invited)
-	v.Link = placement.Link(invited)
+	v.Link, v.DownLink = placement.Link(invited), placement.DownLink(invited)
 	hosts := make([]placement.Host, len(answering))
 	for i, h := range answering {
 		h.Weight, h.SlowLink = placement.Weigh(means[i], typical), means[i].SlowLink(typical)
