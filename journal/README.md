@@ -140,6 +140,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |
 | [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
+| [Stores pass over silent hosts after a ping](stores-pass-over-silent-hosts.md) | No host loses a seat for it, and no operator chooses hosts by it. |
+| [In a flood, offers wait at the keeper](a-flood-of-stores.md) | Tickets are given out no faster than hosts' links can take them. |
 | [When a client gives up on a slow host or keeper](when-a-client-stops-waiting.md) | Telling slow from dead. |
 | [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |

@@ -12,7 +12,9 @@ Hosts keep what they have proved, so a try that fails at its last step leaves a 
 ## Fix
 - In a group of one file the client challenges the hosts before the commit. A host that fails is replaced, and the other slots stay (`client/deliver.go`). So n−k hostile hosts leave one copy of a large file.
 - A small file asks for a group of its own once it has left two copies, and so leaves three at most. A keeper grants an operator about 128 such groups a day, beyond what its other stores earn.
-- A store gives up after n−k+2 tries that left a copy, and at least eight (`client/retry.go`). Those do not count among the eight tries of a store with no timeout.
+- A client remembers for a deadline the hosts that have failed its challenge, and challenges those before the others (`client/spoilers.go`). If one fails again, no other host has proved anything, and the try leaves no copy.
+  So each host costs a client one copy in a deadline, however many files it stores. Seed 358 ends with 136 copies, where it had 430.
+- A store gives up after n−k+2 spoiled tries, and at least eight (`client/retry.go`). Those do not count among the eight tries of a store with no timeout.
 
 A small file cannot be held to one copy while it shares a group. A hostile host can always be the last to answer, when the others have kept their slots. To replace it on the client's word would let an
 operator choose the hosts of other operators' files. And a group for every file that one host has spoiled would let that host multiply the swarm's shelves.
@@ -28,7 +30,10 @@ though a later try within its timeout might have succeeded. An offer has one mor
 
 ## Tests
 `TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy`, `TestAStoreThatHostsKeepSpoilingLeavesFewCopies`, `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` and
-`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. `TestASpoiledStoreLeavesOneCopy` is an expected failure, and so is simulator seed 358, where such hosts keep nearly every store `busy`.
+`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. So is `TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost`.
+`TestASpoiledStoreLeavesOneCopy` is an expected failure, and so is simulator seed 358, where such hosts keep nearly every store `busy`.
+There five of 18 hosts fail every client's challenge. The client names all five by its third try, but once two others have gone the keeper can draw no group without them within its limits.
+Loosening those for that operator would let hostile hosts decide how widely its files are spread, so `busy` was kept.
 
 ## Attacked
 The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
@@ -40,7 +45,6 @@ With hosts and keepers killed and paused at random, 455 stores of 455 were ackno
 Four parts of the fix were taken out in turn, and a test failed for three. That spoiled tries do not use up the eight had none, and now has `TestTriesThatLeftACopyDoNotUseUpThoseOfAStoreWithNoDeadline`.
 
 ## Known issue
-Hosts that pass a keeper's first proof and fail the client's can make one store of a small file leave three copies. More than n−k such hosts can make any store leave up to 18, under the default code.
-So can a single one, if the swarm has so few hosts, or so few older ones, that every group needs it.
-If a store fails for another reason before that, `put` may make it again, and the count then starts anew.
+Hosts that pass a keeper's first proof and fail the client's can make a store of a small file leave spare copies: one for each such host, in each run of `put`, and again every 30 minutes.
+If the swarm has so few other hosts, or so few older ones, that every group needs one of them, stores end as `busy`.
 The copies take space and are repaired like any other; no data is at risk. If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.
