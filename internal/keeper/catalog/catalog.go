@@ -94,6 +94,7 @@ type Catalog struct {
 	syncs      chan chan<- error
 	commits    chan *commit
 	enrolments chan enrolment
+	race       enrolmentRace
 	writes     chan *queuedWrite
 
 	resting  atomic.Value // a string; see [Catalog.SetResting]

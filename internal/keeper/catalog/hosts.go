@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -189,7 +190,36 @@ func (c *Catalog) tryEnrolling(ctx context.Context, batch []enrolment) (took tim
 		c.planEnrolments(t, batch)
 		return nil
 	})
+	c.race.note(err == nil, began, read(c, func(s *state) int64 { return s.roll.revision }), c.opts.Deadline.Prompt())
 	return time.Since(began), err
+}
+
+// Outrun reports whether this keeper's enrolments keep failing while those of others succeed. A keeper whose
+// member of etcd is behind never wins the race, for as long as hosts keep joining elsewhere.
+func (c *Catalog) Outrun() bool {
+	until := c.race.outrunUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// enrolmentRace is how a keeper has lately fared.
+type enrolmentRace struct {
+	failingSince time.Time
+	rollThen     int64
+	outrunUntil  atomic.Pointer[time.Time]
+}
+
+// note takes the result of a try, and the revision of the roll after it. Only one goroutine may call it.
+func (r *enrolmentRace) note(won bool, began time.Time, roll int64, patience time.Duration) {
+	switch {
+	case won:
+		r.failingSince = time.Time{}
+		r.outrunUntil.Store(nil)
+	case r.failingSince.IsZero():
+		r.failingSince, r.rollThen = began, roll
+	case time.Since(r.failingSince) > patience && roll != r.rollThen:
+		r.rollThen = roll
+		r.outrunUntil.Store(new(time.Now().Add(2 * patience)))
+	}
 }
 
 // planEnrolments writes the roll each time. So if that is as the mirror has it,

@@ -65,7 +65,9 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return s.welcomeHost(known), nil
 	}
 
-	if s.joins.isRecording(from.ID) {
+	if !enrolled && s.Catalog.Outrun() {
+		return api.Welcome{}, rpc.Errorf(rpc.Unavailable, "many hosts are joining, and other keepers record them sooner than this one")
+	} else if s.joins.isRecording(from.ID) {
 		return api.Welcome{}, s.joins.busy(stillRecording)
 	}
 	end, err := s.beginJoin(from, req.Addr, known)
