@@ -80,13 +80,14 @@ func (w *keeperWatch) beginCheck(keeper rpc.Peer) <-chan singleflight.Result {
 
 // check returns nil if a keeper answers a Hello, or any other call meanwhile.
 func (w *keeperWatch) check(keeper rpc.Peer) error {
-	c, asked, patience := w.client, time.Now(), w.patience(keeper)
+	c, asked := w.client, time.Now()
 	heard := func() bool { return c.rpc.Latency().AnsweredSince(keeper.ID, asked) }
 	ctx, cancel := context.WithTimeout(c.life, c.timing().silence*3/4)
 	defer cancel()
 	var answeredAnew atomic.Bool
-	late := time.AfterFunc(patience, func() {
-		if heard() {
+	late := time.AfterFunc(min(minPatience, w.patience(keeper)), func() {
+		patience := w.patience(keeper) // A new client has timed a round trip by now.
+		if !pause.For(ctx, patience-time.Since(asked)) || heard() {
 			cancel()
 			return
 		}

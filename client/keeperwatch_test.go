@@ -106,3 +106,16 @@ func TestASilentKeeperHoldsUpOneStoreAndIsUsedAgainWhenItIsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestANewClientFindsASilentKeeperWithinASecond(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, 0)
+		api.Hello.Handle(s.keepers[1].Server, hang[rpc.None, api.Welcome])
+		c := s.client(patient)
+		c.keeperWatch.meetAll()
+		time.Sleep(time.Second)
+		if silent := c.rpc.Latency().SilentPeers(); len(silent) != 1 || silent[0] != s.keepers[1].Peer.ID {
+			t.Errorf("silent: %v", silent)
+		}
+	})
+}
