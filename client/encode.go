@@ -93,7 +93,7 @@ func encodeFile(ctx context.Context, encode encoder, entry slot.Entry, file io.R
 			c.bodies[i] = (*c.buffer)[i*body:][:body]
 		}
 	}
-	width, release := spare.widen(entry)
+	width, release := spare.widen(entry, firstWidth)
 	defer release()
 	head, err := encode(entry, c.reader(ctx), width, func(stripe int64, blocks [][]byte) error {
 		_, _, at, _ := entry.Layout().Stripe(stripe)
@@ -134,7 +134,7 @@ var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so 
 // replay emits the blocks that hosts are sent, stripe by stripe. It encodes a large file again, and checks that it is the same file.
 func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
 	if c.bodies == nil {
-		width, release := c.spare.widen(c.entry)
+		width, release := c.spare.widen(c.entry, secondWidth)
 		defer release()
 		return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), width, emit))
 	}

@@ -37,7 +37,7 @@ func hashFile(ctx context.Context, r io.ReaderAt, size, partSize int64) (Content
 	step := min(partSize, 1<<20) // Both are powers of two, so each step is a whole subtree.
 	nodes := make([]byte, (size+step-1)/step*merkle.HashSize)
 	hashers, hashing := errgroup.WithContext(ctx)
-	hashers.SetLimit(min(maxWidth, runtime.GOMAXPROCS(0)))
+	hashers.SetLimit(min(firstWidth, runtime.GOMAXPROCS(0)))
 	for start := int64(0); start < size && hashing.Err() == nil; start += partSize {
 		hashers.Go(func() error {
 			buffer, part := borrow(int(step)), contextReader{hashing, io.NewSectionReader(r, start, partSize)}
