@@ -19,6 +19,9 @@ import (
 // batchBytes is the most that a batch sends to one host.
 const batchBytes = 512 << 10
 
+// maxLingers is how often a batch waits for more files, if each wait has brought some.
+const maxLingers = 3
+
 // batcher holds the batch that is still taking files.
 type batcher struct {
 	mu      sync.Mutex
@@ -130,12 +133,20 @@ func (bs *batcher) close(b *batch) {
 
 // finish waits until a batch is full or has lingered, and returns its files.
 func (bs *batcher) finish(b *batch, linger time.Duration) []*encodedFile {
-	select {
-	case <-b.closed:
-	case <-time.After(linger):
+	for lingers, had := 1, 1; ; lingers++ {
+		select {
+		case <-b.closed:
+		case <-time.After(linger):
+		}
+		bs.mu.Lock()
+		files := b.files
+		if len(files) == had || lingers == maxLingers {
+			bs.close(b)
+		}
+		closed := bs.forming != b
+		bs.mu.Unlock()
+		if had = len(files); closed {
+			return files
+		}
 	}
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	bs.close(b)
-	return b.files
 }
