@@ -12,6 +12,6 @@ import (
 // up to a tenth of its CPU. The price is that a thread which waits for the disk is
 // relieved that much later.
 func allowTimerSlack() {
-	const slack = 300 * time.Microsecond
+	const slack = time.Millisecond
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0) // only a saving
 }
