@@ -23,6 +23,7 @@ type putOptions struct {
 	following func() int64  // see [api.OfferRequest]
 	onlyAs    []slot.Entry  // if there are any, a file that encodes as none of them is not offered
 	version   *versionStore // nil unless it is a version of a name
+	expected  int64         // the size of a stream, if it was given
 	root      *Root
 	acked     *Copy
 	partAcked func(offset int64, acked Copy)

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,42 +16,61 @@ import (
 func (c *Client) putSpooled(ctx context.Context, stream io.Reader, o putOptions) (ContentID, int64, error) {
 	files := &spools{spare: c.spareSpools, free: make(chan *os.File, 1+partsAtOnce)}
 	defer files.close()
-	w := c.newPartWriter(ctx, o, 0)
-	r := bufio.NewReaderSize(contextReader{w.ctx, stream}, 16)
-	for total, last := int64(0), false; ; {
-		var size int64
-		spool, err := files.take()
-		if err == nil {
-			size, last, err = spoolPart(spool, r, c.partSize())
-		}
-		switch {
-		case err != nil:
-			return ContentID{}, 0, w.giveUp(fmt.Errorf("spool the file (TMPDIR says where): %w", err))
-		case last && total == 0:
-			defer w.stores.Wait() // It has no parts, and this frees its context.
-			cid, err := c.newStore(o).run(ctx, spool, size)
-			return cid, size, err
-		}
-		if err := w.add(spool, size, func() { files.free <- spool }); err != nil {
-			return ContentID{}, 0, w.giveUp(err)
-		}
-		if total += size; last {
-			cid, err := w.finish(ctx)
-			return cid, total, err
-		}
+	spool, err := files.take()
+	if err != nil {
+		return ContentID{}, 0, spoolFailure(err)
 	}
+	r := bufio.NewReaderSize(stream, 16)
+	early := c.beginEarly(ctx, spool, o)
+	size, last, err := spoolPart(ctx, early, r, c.partSize())
+	cid, earlyErr := early.end(err == nil && last && size == o.expected)
+	switch {
+	case err != nil:
+		return ContentID{}, 0, err
+	case !errors.Is(earlyErr, errBehind):
+		return cid, size, earlyErr
+	case last:
+		cid, err := c.newStore(o).run(ctx, spool, size)
+		return cid, size, err
+	}
+	return c.putSpooledParts(ctx, r, spool, files, o)
 }
 
+// putSpooledParts stores the first part of a stream, which has been spooled, and then the rest.
+func (c *Client) putSpooledParts(ctx context.Context, rest *bufio.Reader, first *os.File, files *spools, o putOptions) (ContentID, int64, error) {
+	w := c.newPartWriter(ctx, o, 0)
+	add := func(spool *os.File, size int64) error { return w.add(spool, size, func() { files.free <- spool }) }
+	err := add(first, c.partSize())
+	for last := false; err == nil && !last; {
+		var size int64
+		var spool *os.File
+		if spool, err = files.take(); err != nil {
+			err = spoolFailure(err)
+		} else if size, last, err = spoolPart(w.ctx, spool, rest, c.partSize()); err == nil {
+			err = add(spool, size)
+		}
+	}
+	if err != nil {
+		return ContentID{}, 0, w.giveUp(err)
+	}
+	cid, err := w.finish(ctx)
+	return cid, w.begun, err
+}
+
+func spoolFailure(err error) error { return fmt.Errorf("spool the file (TMPDIR says where): %w", err) }
+
 // spoolPart copies up to limit bytes to the start of a spool, and reports whether they were the stream's last.
-func spoolPart(spool io.WriterAt, r *bufio.Reader, limit int64) (size int64, last bool, err error) {
+func spoolPart(ctx context.Context, spool io.WriterAt, r *bufio.Reader, limit int64) (size int64, last bool, err error) {
 	buffer := borrow(spoolInMemory)
 	defer giveBack(buffer)
-	if size, err = io.CopyBuffer(io.NewOffsetWriter(spool, 0), io.LimitReader(r, limit), *buffer); err != nil || size < limit {
-		return size, true, err
-	} else if _, err = r.Peek(1); err == io.EOF {
-		return size, true, nil
+	size, err = io.CopyBuffer(io.NewOffsetWriter(spool, 0), io.LimitReader(contextReader{ctx, r}, limit), *buffer)
+	if err == nil && size == limit {
+		_, err = r.Peek(1)
 	}
-	return size, false, err
+	if err != nil && err != io.EOF {
+		return 0, false, spoolFailure(err)
+	}
+	return size, size < limit || err == io.EOF, nil
 }
 
 // spools are one stream's temporary files. It has one by right, and more while the client has any to spare,

@@ -46,7 +46,11 @@ func Through(c *client.Client) Swarm { return through{c} }
 type through struct{ c *client.Client }
 
 func (t through) Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error) {
-	return t.c.PutStream(ctx, body, client.WithCopy(acked))
+	opts := []client.PutOption{client.WithCopy(acked)}
+	if u, ok := body.(*upload); ok {
+		opts = append(opts, client.WithExpectedSize(u.size))
+	}
+	return t.c.PutStream(ctx, body, opts...)
 }
 
 func (t through) Find(ctx context.Context, cid client.ContentID) (File, error) {

@@ -29,7 +29,7 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 	}
 	defer func() { <-g.uploads }()
 
-	body := &upload{body: r.Body, conn: http.NewResponseController(w), idle: g.config.Idle}
+	body := &upload{body: r.Body, size: r.ContentLength, conn: http.NewResponseController(w), idle: g.config.Idle}
 	var acked client.Copy
 	cid, size, err := g.swarm.Put(r.Context(), body, &acked)
 	switch {
@@ -91,6 +91,7 @@ func sameSecret(a, b string) bool {
 // upload is a request's body, which must keep moving or give up its turn.
 type upload struct {
 	body io.Reader
+	size int64 // as announced, or -1
 	conn *http.ResponseController
 	idle time.Duration
 	err  error // the sender's fault, and not the swarm's
