@@ -47,7 +47,10 @@ func (w *tileWriter) Write(p []byte) (int, error) {
 			}
 		}
 		lane := &w.lanes[w.taken/w.symbol]
-		room := w.piece - lane.filled - int((w.origin+lane.at)%int64(w.piece))
+		room := len(*lane.buffer) - lane.filled
+		if len(*lane.buffer) == w.piece {
+			room -= int((w.origin + lane.at) % int64(w.piece))
+		}
 		n := copy((*lane.buffer)[lane.filled:][:min(room, w.symbol-w.taken%w.symbol)], rest)
 		rest, w.taken, lane.filled = rest[n:], w.taken+n, lane.filled+n
 		if n == room {
@@ -69,13 +72,21 @@ func (w *tileWriter) beginStripe() error {
 	if w.stripe == l.Stripes() {
 		return fmt.Errorf("%w: more than %d bytes", merkle.ErrLength, l.Body())
 	} else if w.lanes == nil {
-		for _, run := range l.laneRanges(w.stripe, w.stripe+1) {
-			w.lanes = append(w.lanes, gatheredLane{buffer: borrow(pieceBuffers[w.piece], w.piece), at: run.From})
+		for _, run := range l.laneRanges(w.stripe, l.tileEnd(w.stripe)) {
+			w.lanes = append(w.lanes, gatheredLane{buffer: w.bufferFor(run.To - run.From), at: run.From})
 		}
 	}
 	_, _, _, length := l.Stripe(w.stripe)
 	w.symbol = length / len(w.lanes)
 	return nil
+}
+
+// bufferFor returns room for a piece, or for all of a shorter run.
+func (w *tileWriter) bufferFor(run int64) *[]byte {
+	if run < int64(w.piece) {
+		return new(make([]byte, run))
+	}
+	return borrow(pieceBuffers[w.piece], w.piece)
 }
 
 // endStripe finishes the tile too, if the stripe is its last.
@@ -89,8 +100,9 @@ func (w *tileWriter) endStripe() error {
 	for _, lane := range lanes {
 		if err := w.flush(&lane); err != nil {
 			return err
+		} else if len(*lane.buffer) == w.piece {
+			pieceBuffers[w.piece].Put(lane.buffer)
 		}
-		pieceBuffers[w.piece].Put(lane.buffer)
 	}
 	return nil
 }
