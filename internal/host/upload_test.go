@@ -193,7 +193,7 @@ func TestUploadsOfTilesStayWithinTheMemoryOfTheirTurns(t *testing.T) {
 	for turns.take(t.Context(), identity.ID{byte(admitted)}, turnsFor(large), 0) {
 		admitted++
 	}
-	if turnsFor(small) != 1 || admitted != maxUploads/6 {
+	if turnsFor(small) != 1 || admitted != maxUploads/3 {
 		t.Errorf("a small upload takes %d turns, and %d large ones were admitted", turnsFor(small), admitted)
 	}
 	if turns.end(identity.ID{}, turnsFor(large)); !turns.take(t.Context(), identity.ID{}, turnsFor(large), 0) {

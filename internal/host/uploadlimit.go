@@ -20,11 +20,11 @@ const (
 	operatorUploads = 64
 )
 
-// turnsFor returns how many turns an upload takes. Under the lane code a large slot takes six, for the lanes that it fills side by side.
+// turnsFor returns how many turns an upload takes. Under the lane code a large slot takes three, for the leaves that it fills side by side.
 func turnsFor(places group.List) int {
 	var most int64
 	for _, p := range places {
-		most = max(most, p.Entry.Layout().WriterMemory())
+		most = max(most, p.Entry.Layout().HasherMemory())
 	}
 	return 1 + int(most/turnBytes)
 }

@@ -95,14 +95,6 @@ func (l Layout) HasherMemory() int64 {
 	return min(l.Body(), int64(l.code.Symbols())*32<<10)
 }
 
-// WriterMemory is [Layout.HasherMemory] for a [Writer], which also gathers a piece of each lane.
-func (l Layout) WriterMemory() int64 {
-	if pieces := int64(l.code.Symbols()) * writePiece; l.tiled() && l.Body() >= pieces {
-		return l.HasherMemory() + pieces
-	}
-	return l.HasherMemory() // Its lanes are gathered whole, and so end in order.
-}
-
 // newBodyWriter returns a hasher that also writes the body and its outboard.
 // The slot begins at an offset of the shelf.
 func (l Layout) newBodyWriter(shelf io.WriterAt, at int64) BodyHasher {
