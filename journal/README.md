@@ -115,6 +115,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [The regenerating code, without inverting a matrix](regenerating-code.md) | What the code costs in processor time. |
 | [Choosing whom to read from](choosing-sources.md) | Which hosts a reader or rebuilder asks, and when it asks another. |
 | [Which rules for asking a spare host are needed](hedging-rules.md) | Each special case of `gather` was switched off in turn, and most turned out to be needed. |
+| [One memory of slow peers](one-memory-of-slow-peers.md) | Waits follow the round trips seen, so a silent host or keeper costs a second at most. |
+| [Data lanes for fast readers](data-lanes-for-fast-readers.md) | What brought warm fetches under the lane code back to the first release's speed. |
 | [Sharing a host's link between proofs, reads, stores and repair](sharing-a-link.md) | Fair queueing, and measuring a link whose speed nobody gave. |
 | [Admitting stores only while the swarm could still heal in time](admitting-stores.md) | The forecast of heal time, and what a swarm's age does to it. |
 | [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |

@@ -5,6 +5,7 @@
 - **Options.** Switch each off in turn, and keep it only if a measurement gets worse.
 - **Choice.** Two rules became one, four went, and the rest stay. `gather/lateness.go` lists those that make a request late.
 - **Figure.** Among late and frozen hosts, a new client's p99 for a small file went from 1,444 to 611 ms.
+- **Since then.** [One rule was added](one-memory-of-slow-peers.md#readers), for a host that lets two round trips pass.
 
 ## How it was measured
 Each rule had a switch, in a copy of the tree that was not kept. With one off at a time I ran the package's tests and

@@ -20,7 +20,7 @@ stored symbol lies in two slots. So a rebuild copies one *lane* from each of 16 
   can replace a late one. One missing helper costs 1.44 bytes a byte, and eight cost 4.5, where whole blocks cost 8.
 - **Readers take trimmed blocks.** Eight whole blocks are 28% longer than their stripe. So the first eight hosts are asked for the highest 16, 15, … 9 coefficients of their rows, which is just the stripe's length,
   and spare hosts for whole blocks. Any eight such pieces decode (`erasure/lanes_trim.go`). To ask for chosen lanes would spare the hosts some arithmetic, but the choice depends on who else answers, so one spare could
-  not replace one late host. Files under 16 KiB, and readers faster than 400 Mbit/s, are not trimmed.
+  not replace one late host. Files under 16 KiB, and readers faster than 400 Mbit/s, are not trimmed. The latter take [data lanes](data-lanes-for-fast-readers.md).
 - **Single lanes need a permit.** A share is a part of the target's own slot, so a host could keep nothing and ask its twins ([B52](bugs/b52-host-that-keeps-nothing.md)). A keeper signs a permit for one key and one group, with
   each rebuild order and each probe. It lapses once the helper has known of a later moment of the catalog for one to two deadlines. The order's label would not do: a host keeps that for good, and a prober must not get one.
 - **A handover draws a cell in every lane,** since two cells would show only that two twins have theirs.

@@ -4,6 +4,7 @@
 - **Options.** A fixed timeout, or one that compares each host with the others.
 - **Choice.** The client times hosts against each other, and pings a keeper while a call waits on it.
 - **Figure.** With 2 of 32 hosts paused, 200 files were stored in 5.6 s. On links of 2 Mbit/s, a store took 16.0 s where the links allow 15.7.
+- **Since then.** The waits for keepers [follow the round trips that the client has seen](one-memory-of-slow-peers.md#keepers).
 
 ## The problem
 A store that never gives up on a host can hang for ever, and a store that gives up on slow, honest hosts never ends either. A sender also

@@ -42,7 +42,7 @@ each: 63 Mbit/s for ever, or about 16 with helpers' shares (arithmetic). So it d
 deleting them at a moment of its choosing, which no proof can prevent. The defence against both is to bound one owner's seats (B44, B54).
 
 **Its price under the lane code** (arithmetic). Each cell also lies on one other host. For two cells a challenge, that host's shares would cost under 2 Mbit/s, so shares go only to the holder of a keeper's permit, which lapses.
-A reader's trimmed block gives no lane by itself. The cheat must fetch whole blocks of 41 KiB, 1.4 for a cell: 28 Mbit/s, for files of a stripe or more. Smaller files cost less, and a lane whose other host is in league with it costs nothing.
+A reader's trimmed block gives no lane by itself. The cheat must fetch whole blocks of 41 KiB, 1.4 for a cell: 28 Mbit/s, for files of a stripe or more, or 25 with [data lanes](../data-lanes-for-fast-readers.md). Smaller files cost less, and a lane whose other host is in league with it costs nothing.
 
 ## Why it is a limit
 P3 counts such a host as lying, and no check can tell it from an honest one, so only its price can rise. Larger challenges do not help: a whole shelf crosses a link of 100 Mbit/s in 21 s, and a slow honest host must be given 300 s.
