@@ -366,4 +366,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1014](b1014-surplus-guests-were-walked.md) | the warning of surplus guests had each report walk most groups | fixed |
 | [B1015](b1015-every-keeper-ordered-every-host.md) | at the start of a storm every keeper sent every host an order | fixed |
 | [B1016](b1016-a-keeper-behind-never-enrolled.md) | a keeper whose member of etcd was behind could enrol no host | fixed |
+| [B1017](b1017-claims-were-dropped-when-etcd-was-slow.md) | claims to seats were dropped when etcd was slow | fixed |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |

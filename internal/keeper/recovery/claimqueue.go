@@ -69,6 +69,14 @@ func (q *claimQueue) next() []queuedClaim {
 	return claims
 }
 
+// putBack undoes [claimQueue.next], but for the group's turn.
+func (q *claimQueue) putBack(claims []queuedClaim) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	id := claims[0].Shelf.Group
+	q.byGroup[id], q.claims = append(claims, q.byGroup[id]...), q.claims+len(claims)
+}
+
 func (q *claimQueue) done(id group.ID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -96,16 +104,23 @@ func (s *Service) acceptClaims(_ context.Context, _ rpc.Caller, claims hostClaim
 // startWritingClaims keeps enough writers running for the groups in the queue.
 func (s *Service) startWritingClaims() {
 	for writer := range min(s.claims.groups()+s.Tasks.Count(writeClaimsTask), writeClaimsTask.Limit) {
-		s.Tasks.Start(writeClaimsTask, writer, func(ctx context.Context) error {
-			for claims := s.claims.next(); claims != nil; claims = s.claims.next() {
-				err := guard.Do(func() error { return s.writeClaims(ctx, claims) })
-				if s.claims.done(claims[0].Shelf.Group); err != nil && !errors.Is(err, catalog.ErrConflict) {
-					return err
-				}
-			}
-			return nil
-		})
+		s.Tasks.Start(writeClaimsTask, writer, s.writeQueuedClaims)
 	}
+}
+
+// writeQueuedClaims stops at the first failure. If etcd was only slow, the claims go back into the queue: they
+// may be all of a group's, and second inventories would write them one by one.
+func (s *Service) writeQueuedClaims(ctx context.Context) error {
+	for claims := s.claims.next(); claims != nil; claims = s.claims.next() {
+		err := guard.Do(func() error { return s.writeClaims(ctx, claims) })
+		if errors.Is(err, catalog.ErrNoQuorum) {
+			s.claims.putBack(claims)
+		}
+		if s.claims.done(claims[0].Shelf.Group); err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeClaims gives one group's seats to those claims that still hold. It is a [catalog.ErrConflict] if none does.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -30,6 +32,23 @@ func TestAClaimTakesOnlyASeatThatIsStillAsItWasChecked(t *testing.T) {
 		want := []group.HostNum{k.Host.Num, first.Num, group.Vacant, group.Vacant}
 		if !slices.EqualFunc(rec.Seats, want, func(s group.Seat, num group.HostNum) bool { return s.Host == num }) {
 			t.Errorf("the seats are %v, want those of %v", rec.Seats, want)
+		}
+	})
+}
+
+func TestClaimsThatEtcdWasTooSlowForAreWrittenLater(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		h, _ := k.AddHost()
+		k.claims.add(hostClaims{k.Catalog.Generation().Number, h.Peer.ID, []seatClaim{{group.ShelfID{Group: k.Rec.ID, Index: 1}, 1, k.Rec.Contents.List}}})
+		late, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		if err := k.writeQueuedClaims(late); !errors.Is(err, catalog.ErrNoQuorum) {
+			t.Fatalf("a write with no time left: %v", err)
+		}
+		check(t, k.writeQueuedClaims(t.Context()))
+		if rec, _ := k.Catalog.Group(k.Rec.ID); rec.Seats[1].Host != h.Num || k.claims.claims != 0 {
+			t.Errorf("the seats are %v, and %d claims wait", rec.Seats, k.claims.claims)
 		}
 	})
 }
