@@ -33,8 +33,8 @@ type ClientOptions struct {
 	Dial Dial
 	// Proxy says which peers are called through a proxy.
 	Proxy ProxyRule
-	// Prepare sets the options of each socket before it connects.
-	Prepare func(syscall.RawConn)
+	// Prepare sets the options of each socket before it connects, and may have it wait.
+	Prepare func(context.Context, syscall.RawConn) error
 	// Watch stands in for each connection once it is made.
 	Watch func(net.Conn) net.Conn
 	// Payer says which budget a call to a peer draws on.
@@ -124,7 +124,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		reservation.close()
 		return nil, err
 	}
-	res, err := c.route(ctx, req)
+	res, err := c.routePaced(ctx, req)
 	if err != nil {
 		defer reservation.close()
 		return nil, req.failure(ctx, err)
@@ -138,6 +138,21 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		defer res.Close()
 		return nil, res.refusal()
 	}
+	return res, nil
+}
+
+// routePaced is [Client.route], once the link has room for the reply.
+func (c *Client) routePaced(ctx context.Context, req *request) (*response, error) {
+	end, err := req.meter.expect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res, err := c.route(ctx, req)
+	if err != nil {
+		end()
+		return nil, err
+	}
+	res.ended = end
 	return res, nil
 }
 

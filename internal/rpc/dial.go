@@ -43,7 +43,7 @@ func dialTCP(opts ClientOptions) Dial {
 			return errTooPrivate
 		}
 		if opts.Prepare != nil {
-			opts.Prepare(socket)
+			return opts.Prepare(ctx, socket)
 		}
 		return nil
 	}

@@ -30,9 +30,17 @@ type Pacer interface {
 type Shaper interface {
 	Pacer
 	// Call returns the pacer for one call.
-	Call() Pacer
+	Call() CallPacer
 	// Pieces returns the most bytes to send, and to receive, at once.
 	Pieces() (send, receive int)
+}
+
+// CallPacer is the [Pacer] of one call.
+type CallPacer interface {
+	Pacer
+	// Expect is called before a request is sent. It returns when the link has room for the start of the reply,
+	// which arrives before Receive can slow it. The caller calls end, once, when no more of the reply will come.
+	Expect(ctx context.Context, class Class) (end func(), _ error)
 }
 
 // MaxPiece is the most bytes that a [Pacer] is asked for at once.
@@ -68,6 +76,14 @@ type meter struct {
 	shaper         Shaper // if the pacer came from one
 	class          Class
 	sent, received bool
+}
+
+// expect is [CallPacer.Expect].
+func (m *meter) expect(ctx context.Context) (end func(), _ error) {
+	if call, ok := m.pacer.(CallPacer); ok {
+		return call.Expect(ctx, m.class)
+	}
+	return func() {}, nil
 }
 
 func newMeter(pacer Pacer, class Class) meter {

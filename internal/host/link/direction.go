@@ -22,6 +22,8 @@ const (
 	burst = 10 * time.Millisecond
 	// maxOwed bounds what traffic that cannot wait may take from the future.
 	maxOwed = time.Second
+	// maxRefunds may be saved up. More would be a burst of their own.
+	maxRefunds = 4
 	// busyMemory is the time over which use is averaged.
 	busyMemory = 2 * time.Second
 	// crowdedTurns is the wait, in pieces, at which a store counts as squeezed.
@@ -42,6 +44,7 @@ type direction struct {
 	shares    shares
 	timer     *time.Timer
 	acks      time.Duration // owed to the other direction's traffic
+	refunds   time.Duration // paid for, and never used
 	waits     int           // pieces that have had to queue, ever
 	used      float64       // seconds of the link, fading
 	usedAt    time.Time
@@ -128,8 +131,10 @@ func (d *direction) dispatch() {
 		// Acknowledgements get half at most, or on a lopsided link they could take all.
 		acks := min(d.acks, takes)
 		d.acks -= acks
+		refund := min(d.refunds, takes/2)
+		d.refunds -= refund
 		d.shares.serve(now, l, takes, d.waiting)
-		d.occupy(now, takes+acks)
+		d.occupy(now, takes+acks-refund)
 		d.moved.Add(int64(w.bytes))
 		close(w.turn)
 	}
@@ -168,6 +173,14 @@ func (d *direction) charge(l lane, bytes float64) {
 			d.occupy(now, takes)
 		}
 	}
+}
+
+// refund gives back the time of bytes that have had their turn, and will not come. It goes to the next pieces.
+func (d *direction) refund(bytes float64) {
+	d.moved.Add(-int64(bytes))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refunds = min(d.refunds+d.takes(bytes), d.takes(maxRefunds*bytes))
 }
 
 // acknowledge pays for the other direction's acknowledgements: at once if the

@@ -24,7 +24,9 @@ type Link struct {
 
 // New returns a link with limits in bytes a second. A direction whose limit is
 // zero has none until [Link.FindLimits] finds one. That may also lower a limit that was given.
-func New(up, down int64) *Link { return &Link{up: newDirection(up), down: newDirection(down)} }
+func New(up, down int64) *Link {
+	return &Link{up: newDirection(up), down: newDirection(down)}
+}
 
 // Rates returns the limits, in bytes a second, or zero where none is known.
 func (l *Link) Rates() (up, down int64) { return l.up.capacity.Load(), l.down.capacity.Load() }
@@ -44,10 +46,10 @@ func (l *Link) Crowded() bool { return l.down.crowded() }
 func (l *Link) Pieces() (send, receive int) { return l.up.piece(), l.down.piece() }
 
 // Call implements [rpc.Shaper].
-func (l *Link) Call() rpc.Pacer {
+func (l *Link) Call() rpc.CallPacer {
 	c := &call{up: flow{way: l.up}, down: flow{way: l.down}}
 	if l.window(dialWindow) == minWindow {
-		c.down.waste = tightWaste
+		c.down.waste, c.down.repairWaste, c.up.repairWaste = tightWaste, tightRepairDown, tightRepairUp
 	}
 	return c
 }
@@ -63,6 +65,16 @@ func (l *Link) Receive(ctx context.Context, class rpc.Class, n int) error {
 }
 
 type call struct{ up, down flow }
+
+// Expect has a rebuild's read pay for a window before it asks, and gives that back at its end. Receive pays for bytes
+// once they are here, so the sender is always a window ahead. Sixteen such windows at once are a queue of half a second on a slow link.
+func (c *call) Expect(ctx context.Context, class rpc.Class) (end func(), _ error) {
+	way, lane := c.down.way, laneOf(class, 0, 0)
+	if !lane.isRepair() {
+		return func() {}, nil
+	}
+	return func() { way.refund(firstFlight) }, way.wait(ctx, lane, firstFlight)
+}
 
 func (c *call) Send(ctx context.Context, class rpc.Class, n int) error {
 	err := c.up.pass(ctx, class, n)
@@ -81,14 +93,19 @@ func (c *call) Receive(ctx context.Context, class rpc.Class, n int) error {
 
 // flow is one direction of one call.
 type flow struct {
-	way      *direction
-	waste    float64 // for each byte
-	moved    int
-	unqueued int // since its last turn
+	way         *direction
+	waste       float64 // for each byte
+	repairWaste float64 // in its place, for each byte of a repair
+	moved       int
+	unqueued    int // since its last turn
 }
 
 func (f *flow) pass(ctx context.Context, class rpc.Class, n int) error {
-	lane, bytes := laneOf(class, f.moved, n), onWire(n, f.way.piece())+f.waste*float64(n)
+	lane, waste := laneOf(class, f.moved, n), f.waste
+	if lane.isRepair() {
+		waste = f.repairWaste
+	}
+	bytes := onWire(n, f.way.piece()) + waste*float64(n)
 	f.moved += n
 	if f.unqueued += n; f.unqueued <= maxUnqueued {
 		f.way.charge(lane, bytes)

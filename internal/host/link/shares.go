@@ -125,6 +125,8 @@ func partOf(share float64, d time.Duration) time.Duration {
 
 func (l lane) isRead() bool { return l == shortRead || l == longRead }
 
+func (l lane) isRepair() bool { return l == repair || l == extraRepair }
+
 func (s *shares) behind() bool { return s.proofsOver > proofsBehind }
 
 func (s *shares) weight(l lane) float64 {

@@ -1,6 +1,7 @@
 package members_test
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -34,7 +35,7 @@ func TestAKeeperDoesNotFollowANameToAPrivateAddress(t *testing.T) {
 	})
 	for _, caller := range []string{"a keeper", "a reader"} {
 		var dialled atomic.Bool // The check is made on a real socket, which is prepared only if it passes.
-		client := rpc.NewClient(rpctest.NewNetwork().Anyone(), rpc.ClientOptions{Prepare: func(syscall.RawConn) { dialled.Store(true) }})
+		client := rpc.NewClient(rpctest.NewNetwork().Anyone(), rpc.ClientOptions{Prepare: func(context.Context, syscall.RawConn) error { dialled.Store(true); return nil }})
 		_, err := api.Ping.Do(t.Context(), client, peers[caller], api.PingRequest{})
 		if client.Close(); dialled.Load() || err == nil || !strings.Contains(err.Error(), "more private") {
 			t.Errorf("%s dialled its own loopback for a host on the internet: %v", caller, err)
