@@ -17,9 +17,12 @@ const (
 	maxAtOnce = 8
 	idleShare = 0.5
 	// Rebuilds that get less than stuckShare of the link, in stuckAfter measurements in a row, are waiting for
-	// a slow helper. The host may then take another.
+	// a slow helper. The host may then take another. That is longer than the handshakes at the start of a storm last.
 	stuckShare = 0.4
-	stuckAfter = 4
+	stuckAfter = 12
+	// A host asks for a second rebuild once the first has secondWithin moves of its link left, less up to secondSpread at
+	// random. In a storm all hosts begin together on shelves of like size, and would else fill and idle their links in step.
+	secondWithin, secondSpread = 2, 1.4
 	// rateDecay is what the fastest rate is multiplied by at each measurement.
 	rateDecay = 0.99
 
@@ -41,6 +44,7 @@ type load struct {
 type pace struct {
 	extra     int     // beyond usualAtOnce
 	lastBytes int64   // that the latest rebuild had to read
+	chance    float64 // from 0 to 1, drawn when it began
 	stuck     int     // slow measurements in a row, since the latest rebuild began
 	fastest   float64 // bytes a second that rebuilds have lately reached
 
@@ -65,7 +69,7 @@ func (p *pace) spare(l load, deadline settings.Deadline) int {
 	rate := cmp.Or(float64(l.down), p.fastest)
 	left := rate*deadline.RebuildQueue().Seconds() - float64(l.backlog)
 	// One rebuild alone goes at the pace of its slowest helper, and leaves the link idle for a sixth of the time.
-	wantsSecond := l.running == 1 && float64(l.backlog) < rate*2*deadline.Move().Seconds()
+	wantsSecond := l.running == 1 && float64(l.backlog) < rate*(secondWithin-p.chance*secondSpread)*deadline.Move().Seconds()
 	switch {
 	case left < 0 && p.stuck < stuckAfter && !wantsSecond:
 		return 0

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -117,6 +118,7 @@ func (r *Rebuilder) Start(signed api.RebuildOrder) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.jobs[o.shelf], r.pace.lastBytes, r.pace.stuck = j, j.traffic(j.span), 0
+	r.pace.chance = rand.Float64()
 	select {
 	case r.admitted <- struct{}{}:
 	default:
