@@ -200,7 +200,7 @@ func withHoles(t group.Fault, unixMS int64) int64 {
 // so each loss is backdated in proportion to its size, the largest by lead.
 //
 // The shelves of one group are of one size, and would all start together on the
-// same helpers. So the backdating is staggered by index, from a half to the whole.
+// same helpers. So the backdating is staggered by index, but only by an eighth: a storm should end with its smallest shelves.
 func Sort(needs []Need, lead time.Duration) {
 	largest := int64(1)
 	for _, n := range needs {
@@ -209,7 +209,7 @@ func Sort(needs []Need, lead time.Duration) {
 	perByte := float64(lead.Milliseconds()) / float64(largest)
 	start := func(n Need) int64 {
 		const steps = 32
-		part := 1 - float64(n.Shelf.Index*13%steps)/(2*steps) // neighbours far apart
+		part := 1 - float64(n.Shelf.Index*13%steps)/(8*steps) // neighbours far apart
 		return n.SinceMS - int64(part*perByte*float64(n.Bytes))
 	}
 	urgency := func(n Need) int {
