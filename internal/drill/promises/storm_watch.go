@@ -17,8 +17,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/verdict"
 )
 
-// pollEvery is by how much a heal time may be overstated, beside the poll itself.
-func (s *storm) pollEvery() time.Duration { return max(s.p.Deadline/200, 200*time.Millisecond) }
+// pollEvery is by how much a heal time may be overstated, beside the poll itself. It is longer while hundreds of
+// groups wait, since to ask about them without a pause takes a core from the swarm. The last heals are not among those.
+func (s *storm) pollEvery() time.Duration {
+	return max(s.p.Deadline/200, 200*time.Millisecond) * time.Duration(max(1, min(len(s.losses.Waiting())/100, 8)))
+}
 
 // awaitWhole waits until the swarm is whole, and then learns who holds every file.
 func (s *storm) awaitWhole(ctx context.Context) error {
