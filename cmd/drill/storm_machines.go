@@ -34,16 +34,20 @@ func newPiece(use, short string) *cobra.Command {
 func withArchive(cmd *cobra.Command, c *common, run func(configPath string, mix load.Mix, archive []load.File) error) *cobra.Command {
 	least, mean := 64*unit.KiB, 2*unit.MiB
 	path := cmd.Flags().String("config", "", "an operator's config `file`")
-	files := cmd.Flags().Int("files", 0, "in the whole archive")
+	files := cmd.Flags().Int("files", 0, "in the whole archive, besides the large ones")
+	large := cmd.Flags().Int("large-files", 0, "further files of 8 to 16 MiB, as in the target's mix")
 	cmd.Flags().Var(&least, "min-size", "of a file")
 	cmd.Flags().Var(&mean, "mean-size", "of a file")
 	cmd.MarkFlagRequired("config")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if !cmd.Flags().Changed("seed") || *files <= 0 || least <= 0 || mean < least {
+		if !cmd.Flags().Changed("seed") || *files <= 0 || *large < 0 || least <= 0 || mean < least {
 			return errors.New("name the archive with --seed, --files, and a --mean-size of at least --min-size: the same on every machine")
 		}
 		mix := load.MixWithMean(int64(least), int64(mean))
-		return run(*path, mix, mix.Unnamed(load.NewRand(c.seed, 0), *files))
+		rng := load.NewRand(c.seed, 0)
+		archive := append(mix.Unnamed(rng, *files), promises.LargeFiles.Unnamed(rng, *large)...)
+		rng.Shuffle(len(archive), func(i, j int) { archive[i], archive[j] = archive[j], archive[i] })
+		return run(*path, mix, archive)
 	}
 	return cmd
 }

@@ -156,8 +156,8 @@ func (p Storm) String() string {
 	return fmt.Sprintf("%d hosts on %v, deadline %v, %s %d-of-%d, seed %d", p.Hosts, p.Link, p.Deadline, cmp.Or(p.Code, "default code"), p.K, p.N, p.Seed)
 }
 
-// largeFiles are as small as the target's large files come, since one slot of them already takes a drill's link a twentieth of the deadline.
-var largeFiles = load.Mix{Min: int64(8 * unit.MiB), Max: int64(16 * unit.MiB)}
+// LargeFiles are as small as the target's large files come, since one slot of them already takes a drill's link a twentieth of the deadline.
+var LargeFiles = load.Mix{Min: int64(8 * unit.MiB), Max: int64(16 * unit.MiB)}
 
 // archivePart is so many bytes of files of one mix.
 type archivePart struct {
@@ -167,7 +167,7 @@ type archivePart struct {
 
 func (p Storm) archiveParts() []archivePart {
 	total := p.slotBytes() * p.fileShare()
-	return []archivePart{{load.MixWithMean(int64(p.MinSize), int64(p.MeanSize)), total * (1 - p.LargeShare)}, {largeFiles, total * p.LargeShare}}
+	return []archivePart{{load.MixWithMean(int64(p.MinSize), int64(p.MeanSize)), total * (1 - p.LargeShare)}, {LargeFiles, total * p.LargeShare}}
 }
 
 // archive returns the files that fill the swarm.
