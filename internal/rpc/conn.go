@@ -61,6 +61,7 @@ func (c *conn) Write(p []byte) (n int, err error) {
 // connection is either closed or belongs to the response.
 func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
 	c.began = time.Now()
+	c.socket.mostRead.Store(req.meter.mostRead())
 	unwatch := context.AfterFunc(ctx, c.close)
 	head, err := c.sendAndReadHead(ctx, req)
 	if err != nil {

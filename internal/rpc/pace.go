@@ -101,6 +101,15 @@ func (m *meter) pieces() (send, receive int) {
 	return min(send, chunkSize), min(receive, chunkSize)
 }
 
+// mostRead returns how much to take from the kernel at once: a piece with its framing, or zero if the link is too fast for that to matter.
+func (m *meter) mostRead() int64 {
+	const framing = 32
+	if _, piece := m.pieces(); piece < chunkSize/4 {
+		return int64(piece + framing)
+	}
+	return 0
+}
+
 // write sends p a piece at a time. It tells w if more of p is to follow.
 func (m *meter) write(ctx context.Context, p []byte, w func(piece []byte, more bool) error) error {
 	for more := true; more; {

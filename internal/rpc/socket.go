@@ -19,6 +19,9 @@ type socket struct {
 
 	allowance  atomic.Int64 // bytes that may still arrive; see [maxUnread]
 	readsAhead atomic.Bool  // off for strangers, who could make it hold a buffer while they stall
+	// mostRead, unless zero, bounds each read. A paced reader that emptied the kernel's buffer would let its sender have a
+	// whole window at once, and the senders of a rebuild would all have theirs in the same instant.
+	mostRead atomic.Int64
 
 	readWasFull bool   // the last read found all the bytes that it had room for
 	buffer      []byte // that ahead lies in
@@ -108,7 +111,9 @@ func (s *socket) Read(p []byte) (int, error) {
 // read reads ahead only when bytes are likely to be waiting.
 func (s *socket) read(p []byte) (n int, err error) {
 	if len(s.ahead) == 0 {
-		if !s.readWasFull || !s.readsAhead.Load() {
+		if most := int(s.mostRead.Load()); most > 0 {
+			return s.Conn.Read(p[:min(len(p), most)])
+		} else if !s.readWasFull || !s.readsAhead.Load() {
 			n, err = s.Conn.Read(p)
 			s.readWasFull = n == len(p)
 			return n, err

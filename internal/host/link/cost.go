@@ -13,7 +13,7 @@ const (
 	// share, a certificate, and seven packets' headers.
 	handshake = 1300
 	// firstFlight is what a sender gets ahead of its reader on a slow link: the window, and what TLS reads ahead.
-	firstFlight = 12 * payload
+	firstFlight = 9 * payload
 	// tightWaste is what a window of a few packets costs. It is shut most of the
 	// time, so its sender probes it, and resends what seems to have been lost.
 	tightWaste = 0.03
