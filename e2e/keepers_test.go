@@ -82,13 +82,13 @@ func TestTheDashboardFollowsALoss(t *testing.T) {
 	awaitPage(t, d.Dashboard, 200, "<h1>The history is safe</h1>", "could lose any 2")
 	awaitPage(t, pages+"find?q="+file.CID, 200, "4 of its 4 slots are held", holders[3].ID)
 	for _, host := range holders { // Each has its own keeper, which alone knows of its proofs.
-		awaitPage(t, pages+"hosts/"+host.ID, 200, "in good standing", host.Addr.String(), `key held`)
+		awaitPage(t, pages+"hosts/"+host.ID, 200, "in good standing", host.ID, `key held`)
 	}
 	awaitPage(t, pages+"files/"+someFiles(22, 1)[0].CID, 404, "never stored")
 
 	d.kill(holders[0])
 	awaitPage(t, d.Dashboard, 200, "safe, and healing", "could lose 1 more slot.")
-	awaitPage(t, pages+"hosts?region="+holders[0].Region, 200, "1 host in", holders[0].Addr.String())
+	awaitPage(t, pages+"hosts?region="+holders[0].Region, 200, "1 host in", holders[0].ID)
 	d.kill(holders[1:]...)
 	awaitPage(t, d.Dashboard, 200, "1 file cannot be read now")
 	d.kill(d.Keepers()[1:]...)

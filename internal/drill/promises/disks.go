@@ -202,7 +202,16 @@ func hostMidRepair(s *strike) error {
 		return errNoTarget
 	}
 	defer s.free.giveBack(s.grace(), hosts...)
-	return s.cutRepairShort(hosts, hosts[0].spotsOf(cid)[0])
+	spot := hosts[0].spotsOf(cid)[0]
+	if s.hasAnotherCopy(spot) { // This may be of a try that was given up, which the host need not have synced.
+		return errNoTarget
+	}
+	return s.cutRepairShort(hosts, spot)
+}
+
+func (s *strike) hasAnotherCopy(spot ledger.Spot) bool {
+	elsewhere := func(other ledger.Spot) bool { return other.Group != spot.Group || other.Offset != spot.Offset }
+	return slices.ContainsFunc(s.hosts(), func(n *node) bool { return slices.ContainsFunc(n.spotsOf(spot.Entry.CID), elsewhere) })
 }
 
 // cutRepairShort damages a slot, and cuts its host's power during the repair. It then undoes
