@@ -368,3 +368,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1016](b1016-a-keeper-behind-never-enrolled.md) | a keeper whose member of etcd was behind could enrol no host | fixed |
 | [B1017](b1017-claims-were-dropped-when-etcd-was-slow.md) | claims to seats were dropped when etcd was slow | fixed |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |
+| [B1041](b1041-a-removed-key-took-an-unheard-hosts-seat.md) | a removed key's label took the seat of a host that a keeper had not heard yet | fixed |

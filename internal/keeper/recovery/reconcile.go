@@ -120,7 +120,8 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 	case !e.Scanning || !e.isForgotten():
 		return false // Only an assignment that the catalog has lost displaces a sound holder, and only in the scan.
 	case e.Holder == nil:
-		return !fenced // The holder has shown no shelf to compare with.
+		// The holder has shown no shelf to compare with. It may only be unheard, so a removed key must wait until the seat is lost.
+		return !fenced && !e.Shelf.SignerRemoved
 	case e.Shelf.SignerRemoved != e.Holder.SignerRemoved:
 		return e.Holder.SignerRemoved // Any current keeper's assignment is above a removed one's.
 	case e.Generation.UnbrokenSince(e.Holder.Label.Mark):

@@ -147,6 +147,7 @@ func TestReconcile(t *testing.T) {
 		"a removed key's assignment fills a vacant seat, and is signed again": {given{byRemovedKey, vacant, afterScan}, moves, Assign},
 		"it is below a current keeper's":                                      {given{byRemovedKey, proved}, stays, Wait},
 		"however low that is":                                                 {given{strayHas(older, 0), holderRemoved, proved}, moves, Nothing},
+		"and displaces no holder that is only unheard":                        {given{byRemovedKey, holderSilent, proved}, stays, Wait},
 		"two of them are compared as usual":                                   {given{byRemovedKey, holderRemoved, proved}, moves, Wait},
 		"after the scan it does not take a lost seat":                         {given{byRemovedKey, afterScan, seatLost, proved}, both, Wait},
 
