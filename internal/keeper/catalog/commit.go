@@ -3,9 +3,11 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -50,7 +52,7 @@ func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Pla
 
 func (c *Catalog) serveCommits(ctx context.Context) {
 	for batch := range batches(ctx, c.commits, maxCommits) {
-		if len(batch) > maxWithSwaps && slices.ContainsFunc(batch, func(request *commit) bool { return request.swap != nil }) {
+		if len(batch) > maxWithSwaps && slices.ContainsFunc(batch, (*commit).swaps) {
 			c.commitTogether(ctx, batch[:maxWithSwaps])
 			batch = batch[maxWithSwaps:]
 		}
@@ -58,15 +60,23 @@ func (c *Catalog) serveCommits(ctx context.Context) {
 	}
 }
 
+// commitTogether tries once more under a new leader, since a store that fails here sends its slots again and leaves a
+// copy. A swap has no second try: had the first got through and the head moved on, it would be told that it had lost.
 func (c *Catalog) commitTogether(ctx context.Context, batch []*commit) {
-	err := c.transact(ctx, func(t *txn, session uint64) error {
+	plan := func(t *txn, session uint64) error {
 		c.planCommits(t, session, batch)
 		return nil
-	})
+	}
+	err := c.transact(ctx, plan)
+	if errors.Is(err, rpctypes.ErrTimeoutDueToLeaderFail) && !slices.ContainsFunc(batch, (*commit).swaps) {
+		err = c.transact(ctx, plan)
+	}
 	for _, request := range batch {
 		request.done <- cmp.Or(err, request.refusal)
 	}
 }
+
+func (c *commit) swaps() bool { return c.swap != nil }
 
 func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
 	c.mu.RLock()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -157,6 +158,24 @@ func TestACommitWhoseAnswerIsLostCanBeMadeAgain(t *testing.T) {
 	k.commit(rec, list)
 	k.wantFiles(rec.ID, list)
 	if got := k.Usage(operator.ID); got != fileCost {
+		t.Errorf("usage is %d", got)
+	}
+}
+
+func TestACommitOutlivesTheLeaderThatItWasSentTo(t *testing.T) {
+	k, kv := startWithFaultyKV(t)
+	rec, list := k.open(), files(2)
+	for i, gotThrough := range []bool{false, true} {
+		kv.around.Store(new(func(commit func() error) error {
+			if gotThrough {
+				must(t, commit())
+			}
+			return rpctypes.ErrTimeoutDueToLeaderFail
+		}))
+		must(t, k.Commit(t.Context(), rec, list[i], operator))
+	}
+	k.wantFiles(rec.ID, list)
+	if got := k.Usage(operator.ID); got != 2*fileCost {
 		t.Errorf("usage is %d", got)
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
 
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -46,4 +49,30 @@ func (s *server) stepDown() {
 	s.steppingDown.Store(true)
 	defer s.steppingDown.Store(false)
 	pause.For(s.running, elections*s.cfg.Deadline.Election())
+}
+
+// endWithLeader fails a transaction that is still open some time after a new leader has been elected. One that was
+// passed on to a dead leader has vanished, and etcd would wait eight seconds for it. As then, its outcome is unknown.
+func endWithLeader(etcd *etcdserver.EtcdServer, after time.Duration) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if _, ok := req.(*etcdserverpb.TxnRequest); !ok {
+			return handle(ctx, req)
+		}
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		changed := etcd.LeaderChangedNotify()
+		go func() {
+			select {
+			case <-changed:
+				pause.For(ctx, after)
+				end(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+			case <-ctx.Done():
+			}
+		}()
+		reply, err := handle(ctx, req)
+		if cause := context.Cause(ctx); err != nil && cause == rpctypes.ErrGRPCTimeoutDueToLeaderFail {
+			return nil, cause
+		}
+		return reply, err
+	}
 }

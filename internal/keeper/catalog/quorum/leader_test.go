@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -121,4 +122,43 @@ func dialEarly(t *testing.T, c *quorumtest.Cluster, index int) *clientv3.Client 
 	t.Cleanup(func() { _ = client.Close() })
 	client.ActiveConnection().Connect()
 	return client
+}
+
+func TestAWriteThatWasPassedOnToASilentLeaderEndsOnceThereIsANewOne(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a loopback address for each member")
+	}
+	t.Parallel()
+	var paths narrowPaths // which lets no packet pass
+	c := quorumtest.New(t, 3)
+	members := c.Configs[0].Members
+	for i := range members {
+		members[i].PeerAddr = paths.front(t, members[i].PeerAddr)
+	}
+	c.Start(c.All()...)
+	newLedger(t, c).write(1)
+	old := leaderOf(t, c)
+	others := slices.Delete(c.All(), old, old+1)
+	client := c.Dial(c.NewKeeper(), others[0])
+	write := func(ctx context.Context) error {
+		_, err := client.Txn(ctx).Then(clientv3.OpPut("key", "value")).Commit()
+		return err
+	}
+	retry(t, "write", write)
+	paths.member.Store(c.Configs[old].Listen)
+
+	ended := make(chan error, 1)
+	go func() { ended <- write(t.Context()) }()
+	retry(t, "write under a new leader", func(ctx context.Context) error {
+		if !c.Nodes[others[0]].Leads() && !c.Nodes[others[1]].Leads() {
+			return errors.New("there is none")
+		}
+		return write(ctx)
+	})
+	select {
+	case err := <-ended:
+		t.Log(err)
+	case <-time.After(3 * time.Second): // Etcd's own wait ends nearly six seconds after the write.
+		t.Error("the write is still waiting")
+	}
 }

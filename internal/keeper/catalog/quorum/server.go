@@ -100,7 +100,7 @@ func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_
 			ReadHeaderTimeout: handshakeTimeout,
 			ErrorLog:          slog.NewLogLogger(cfg.logger().Handler(), slog.LevelDebug),
 		},
-		clients: v3rpc.Server(etcd, nil, nil, grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true)),
+		clients: v3rpc.Server(etcd, nil, endWithLeader(etcd, cfg.Deadline.Election()/8), grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true)),
 		ports:   [2]*port{peers, clients},
 	}
 	s.running, s.cancel = context.WithCancel(context.Background())
