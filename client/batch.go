@@ -88,7 +88,7 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 	if err == nil {
 		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
 	}
-	b.tried.batchFailed = err != nil
+	b.tried.batchFailed = b.tried.batchFailed || err != nil
 }
 
 // join puts a file in the batch that is forming, or else in a new one, which the caller

@@ -155,3 +155,29 @@ func TestEveryDuplicateOfABatchIsReadBack(t *testing.T) {
 		}
 	})
 }
+
+// The first keeper may have reserved the files with the second, which would keep them waiting for it.
+func TestABatchThatAKeeperDidNotTakeSaysSoToTheNext(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, testN)
+		var offers int
+		for _, keeper := range s.keepers {
+			api.Offer.Handle(keeper.Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
+				unlock := s.lock()
+				offers++
+				first := offers == 1
+				unlock()
+				if req.BatchFailed == first {
+					t.Errorf("BatchFailed is %v, in an offer of %d files", req.BatchFailed, len(req.Files))
+				}
+				if first {
+					return api.OfferReply{}, rpc.Errorf(rpc.Unavailable, "no quorum")
+				} else if len(req.Files) > 1 {
+					return api.OfferReply{Outcomes: slices.Repeat([]api.Outcome{api.OfferAgain}, len(req.Files))}, nil
+				}
+				return s.offer(ctx, from, req)
+			})
+		}
+		storeFourTogether(s, func(c *Client, data []byte) { s.mustPut(c, data) })
+	})
+}

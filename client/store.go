@@ -239,7 +239,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
 	s.silent, req.Insist = s.client.silent.toAvoid(s.timing.slowHost)
 	req.Avoid, req.Insist = s.hostsToAvoid(), req.Insist || s.insists
-	req.Following, req.Advance, req.BatchFailed = s.options.following(), s.advance(), s.batchFailed
+	req.Following, req.Advance = s.options.following(), s.advance()
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
@@ -263,19 +263,27 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (rpc.Peer, api.OfferReply, error) {
 	open := req
 	open.Refer = true
-	reply, err := callKeeper(ctx, s, keeper, api.Offer, open)
+	reply, err := s.callOffer(ctx, keeper, open)
 	if err != nil || reply.Keeper == nil {
 		return keeper, reply, err
 	}
 	other := *reply.Keeper
 	if !slices.Contains(s.doubted, other.ID) && s.client.keepers.Follow(other, func() bool {
-		reply, err = callKeeper(ctx, s, other, api.Offer, req)
+		reply, err = s.callOffer(ctx, other, req)
 		return CodeOf(err) != Unavailable
 	}) {
 		return other, reply, err
 	}
-	reply, err = callKeeper(ctx, s, keeper, api.Offer, req)
+	reply, err = s.callOffer(ctx, keeper, req)
 	return keeper, reply, err
+}
+
+// callOffer makes one offer. A keeper that does not answer may have reserved a batch's files before it died.
+func (s *store) callOffer(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (api.OfferReply, error) {
+	req.BatchFailed = s.batchFailed
+	reply, err := callKeeper(ctx, s, keeper, api.Offer, req)
+	s.batchFailed = s.batchFailed || len(s.files) > 1 && CodeOf(err) == Unavailable
+	return reply, err
 }
 
 // hostsToAvoid puts the store's own last, since a keeper heeds only the end of the list.
