@@ -153,6 +153,8 @@
 //   - A later store makes no second copy either, if that held until then.
 //   - A slow host is at fault here, for a store that begins before it has been prompt for a grace.
 //   - A try that one of its own hosts spoiled does not count, since the others keep what they have proved.
+//   - Nor does one that was given up with a slot unsent while a host was out of reach, if k of its hosts were
+//     restarted before they had to free it.
 //   - While the catalog refuses writes, no file is sent in full more than once for each keeper.
 //
 // # Rule: not-blocked
