@@ -38,12 +38,33 @@ One run: 4 GiB and 12,345 bytes from a pipe, on 20 hosts under Reed-Solomon 16-o
 One more, with 520 MiB from disk, on 26 hosts under the default code and the same three cores. 0f04413 stored such a file in 4.1 s. After the upgrade it was a duplicate, with the same root.
 Another took 4.7 s in parts, with the extra pass. A `get -o` of it was killed at 341 MiB and finished by the next. It came back right with 16 of one part's hosts dead.
 
+### At 3 GB and at 30
+At 808b3dcd, once each, with parts of the real size, on 16 cores and 30 hosts under Reed-Solomon 16-of-20, as the default code would need 115 GB of disk. Every result had the source's `b3sum`, and so had ranges through the gateway.
+Each killed command died halfway, and the bytes of both of its runs are given as a multiple of the file's. A whole store sends 1.25.
+
+| | 3 GB | 30 GB | bytes moved at 30 GB |
+|---|---|---|---|
+| `put -`, killed and run again | 102 MiB, and 512 MiB in `TMPDIR` | 116 MiB, and 768 | 1.21, as the swarm had five of its 112 parts |
+| `put` of a path, likewise | 118 MiB, in the first run | 129 MiB | 1.27 |
+| `get -o`, likewise | 179 MiB | 237 MiB | 1.01 |
+| `get` to a pipe | 155 MiB | 177 MiB | 1.01 |
+| the gateway's `POST` | not measured | 133 MiB, and 1,024 | |
+| the gateway's `GET` | 249 MiB | not measured | |
+
+Under the lane code, with 0.9 GB on two cores, the most was 147 MiB for a store, 176 for `get -o` and 275 for the gateway.
+A file of 300 MB that 0f04413 had stored moved 0.4 MB when it was stored again by its path, and 908 MB from a pipe.
+
+## In the simulator and the drill
+A store in parts is recorded as a store of each part and one of their list, so every rule of the judge holds for each, unchanged. Three seeds in ten have parts of 256 or 512 KiB and two such files.
+Twelve of those took 5% more processor time than without. Seeds whose faults need a large file in one piece have none.
+
+`drill promises` has parts of 4 MiB. With two files of up to 10 MiB, both of CI's seeds broke rules on two cores that were full, though never on those files. Seed 3 then passed with none, and with one of 4.5 MiB, which is what it has now.
+
 ## What is next
-- Parts are stored one at a time, and fetched in order. A crowd of readers needs them in different orders, and a fast store needs several at once.
-  A pipe is not read while a part is being sent.
+- A pipe and the gateway read parts in order. [Other readers do not](a-crowd-on-one-file.md).
 - A pipe that is over the quota fails only once it has used that up, and its parts stay. A purge of parts that no list names is not built.
   A file of known size is refused at its first new part, even if the later ones would have been duplicates.
 - A file that 0f04413 stored whole is sent again if it comes from a pipe or through the gateway, as its ID is known only at its end.
+  To hold it back until then would take 4 GiB of temporary space, and a killed store would have sent nothing.
 - The extra pass is paid by every file of 256 MiB to 4 GiB, even in a network that has no such whole file.
-- The simulator and the drills store no parts. Their judges know a file as one entry. `plan` too takes a file for one entry of at most 4 GiB.
-- Nothing larger than 4 GiB has been run.
+- The drills read parts only in order, and store none through a gateway, which does not say where they lie. No fault aims at parts.
