@@ -32,10 +32,11 @@ var calls = []any{
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
 	ListSeeds, SaveRoster, ShowRoster, Locate,
-	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Lookup, Complain,
+	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
+	ListOperators, SetQuota, ListFailedJoins,
 }
 
 func TestNoCallIsLeftOut(t *testing.T) {
