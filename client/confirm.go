@@ -167,15 +167,13 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 }
 
 // accept counts a copy whose hosts have passed the challenge, once a second keeper has it in its catalog.
-// The hosts may all belong to whoever has the first keeper's key. A version's hosts save its commit note meanwhile.
+// The hosts may all belong to whoever has the first keeper's key. Only then does a version get its commit note, which cannot be taken back.
 func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, sent bool) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timing.call)
 	defer cancel()
-	awaitNote := s.beginCommitNote(ctx, keeper, c)
-	unwitnessed := api.AskWitness(ctx, s.client.keepers, keeper.ID, c)
-	if err := awaitNote(); unwitnessed != nil {
-		return s.doubt(keeper, because(unwitnessed, Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
-	} else if err != nil {
+	if err := api.AskWitness(ctx, s.client.keepers, keeper.ID, c); err != nil {
+		return s.doubt(keeper, because(err, Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
+	} else if err := s.saveCommitNote(ctx, keeper, c); err != nil {
 		return err
 	}
 	s.confirmed.add(c, sent)

@@ -11,15 +11,16 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// beginCommitNote gives the hosts of a committed version its [slot.CommitNote], and returns a function that waits for the outcome.
+// saveCommitNote gives the hosts of a committed version its [slot.CommitNote].
 // More than n−k must save it, so that any k who can serve the version can also say that it won its number. A file needs no note.
-func (s *store) beginCommitNote(ctx context.Context, keeper rpc.Peer, c api.Copy) (wait func() error) {
+func (s *store) saveCommitNote(ctx context.Context, keeper rpc.Peer, c api.Copy) error {
 	if s.options.version == nil {
-		return func() error { return nil }
+		return nil
 	}
 	place := c.Places[0]
 	note, enough := slot.SignCommit(s.client.rpc.Self(), place.Entry.Root), place.Entry.Code.N-place.Entry.Code.K+1
 	ctx, cancel := context.WithTimeout(ctx, max(s.timing.limit, s.timing.slowHost))
+	defer cancel()
 	saved, failed := 0, map[int]error{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -36,13 +37,10 @@ func (s *store) beginCommitNote(ctx context.Context, keeper rpc.Peer, c api.Copy
 			}
 		})
 	}
-	return func() error {
-		defer cancel()
-		if calls.Wait(); saved >= enough {
-			return nil
-		}
-		return s.unconfirmed(keeper, c.Hosts, failed)
+	if calls.Wait(); saved >= enough {
+		return nil
 	}
+	return s.unconfirmed(keeper, c.Hosts, failed)
 }
 
 // HasCommitNote reports whether hosts can show that the version was committed. One whose writer failed just after the

@@ -17,7 +17,7 @@ Only the last was built.
 | **the writer signs it, and hosts keep it in a file beside the shelf** | |
 
 ## How it works
-- The writer sends the note while it asks the second keeper to confirm the commit, so where there is one it adds a sync and no round trip. It cannot ride on the client's challenge, which runs during the commit.
+- The writer sends the note once the second keeper has confirmed the commit, which adds a round trip and a sync. Sending it meanwhile was tried first, and was [wrong](bugs/b1050-a-commit-note-on-one-keepers-word.md). Nor can it ride on the client's challenge, which runs during the commit.
 - More than n−k hosts must save it before the acknowledgement. Any k that can serve the version then include one that has it. A reader needs just one, as it checks the signature.
 - A host that has rebuilt a shelf with versions asks one source for their notes, and then all the others for any that are missing. It does so after the rebuild has ended:
   a loser has no note, so each rebuild of its group would otherwise wait for the dead host to time out. A host that misses a note does not pass the gap on, as the next rebuild asks everyone.
