@@ -11,7 +11,7 @@ And if each of 24 hosts takes other uploads, no store ends.
 ## What we built
 - **A bound** of a second and a half of link on the tickets that have not begun their commit. It clocks itself, whatever their sizes. A ticket counts for ten seconds at most.
 - **A pace** of three quarters of the link. With the bound alone, a host that is in every keeper's open group is always full.
-- **No operator can use either against another.** A ticket delays the next by a second at most, the operator with least under way goes first, and one always leaves room for the next.
+- **No operator can use either against another.** A ticket delays the next by a second at most, the operator with least under way goes first, equals take turns, and one always leaves room for the next.
 - An offer that has waited 15 seconds is `busy`. If most hosts know no limit to their links, nothing waits.
 
 The price is in a small swarm: stores get less than half of the sum of its links. An operator whose link is no faster than a host's never meets that.

@@ -48,7 +48,7 @@ type sendQueue struct {
 	next    time.Time
 	timer   *time.Timer // for next
 	started map[*ticket]queued
-	waiting []queued // oldest first
+	waiting []queued // in the order of their turns, among operators that are sending as much
 }
 
 type queued struct {
@@ -77,7 +77,7 @@ func (q *sendQueue) leave(t *ticket) {
 	q.admit()
 }
 
-// admit gives turns while there is room: first to the operator that is sending least, and then to the oldest offer.
+// admit gives turns while there is room: first to the operator that is sending least, and otherwise to each in turn.
 func (q *sendQueue) admit() {
 	if len(q.waiting) == 0 {
 		return
@@ -110,8 +110,23 @@ func (q *sendQueue) admit() {
 		count(e)
 		q.started[e.ticket] = e
 		q.waiting = slices.DeleteFunc(q.waiting, func(w queued) bool { return w.ticket == e.ticket })
+		q.sendToBack(e.ticket.operator)
 		close(e.turn)
 	}
+}
+
+// sendToBack puts an operator's offers behind all others. One whose tickets end quickly is never sending when
+// the next turn comes, and its whole queue would otherwise go first.
+func (q *sendQueue) sendToBack(operator identity.ID) {
+	var own, others []queued
+	for _, w := range q.waiting {
+		if w.ticket.operator == operator {
+			own = append(own, w)
+		} else {
+			others = append(others, w)
+		}
+	}
+	q.waiting = append(others, own...)
 }
 
 func (q *sendQueue) admitAgainIn(wait time.Duration) {

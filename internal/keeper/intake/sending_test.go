@@ -81,3 +81,24 @@ func TestAnOperatorThatSendsNothingHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+// B1051. Such an operator has nothing under way whenever the next turn is given, and always has the oldest offer.
+func TestAnOperatorWhoseTicketsEndAtOnceHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newSendQueue()
+		var stores sync.WaitGroup
+		for range maxTickets / 4 {
+			one := ticketFor(1, 256<<20)
+			turn := q.join(one, slowSeat)
+			stores.Go(func() { <-turn; q.leave(one) })
+		}
+		for range 20 {
+			honest, began := ticketFor(2, 1000), time.Now()
+			if <-q.join(honest, slowSeat); time.Since(began) > 2*maxGap {
+				t.Errorf("a store waited for %v", time.Since(began))
+			}
+			q.leave(honest)
+		}
+		stores.Wait()
+	})
+}
