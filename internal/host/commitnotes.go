@@ -31,11 +31,12 @@ func (h *Host) saveCommitNote(ctx context.Context, from rpc.Caller, req api.Note
 		} else if signer, ok := signers[req.Note.Root()]; !ok || !req.Note.IsBy(signer, h.cfg.Self.Network()) {
 			return rpc.Errorf(rpc.NotFound, "no version that the note is signed for is at offset %d", req.Offset)
 		}
-		var notes []slot.CommitNote
-		if h.skipNoted(req.Shelf, signers); len(signers) > 0 {
-			notes = append(notes, req.Note)
-		}
-		return refusal(h.notes.add(req.Shelf, notes)) // even with none, as an earlier call may not have synced
+		return refusal(h.notes.add(req.Shelf, func() []slot.CommitNote {
+			if h.skipNoted(req.Shelf, signers); len(signers) == 0 {
+				return nil // The file is synced all the same, as an earlier call may not have done that yet.
+			}
+			return []slot.CommitNote{req.Note}
+		}))
 	})
 }
 
@@ -124,5 +125,5 @@ func (h *Host) fetchNotesOf(ctx context.Context, r rebuiltShelf) error {
 	if len(notes) == 0 {
 		return nil
 	}
-	return h.notes.add(r.id, notes)
+	return h.notes.add(r.id, func() []slot.CommitNote { return notes })
 }

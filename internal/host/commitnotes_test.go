@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,4 +86,21 @@ func TestNotesOutlastAPowerCutAndGoWithTheirShelf(t *testing.T) {
 		time.Sleep(time.Hour)
 		r.wantNotes(s)
 	})
+}
+
+// B1052. Copies would push other operators' notes past the part of the file that is read.
+func TestANoteThatIsSentManyTimesAtOnceIsSavedOnce(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000)
+	var want []slot.CommitNote
+	for range 20 {
+		req := r.addVersion(s)
+		var calls sync.WaitGroup
+		for range confirmsAtOnce {
+			calls.Go(func() { r.want("", r.saveNote(req)) })
+		}
+		calls.Wait()
+		want = append(want, req.Note)
+	}
+	r.wantNotes(s, want...)
 }

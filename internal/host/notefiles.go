@@ -38,9 +38,10 @@ func (n *noteFiles) read(id group.ShelfID) ([]slot.CommitNote, error) {
 	return notes, err
 }
 
-// add appends some notes, and returns once they and all earlier ones are on the disk.
-func (n *noteFiles) add(id group.ShelfID, notes []slot.CommitNote) error {
-	f, err := n.extend(id, notes)
+// add appends the notes that missing returns, and returns once they and all earlier ones are on the disk.
+// No other note is added meanwhile, so missing may read the file to leave out those that it has.
+func (n *noteFiles) add(id group.ShelfID, missing func() []slot.CommitNote) error {
+	f, err := n.extend(id, missing)
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,7 @@ func (n *noteFiles) add(id group.ShelfID, notes []slot.CommitNote) error {
 	return f.Sync()
 }
 
-func (n *noteFiles) extend(id group.ShelfID, notes []slot.CommitNote) (disk.File, error) {
+func (n *noteFiles) extend(id group.ShelfID, missing func() []slot.CommitNote) (disk.File, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f, err := n.fs.Open(notesName(id))
@@ -63,7 +64,7 @@ func (n *noteFiles) extend(id group.ShelfID, notes []slot.CommitNote) (disk.File
 		err = n.fs.Sync()
 	}
 	var data []byte
-	for _, note := range notes {
+	for _, note := range missing() {
 		data = append(data, note[:]...)
 	}
 	if err == nil {
