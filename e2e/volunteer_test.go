@@ -30,7 +30,7 @@ func awaitReport(t *testing.T, dir string, ok func(volunteer.Report) bool) (r vo
 	before(t, time.Now().Add(waitLimit), func() error {
 		got := run(t, "host", "status", "--json", "--dir", dir)
 		reports := lines[volunteer.Report](t, got)
-		if len(reports) == 0 || (got.status == failed) != reports[0].NotJoined {
+		if len(reports) == 0 || reports[0].NotJoined && got.status != failed || !reports[0].NotJoined && got.status != done {
 			t.Fatal(got)
 		} else if r = reports[0]; !ok(r) {
 			return fmt.Errorf("not the status wanted: %v", got)
