@@ -1,6 +1,6 @@
 # B696: 16 files on silent or very slow hosts hold up the rest of a list
 
-Status: limit.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.
@@ -21,9 +21,12 @@ Two more causes were fixed later, and shown on fake time only:
 - A file that failed was tried again only when every other file of its pass had ended. A checker saw this in seed 110009 of the check's `catalog-away` (P18): the keepers were down for two seconds, and three
   restores ended 14 to 26 s later with errors from that outage. The next pass now begins once every file has had its turn (`bulk/restorerounds.go`).
 
-## Why the rest is a limit
+## What is left
 A fetch that has found its file, by reading its last stripe or all of a short one, does not give way. It is making progress, or else it fails by its own time limits. To end it would throw away the start of every
 large file when all hosts are slow, and to add places beside it would lift the bound on a restore's memory.
+
+Keepers' distance is no such limit. A restore takes a late answer from any keeper for a queue on its own link, so nothing gives way if they are far away, or some are further than the one that it timed first.
+Timing each keeper against its own idle answer was not tried.
 
 ## Cost
 Each 13 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
@@ -31,6 +34,7 @@ Each 13 files on silent hosts still delay the rest by two or three seconds, afte
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
 `TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` fail without the two later fixes.
+`TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` is expected to fail.
 A second reader found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
@@ -41,4 +45,4 @@ with or without two files on paused hosts. No host was called slow for a fetch t
 ## Known issue
 `get --list` fetches at most 16 files at once. Files on silent or trickling hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file is over 1 MiB and has begun to arrive.
 If 16 such files hold their places, those after them wait, and if `--timeout` ends first they are reported as failed though they could be read. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
-With some keepers 100 ms away, such files often held up the rest on real processes too. Why is not known, and no test shows that case.
+With some keepers 100 ms away, such files often held up the rest on real processes too. Such a delay does that in a test on fake time, but it is not known to be the cause there.

@@ -1,6 +1,6 @@
-# B900: if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning
+# B900: if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away
 
-Status: fixed.
+Status: limit.
 
 ## How it showed
 By argument, while designing [the head of a name](../names-after-a-loss.md). Hosts hear how far the catalog has come only now and then. If etcd
@@ -12,4 +12,6 @@ If two or more versions were committed since the copy, the second proved that th
 Once etcd has restarted, a keeper asks the hosts of any version after the head for its [commit note](../commit-notes.md). If one has it, the name asks for a resume
 (`TestAKeeperWhoseDiskLacksOnlyTheLatestVersionDoesNotGiveTheOneBefore`).
 
-That needs a host of the version to be in reach. So still start keepers with `--restored` after any restore.
+## Why the rest stays
+That needs a host of the version to be in reach. With all of them away, the keeper sees just what it would after a plain restart. To doubt every head until every host has answered would make names
+unavailable after each restart of a large network. So still start keepers with `--restored` after any restore.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -105,6 +106,13 @@ func TestManyFilesOnSilentHostsStopNoOther(t *testing.T) {
 func TestManyFilesOnSlowHostsStopNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		check(t, stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+	})
+}
+
+func TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 25, laterEcho: 100 * time.Millisecond, timeout: 30 * time.Second}
+		knownbug.Shows(t, "B696", list.restore(t, 30*time.Second))
 	})
 }
 
