@@ -108,9 +108,12 @@ func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
 	awaitReport(t, dir, func(r volunteer.Report) bool {
 		return standing(api.Good)(r) && len(r.Warnings) == 0 && r.Running.Addr == listen
 	})
-	if got := failedJoins(); len(got) > 0 {
-		t.Errorf("now that it has joined, the admin sees %+v", got)
-	}
+	before(t, time.Now().Add(waitLimit), func() error { // The keeper lists it until its next count of hosts.
+		if got := failedJoins(); len(got) > 0 {
+			return fmt.Errorf("now that it has joined, the admin sees %+v", got)
+		}
+		return nil
+	})
 }
 
 func TestVerifyNamesTheSlotsThatFail(t *testing.T) {
