@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -130,4 +131,34 @@ func TestASpoiledStoreLeavesOneCopy(t *testing.T) {
 		}
 		knownbug.Shows(t, "B42", broken)
 	})
+}
+
+func TestATryThatWasGivenUpUnprovedLeavesNoCopy(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		simtest.RunNamed(t, fmt.Sprint("hosts restarted: ", restarted), func(t *testing.T) {
+			s, data := newSwarm(t), random(1000)
+			op := s.byHand(s.operator)
+			entry, slots := s.encode(data)
+			offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+			op.send(offer, slots, 0, 1, 2)
+			op.abandon(offer)
+			for _, h := range s.hosts {
+				if restarted {
+					h.stop()
+					s.start(h)
+				}
+			}
+			s.putData(data)
+			time.Sleep(2 * time.Duration(s.deadline))
+			var broken error
+			if copies := s.anyStatus().Files; copies != 1 {
+				broken = fmt.Errorf("the file has %d copies", copies)
+			}
+			if restarted {
+				knownbug.Shows(t, "B1053", broken)
+			} else {
+				s.must(broken)
+			}
+		})
+	}
 }

@@ -372,3 +372,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1050](b1050-a-commit-note-on-one-keepers-word.md) | a version got its commit note on one keeper's word | fixed |
 | [B1051](b1051-offers-waited-behind-a-whole-queue.md) | an offer waited behind all of another operator's | fixed |
 | [B1052](b1052-a-note-was-saved-many-times.md) | a host saved a commit note once for each call that came at the same time | fixed |
+| [B1053](b1053-restarted-hosts-keep-a-try-that-was-given-up.md) | hosts that restart keep a try that was given up, as a spare copy | **open** |
