@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,12 @@ func NewBudget(calls int, bytes int64, minAge time.Duration) *Budget {
 	b.calls.init(int64(calls), minAge)
 	b.bytes.init(bytes, minAge)
 	return b
+}
+
+// HalfFull reports whether half of the room for calls is taken, in the budget that a call to a peer would draw on.
+func (c *Client) HalfFull(to Peer) bool {
+	b := c.payer(to).Budget
+	return b != nil && 2*b.calls.taken.Load() >= b.calls.size
 }
 
 // Payer says which budget a call draws on, and in whose name. The zero Payer has no limit.
@@ -86,6 +93,8 @@ func (c *reservation) close() {
 // quota is one of a budget's two limits.
 type quota struct {
 	room   *semaphore.Weighted
+	size   int64
+	taken  atomic.Int64
 	minAge time.Duration
 
 	mu            sync.Mutex
@@ -101,7 +110,7 @@ type usage struct {
 }
 
 func (a *quota) init(size int64, minAge time.Duration) {
-	a.room, a.minAge, a.uses = semaphore.NewWeighted(size), minAge, usages{}
+	a.room, a.size, a.minAge, a.uses = semaphore.NewWeighted(size), size, minAge, usages{}
 }
 
 func (a *quota) take(ctx context.Context, u *usage) (release func(), _ error) {
@@ -116,10 +125,12 @@ func (a *quota) take(ctx context.Context, u *usage) (release func(), _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.uses.add(u)
+	a.taken.Add(u.amount)
 	return sync.OnceFunc(func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.uses.forget(u)
+		a.taken.Add(-u.amount)
 		a.room.Release(u.amount)
 	}), nil
 }

@@ -67,7 +67,8 @@ func (p rebuildPace) endsWithin(wait time.Duration, all int64) bool {
 // pollRebuild asks a move's host for its progress. The host answers at once if there is no place for a long poll.
 func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWait, answerTime time.Duration) (api.Progress, error) {
 	timeout := wait.Wait + answerTime
-	if s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
+	// Half of the budget is not always enough for the other calls, as when many hosts are slow.
+	if !s.Client.HalfFull(mv.to.Peer) && s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
 		defer s.polls.end()
 	} else {
 		wait.Wait = 0

@@ -20,6 +20,11 @@ import (
 
 // One of 16 keepers follows 4,750 moves in the target's storm, with a budget of 3,072 calls. This is a fiftieth of that.
 func TestMovesLeaveRoomForThePingsOfASlowHost(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { pingBesideMoves(t, 0) })
+	t.Run("beside other calls that take three quarters of the budget", func(t *testing.T) { pingBesideMoves(t, 45) })
+}
+
+func pingBesideMoves(t *testing.T, otherCalls int) {
 	simtest.Run(t, func(t *testing.T) {
 		const hosts, rebuildTime = 48, 62 * time.Second
 		swarm := keepertest.OneGroup(t)
@@ -35,6 +40,18 @@ func TestMovesLeaveRoomForThePingsOfASlowHost(t *testing.T) {
 
 		var moves sync.WaitGroup
 		defer moves.Wait()
+		busy, server := swarm.AddHost()
+		api.Ping.Handle(server, func(ctx context.Context, _ rpc.Caller, _ api.PingRequest) (api.PingReply, error) {
+			pause.For(ctx, time.Second)
+			return api.PingReply{}, ctx.Err()
+		})
+		for range otherCalls {
+			moves.Go(func() {
+				for began := time.Now(); time.Since(began) < rebuildTime; {
+					_, _ = api.Ping.Do(t.Context(), k.Client, busy.Peer, api.PingRequest{})
+				}
+			})
+		}
 		for range hosts {
 			to, server := swarm.AddHost()
 			began := time.Now()
