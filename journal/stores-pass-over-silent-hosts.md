@@ -50,6 +50,7 @@ Once clients left a silent keeper in a second, two more waits showed.
 
 ## What is left
 - A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99.
+- A client that has yet to meet a late host can take it for silent, which costs it one try.
 - Each client of a crowd finds out for itself that it cannot reach a host, and gives a ticket back. Hosts free those slots at the seal. But if k of them restart before that, they cannot tell what they have proved, and keep a spare copy.
   The judge of one copy now allows that, as the judge of space always has.
 - A duplicate whose copy is on a silent host waits as long. Giving up sooner would store it again.
