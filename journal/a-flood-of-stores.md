@@ -24,3 +24,8 @@ The price is in a small swarm: stores get less than half of the sum of its links
 | before | 41, 28 | 0.6 |
 | the bound alone | 5.7, 5.7 | 4.0 |
 | the bound and the pace | 4.7, 3.8 | 6.4 |
+
+On a quiet machine, with cores to spare, the last gave 1.45 and 2.02 at worst in three runs, and 9 stores a second. We did not run the bound alone there, so the pace may not be needed for the bar.
+
+## What we got wrong
+The queue first served the operator with least under way, and then the oldest offer. An operator whose tickets ended quickly always had nothing under way, so another waited behind its whole queue (B1051). Equals now take turns.
