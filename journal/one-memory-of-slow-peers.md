@@ -3,7 +3,7 @@
 - **Problem.** Some machine has always just gone silent. Fetches, stores and calls to keepers each found that out for themselves, after a fixed time, and soon forgot it.
 - **Options.** Shorter fixed timeouts; spare requests from the start; or waits that follow the round trips that the process has seen, with a test that its own link is not the cause.
 - **Choice.** The last. `rpc/latency` times every handshake and prompt answer, and holds who is slow or silent. Readers, [stores](stores-pass-over-silent-hosts.md) and calls to keepers all use it.
-- **Figure.** With one keeper of three silent, a long `put` went from a quarter of its pace to all of it.
+- **Figure.** With one keeper of three silent, a long `put` went from a quarter of its pace to all of it. [The results](../docs/performance.md#silent-machines) have the rest.
 
 Unless said otherwise, figures here are single runs of `drill links` on three cores of a busy machine, with round trips of 60 ms.
 
@@ -47,7 +47,16 @@ What is left is the store that is struck in mid-commit, which costs a try, 1.2 s
 
 ## Where readers' bytes go
 A restore asks for 1.01 bytes for each byte of file, and hosts send 1.25 to 1.30, before and after, under either code. The rest is headers, and what BBR sends again after overrunning the reader's queue
-([as found before](far-links.md#a-restore-overflows-its-own-queue)). Bounding the reader's receive windows might cure that, and was not tried.
+([as found before](far-links.md#a-restore-overflows-its-own-queue)). On a link of 4 Mbit/s it is 1.8 to 2.2. Bounding the reader's receive windows might cure that, and was not tried.
+
+I did try having a fetch read only one batch at a time while others are under way, which halves the streams. These are three seeds on a quiet machine:
+
+| a restore's bytes sent for each; its share of the link | as it is | one batch at a time |
+|---|---|---|
+| 100 Mbit/s | 1.31 to 1.32; 83 to 87% | 1.26 to 1.27; 86 to 88% |
+| 4 Mbit/s | 1.77 to 1.86; 84 to 86% | 1.81 and 1.84; 85 and 86% |
+
+It gains nothing where the waste is large, and its third run there did not end within the 110 s that I allowed, for a reason that I did not find. It was not kept.
 
 A request that had lost its race used to go on for three seconds, to see whether its host was holding back. It now ends a round trip after it shows life. That was not timed alone.
 
@@ -63,6 +72,9 @@ A cell has the 23 to 61 fetches that began while the usual round trip was over 8
 
 I expected two spares to do. But the delay is no single straggler: every host's first byte waited in a queue, 146 ms at the third quartile against 9 in the calm. So the eight stay, and they cost about 0.03 of the uploads.
 They can go once hosts keep those queues short.
+
+Two more such runs followed once hosts paced their rebuilds' first windows. First bytes still took about 100 ms there. Nine fetches in ten ended within 693 and 725 ms with two spares,
+517 and 511 with four (1.67 bytes a byte), and 332 and 541 with eight. Four may do, but these runs are too noisy to say so.
 
 ## A second for a fetch, while hosts are replaced
 In swarms of 200 to 1,500 hosts on one machine, a small fetch's p99 was over a second after 5% of them were killed, where its median was 3 ms. I guessed at the reader's waits of one second, and was wrong.
