@@ -151,6 +151,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |
 | [Costs that show only at the target's counts](costs-at-the-target.md) | Six faults that small swarms hid. |
 | [The target's counts on many machines](the-target-on-many-machines.md) | What 40,000 real hosts, a million groups and 32 keepers showed that one machine could not. |
+| [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files need cells, and fewer proofs. |
 
 ## Testing, and the shape of the code
 | entry | in short |

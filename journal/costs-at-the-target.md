@@ -62,7 +62,7 @@ Enrolment also read every host's record under the catalog's lock, for 12 ms. It 
 **What failed.** The first version of that drill had 1,500 hosts in a process, started in one instant. With four cores for everything it never had more than 200 good
 hosts, of 12,000 or of 40,000, even with these changes. A pack needed 7 s of processor, and had a quarter of a core or less, so its hosts probably timed out
 in each other's run queue. That was not proved. Packs are now half the size, and start hosts as fast as their own run queue allows, which is a gentler rush.
-Keepers ping a silent host over a new connection every beat, and that may keep such a collapse going.
+Keepers ping a silent host over a new connection every beat, and that may keep such a collapse going. [A later entry](the-target-on-many-machines.md#joins) found what did.
 
 A host also joins about once a deadline to confirm its addresses. By arithmetic that is 44 calls a second for all keepers together. It is called back only if its
 record differs, as when one of its two addresses does not answer.

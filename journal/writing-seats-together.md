@@ -34,7 +34,7 @@ Claims were made up, and fed in over 12 s, which stands for five minutes. Each w
 | one write a seat (stopped after 20 s, at 12,300 seats a second) | 960,000 | 78 s | 33 min |
 | the queue | 172,353 | 15.1 s | 6.3 min |
 
-That makes 7.7 minutes, if 32 keepers can check 2,500 shelves a second each, and if etcd feeds 32 mirrors as it feeds one. Neither was measured.
+That makes 7.7 minutes, if 32 keepers can check 2,500 shelves a second each, and if etcd feeds 32 mirrors as it feeds one. Real machines later took [10 to 11 minutes](the-target-on-many-machines.md).
 With 12 real hosts on fake time and an etcd that takes 2 s, 480 seats took 122 writes, and 520 before.
 
 At first a group could be given to a second writer while its first write was on its way, and the two raced. A group now has one turn at a time.

@@ -125,6 +125,23 @@
 // group's files move together, and the files that play stores are not. The figure "between proofs" is the
 // wait from one proof of a slot to the next, which should be two thirds of the deadline.
 //
+// # The target's counts on many machines
+//
+// A pack is many real hosts in one process, with made-up shelves on disks in memory. Each group has one file of 256
+// bytes. The keepers begin with no catalog, and get it from the hosts. One host in a hundred answers late once
+// rebuilds begin, and each rebuild is made to take half of a move. A thousand hosts need four cores, and more in a storm.
+//
+//	holdfast init --dir network --members 3 k1 k2 ... k32
+//	swarm="--network network --hosts 40000 --shelves 600 --seed 7 --machines 10.0.0.1,...,10.0.0.40"
+//
+//	drill scale pack $swarm --first 1125 --count 125 --trash &   # eight on each machine; they wait for the keepers
+//	drill scale follow $swarm --keeper 4 &                       # then start all the keepers
+//	holdfast end-wait --dir network --yes                        # once all seats are back, until it succeeds
+//
+// Add load as for a storm, and stop the packs of the first twentieth of the hosts, which are region-0. When follow
+// counts no seat there, "drill scale seats $swarm" says how many were taken from other hosts. On one machine,
+// "drill scale swarm" does all this.
+//
 // # The promises on many machines
 //
 //	drill promises watch --dir HOSTS --record watch.jsonl   # wherever there are hosts; again after a power cut

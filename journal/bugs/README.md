@@ -368,6 +368,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1016](b1016-a-keeper-behind-never-enrolled.md) | a keeper whose member of etcd was behind could enrol no host | fixed |
 | [B1017](b1017-claims-were-dropped-when-etcd-was-slow.md) | claims to seats were dropped when etcd was slow | fixed |
 | [B1018](b1018-long-polls-kept-their-half.md) | long polls kept their half of a budget that was full | fixed |
+| [B1019](b1019-slow-hosts-robbed-in-the-targets-storm.md) | slow hosts lost shelves in a storm of 40,000 hosts | **open** |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |
 | [B1041](b1041-a-removed-key-took-an-unheard-hosts-seat.md) | a removed key's label took the seat of a host that a keeper had not heard yet | fixed |
 | [B1050](b1050-a-commit-note-on-one-keepers-word.md) | a version got its commit note on one keeper's word | fixed |
