@@ -9,6 +9,7 @@ require (
 	github.com/gofiber/fiber/v3 v3.7.0
 	github.com/valyala/fasthttp v1.81.0
 	github.com/versity/versitygw v1.12.0
+	golang.org/x/sync v0.25.0
 )
 
 require (
@@ -94,7 +95,6 @@ require (
 	golang.org/x/crypto v0.59.0 // indirect
 	golang.org/x/exp v0.0.0-20260813180055-c1d0aacb2297 // indirect
 	golang.org/x/net v0.63.0 // indirect
-	golang.org/x/sync v0.25.0 // indirect
 	golang.org/x/sys v0.50.0 // indirect
 	golang.org/x/text v0.44.0 // indirect
 	golang.org/x/time v0.16.0 // indirect

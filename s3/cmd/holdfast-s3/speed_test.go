@@ -18,6 +18,9 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
@@ -69,15 +72,15 @@ func BenchmarkS3(b *testing.B) {
 		})
 	})
 	b.Run("large/put", func(b *testing.B) {
-		timeLarge(b, func(path string) *exec.Cmd { return s.Command(b.Context(), "put", path) })
+		timeLarge(b, func(file *os.File) { run(b, s.Command(b.Context(), "put", file.Name())) })
 	})
 	for _, f := range servers {
 		f.want(b, 200, "PUT /bench", "")
 		b.Run("lone/"+f.name, f.benchLone)
 		b.Run("writers/"+f.name, f.benchWriters)
-		b.Run("large/"+f.name+"-aws", f.benchLarge("aws", "--endpoint-url", f.url, "s3", "cp", "--quiet", "FILE", "s3://bench/large"))
-		b.Run("large/"+f.name+"-rclone", f.benchLarge("rclone", "copyto", "FILE", "server:bench/large"))
-		b.Run("large/"+f.name+"-rclone-64M", f.benchLarge("rclone", "copyto", "--s3-chunk-size=64M", "--s3-upload-concurrency=8", "--s3-disable-checksum", "--ignore-checksum", "FILE", "server:bench/large"))
+		b.Run("large/"+f.name+"-sdk", f.benchLarge(f.uploadBySDK))
+		b.Run("large/"+f.name+"-aws", f.benchLarge(f.uploadBy("aws", "--endpoint-url", f.url, "s3", "cp", "--quiet", "FILE", "s3://bench/large")))
+		b.Run("large/"+f.name+"-rclone", f.benchLarge(f.uploadBy("rclone", "copyto", "FILE", "server:bench/large")))
 	}
 }
 
@@ -176,42 +179,80 @@ func (f server) benchWriters(b *testing.B) {
 	w.readBack(b, f)
 }
 
-// timeLarge times a command that is given a new file, and returns the file's SHA-256.
-func timeLarge(b *testing.B, command func(path string) *exec.Cmd) []byte {
+// timeLarge times the upload of a new file, and returns the file's SHA-256.
+func timeLarge(b *testing.B, upload func(*os.File)) []byte {
 	file, err := os.Create(filepath.Join(b.TempDir(), "large"))
 	check(b, err)
+	defer file.Close()
 	sum, size := sha256.New(), *largeMiB<<20
 	_, err = io.CopyN(io.MultiWriter(file, sum), rand.Reader, size)
 	check(b, err)
 	check(b, file.Sync())
-	check(b, file.Close())
 	began := time.Now()
-	if out, err := command(file.Name()).CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
-	}
+	upload(file)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(size)/1e6/time.Since(began).Seconds(), "MB/s")
 	return sum.Sum(nil)
 }
 
-// benchLarge runs a client, with no settings of this machine's user.
-func (f server) benchLarge(program string, args ...string) func(*testing.B) {
+func run(b *testing.B, cmd *exec.Cmd) {
+	if out, err := cmd.CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, out)
+	}
+}
+
+// An uploader writes a file to the key "large".
+type uploader func(*testing.B, *os.File)
+
+func (f server) benchLarge(upload uploader) func(*testing.B) {
 	return func(b *testing.B) {
-		if _, err := exec.LookPath(program); err != nil {
-			b.Skip(err)
-		}
-		want := timeLarge(b, func(path string) *exec.Cmd {
-			cmd := exec.CommandContext(b.Context(), program, args...)
-			cmd.Args[slices.Index(cmd.Args, "FILE")] = path
-			cmd.Env = []string{
-				"PATH=" + os.Getenv("PATH"), "HOME=" + b.TempDir(), "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
-				"AWS_ACCESS_KEY_ID=" + f.keys.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + f.keys.SecretAccessKey,
-				"RCLONE_CONFIG_SERVER_TYPE=s3", "RCLONE_CONFIG_SERVER_PROVIDER=Other", "RCLONE_CONFIG_SERVER_ENV_AUTH=true", "RCLONE_CONFIG_SERVER_ENDPOINT=" + f.url,
-			}
-			return cmd
-		})
+		want := timeLarge(b, func(file *os.File) { upload(b, file) })
 		if got := f.sumOf(b, "bench", "large"); !bytes.Equal(got, want) {
 			b.Error("the object has other bytes")
 		}
 	}
+}
+
+// uploadBy runs a client with its default settings, and none of this machine's user.
+func (f server) uploadBy(program string, args ...string) uploader {
+	return func(b *testing.B, file *os.File) {
+		if _, err := exec.LookPath(program); err != nil {
+			b.Skip(err)
+		}
+		cmd := exec.CommandContext(b.Context(), program, args...)
+		cmd.Args[slices.Index(cmd.Args, "FILE")] = file.Name()
+		cmd.Env = []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + b.TempDir(), "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
+			"AWS_ACCESS_KEY_ID=" + f.keys.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + f.keys.SecretAccessKey,
+			"RCLONE_CONFIG_SERVER_TYPE=s3", "RCLONE_CONFIG_SERVER_PROVIDER=Other", "RCLONE_CONFIG_SERVER_ENV_AUTH=true", "RCLONE_CONFIG_SERVER_ENDPOINT=" + f.url,
+		}
+		run(b, cmd)
+	}
+}
+
+// uploadBySDK sends large parts, and hashes them side by side, so that it is the server that sets the pace.
+func (f server) uploadBySDK(b *testing.B, file *os.File) {
+	const part, atOnce = 64 << 20, 8
+	sdk, bucket, key, size := f.sdk(), new("bench"), new("large"), *largeMiB<<20
+	begun, err := sdk.CreateMultipartUpload(b.Context(), &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	check(b, err)
+	parts := make([]types.CompletedPart, (size+part-1)/part)
+	var sends errgroup.Group
+	sends.SetLimit(atOnce)
+	for i := range parts {
+		sends.Go(func() error {
+			from, number := int64(i)*part, new(int32(i+1))
+			body := io.NewSectionReader(file, from, min(part, size-from))
+			sent, err := sdk.UploadPart(b.Context(), &s3.UploadPartInput{Bucket: bucket, Key: key, UploadId: begun.UploadId, PartNumber: number, Body: body})
+			if err == nil {
+				parts[i] = types.CompletedPart{PartNumber: number, ETag: sent.ETag}
+			}
+			return err
+		})
+	}
+	check(b, sends.Wait())
+	_, err = sdk.CompleteMultipartUpload(b.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: key, UploadId: begun.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	check(b, err)
 }
