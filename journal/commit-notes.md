@@ -23,6 +23,12 @@ Only the last was built.
   a loser has no note, so each rebuild of its group would otherwise wait for the dead host to time out. A host that misses a note does not pass the gap on, as the next rebuild asks everyone.
 - The file stays while its shelf is in use or in the trash. It is not counted against the host's space: 96 bytes for a slot of 4 KiB or more.
 
+## What checks it
+The simulator's fault `name-outage` kills every keeper in mid-write, and reads each number from the hosts. With the old rule put back, the judge failed three seeds of four. With the notes, 30 seeds with all four faults of names passed.
+
+The judge had excused too much, and no longer accepts: a loser's value after a lost catalog; `not_found` for an acknowledged name; an outage that was over before the catalog was lost, or before the last read;
+or anything forgotten by a name that was never resumed. It also holds each read to the keys of earlier ones, since a resume raises the number even when it loses keys.
+
 ## What is left
 A writer that dies between the commit and the note leaves a head with no note. That write was never acknowledged. Until the next write, its number needs a keeper, and with none it is read by its root.
 A second `put` of the same files would have reported that number, so it looks for the note, and makes another version if there is none.

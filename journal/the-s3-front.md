@@ -44,8 +44,30 @@ The first run was by hand. Each wrote to a whole swarm of 36 hosts. Then 16 of a
 | wget | `-r` through the gateway's `/names/`, of what aws-cli had written |
 
 ## Speed
-The figures are in [the guide](../docs/s3.md#speed). The aim for 32 writers was 300 PUTs a second: the trial made 111, and this front about 670. Every key was read back.
+The figures are in [Performance](../docs/performance.md#s3).
 
-The aim for a multipart upload was 0.7 of `put`'s speed. In single runs rclone reached 0.87 with parts of 64 MiB, and aws-cli missed it, at 0.52 with parts of 8 MiB. Of its 4.2 s, 0.8 s is what it takes to send two bytes. Nothing was profiled or tuned.
+| aim | outcome |
+|---|---|
+| 300 PUTs a second from 32 writers | met: 707 to 820. The trial made 111 |
+| a lone PUT takes at most two plain stores at 60 ms | met: 1.04, and 0.84 in an earlier run. All of a name's writes go to one keeper, which may or may not lead etcd |
+| multipart at 0.7 of `put`, at 100 Mbit/s and 60 ms | met: 0.88 by aws-cli, and 0.91 with parts of 64 MiB |
+| the same on loopback, on two cores | 0.84 with parts of 64 MiB. **Missed** with the clients' defaults: 0.62 by aws-cli, and 0.59 by rclone |
+| the same on 32 cores | **missed**: 0.14 by aws-cli, 0.35 by rclone, and 0.55 by rclone with parts of 64 MiB |
 
-The aim that a lone PUT takes at most two plain stores with round trips of 60 ms was not measured, as the kernel had no netem.
+On 32 cores the clients are much of the limit. Against MinIO, aws-cli reached only 0.16 of `put`'s speed, and rclone 0.75 to 0.8.
+
+The rest is a cost for each part. In a young swarm a shelf has 2 MiB, so a part of 8 MiB gets a group of its own: 24 shelves to open, prove and seal, and the writes to etcd for those.
+For 320 MiB on two cores, in CPU-seconds:
+
+| | client | front | hosts | keepers |
+|---|---|---|---|---|
+| `put` | 4.2 | | 5.7 | 0.5 |
+| aws-cli, parts of 8 MiB | 2.5 | 6.3 | 10.3 | 2.4 |
+| rclone, parts of 64 MiB | 2.8 | 5.2 | 6.2 | 0.7 |
+
+Shelves grow with the swarm, and parts then share groups. That was not measured. Neither of these was built:
+
+| option | why not |
+|---|---|
+| work out a part's MD5 once, where versitygw and the client package now each do | it would save 2.5% of the processor time, by the profile |
+| answer a part once it is spooled, and store runs of parts as one large file | it would hide the cost, but only where the link is no limit. A 200 to a part would no longer mean that the swarm has it, a full quota would show late, and the spool would need a bound |
