@@ -71,3 +71,9 @@ Shelves grow with the swarm, and parts then share groups. That was not measured.
 |---|---|
 | work out a part's MD5 once, where versitygw and the client package now each do | it would save 2.5% of the processor time, by the profile |
 | answer a part once it is spooled, and store runs of parts as one large file | it would hide the cost, but only where the link is no limit. A 200 to a part would no longer mean that the swarm has it, a full quota would show late, and the spool would need a bound |
+
+### A store that took twice as long
+At 60 ms, one PUT of 64 or 160 MiB took twice its time in three runs of three, if it came after a multipart upload and its reading back. Alone it did not.
+In the run that was traced, one host was given up as far slower than the others, and its slot was then sent again at 0.41 MB/s, which is one slot's share of the operator's link.
+With `--link` given to the hosts, it did not happen in one run. So a host that finds its own limit has probably taken that share for it. Two busy cores ran all the nodes, which may be what misled it. This was not followed further.
+To repeat it, use `-bench 'S3/large/front-(aws|rclone)' -large 64 -round-trip 60ms`.
