@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -28,6 +29,9 @@ const (
 // or distant host from one that is at work on a long call. It pings a silent host until that answers, so no store
 // need be risked to find out. It is safe for concurrent use.
 type Pinger struct {
+	// MostWait, unless it is zero, bounds the time after which a ping is missed. Set it before the first ping.
+	MostWait time.Duration
+
 	client *rpc.Client
 	spawn  func(func(context.Context))
 
@@ -90,6 +94,7 @@ func (p *Pinger) follow(ctx context.Context, host rpc.Peer, missed func()) {
 	tracker, began := p.client.Latency(), time.Now()
 	miss := func() { tracker.NoteMiss(host.ID, began); missed() }
 	wait := max(missAfterTrips*tracker.RoundTrip(), leastMissAfter)
+	wait = min(wait, cmp.Or(p.MostWait, wait))
 	defer time.AfterFunc(wait, miss).Stop()
 	for time.Since(began) < followFor {
 		asked := time.Now()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -196,6 +197,32 @@ func TestPingsTakeADrawNoFurtherThanAFewHosts(t *testing.T) {
 		time.AfterFunc(2*time.Second, s.unplug(s.hostAt(offer.Hosts[0])))
 		if host, err := op.replace(api.ReplaceRequest{Ticket: offer.ID}); err == nil {
 			t.Errorf("a third host was passed over, for %v", host)
+		}
+	})
+}
+
+// B1054. The keeper's usual round trip comes from whoever it has lately shaken hands with.
+func TestSlowJoinsDoNotLengthenAStoresWaitForASilentHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSpreadSwarm(t, 21), random(ownGroup)
+		strangers := s.hosts[13:]
+		for _, h := range strangers {
+			h.space = 1 // so that no store draws it
+			s.restartAt(h, h.addr)
+		}
+		time.Sleep(time.Minute)
+		entry, _ := s.encode(data)
+		op := s.byHand(s.network.Operator())
+		victim := s.hostAt(op.offerAndAbandon(api.OfferRequest{Files: []slot.Entry{entry}}).Hosts[0])
+		for _, h := range strangers {
+			s.restartAt(h, netip.AddrPortFrom(h.source, 7001).String())
+			synctest.Wait() // for it to take its sockets, which resets their delay
+			simtest.Network(t).SetDelay(h.source, 1500*time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		s.unplug(victim)
+		if took := s.timePut(data); took > 2*promptStore {
+			t.Errorf("the store took %v", took)
 		}
 	})
 }

@@ -375,3 +375,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1051](b1051-offers-waited-behind-a-whole-queue.md) | an offer waited behind all of another operator's | fixed |
 | [B1052](b1052-a-note-was-saved-many-times.md) | a host saved a commit note once for each call that came at the same time | fixed |
 | [B1053](b1053-restarted-hosts-keep-a-try-that-was-given-up.md) | hosts that restart keep a try that was given up, as a spare copy | **open** |
+| [B1054](b1054-slow-joins-lengthened-the-wait-for-a-ping.md) | slow joins made stores wait half a minute for a silent host | fixed |

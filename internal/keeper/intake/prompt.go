@@ -25,6 +25,9 @@ import (
 // The second keeps a keeper from favouring its own continent.
 const lateTimes, lateBy = 3, 250 * time.Millisecond
 
+// mostPingWait is the longest that stores wait for a host's ping. Strangers that join slowly can lengthen a keeper's usual round trip at will.
+const mostPingWait = 3 * time.Second
+
 // mostPassedOver bounds the hosts that one group passes over for their pings. An operator
 // can delay a host's answers by flooding it, and must not get far down the draw that way.
 func mostPassedOver(code erasure.Code) int { return max(1, (code.N-code.K)/4) }
