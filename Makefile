@@ -45,7 +45,7 @@ promises: build
 FIRST_SEED = $(shell date +%s)
 AT_ONCE = 2
 check: build
-	@for need in python3:python3 b3sum:b3sum nft:nftables ip:iproute2 tc:iproute2 unshare:util-linux; do \
+	@for need in python3:python3 b3sum:b3sum curl:curl nft:nftables ip:iproute2 tc:iproute2 unshare:util-linux; do \
 		command -v $${need%:*} >/dev/null || missing="$$missing $${need#*:}"; \
 	done; test -z "$$missing" || { echo "the check needs: apt-get install$$missing"; exit 1; }
 	check/all bin/holdfast $(FIRST_SEED) $(AT_ONCE)
@@ -113,6 +113,7 @@ bin/race/overlay.json:
 		-e '/throw("unexpected racectx")/{n;n;s/bubble == nil/& || ts == nil/;}' "$$source" > $(@D)/time.go.txt && \
 	printf '{"Replace": {"%s": "%s"}}\n' "$$source" "$(CURDIR)/$(@D)/time.go.txt" > $@
 
+# The Python tools are Debian's packages of the same names.
 lint:
 	@files=$$(gofmt -l .) || exit; test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	GOOS=darwin go vet ./...
@@ -120,6 +121,9 @@ lint:
 	staticcheck=$$(go tool -n staticcheck) && for module in . s3 s3/clients; do \
 		(cd $$module && go mod tidy -diff && go vet ./... && "$$staticcheck" ./...) || exit; \
 	done
+	pyflakes3 check/features
+	pycodestyle --max-line-length=160 check/features
+	cd check && mypy --cache-dir=/dev/null features
 
 # Writes docs/known-issues.md and the index of journal/bugs from the entries there.
 bug-lists:

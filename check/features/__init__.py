@@ -1,0 +1,1 @@
+"""Scenarios that bring a load or a judge of their own. See ../README.md."""

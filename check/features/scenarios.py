@@ -1,0 +1,61 @@
+"""The features' scenarios. To judge a kept record again, run this in check/: python3 -m features.scenarios RECORD"""
+import json
+import sys
+from dataclasses import dataclass
+from typing import Callable
+
+import judge as usual
+from faults import Faults
+from features import lone_keeper, names, names_judge, parts, seats
+from features.verdict import Event, Forgery, History, Verdict, judge_processes
+
+
+@dataclass
+class Scenario:
+    play: Callable[[Faults], None]
+    judge: Callable[[History, Verdict], None]
+    forgeries: list[Forgery]
+    shape: Event
+    usual_load: bool = False  # judge.py judges the record too.
+
+
+SCENARIOS = {
+    "names": Scenario(names.play, names_judge.judge, names_judge.FORGERIES, dict(hosts=20, keepers=3)),
+    "parts": Scenario(parts.play, parts.judge, parts.FORGERIES, dict(hosts=20, keepers=3, part_size=f"{parts.PART >> 10}KiB")),
+    "closed-network": Scenario(seats.play, seats.judge, seats.CLOSED_FORGERIES, dict(hosts=18, guests=14, keepers=3), usual_load=True),
+    "open-network": Scenario(seats.play, seats.judge, seats.OPEN_FORGERIES, dict(hosts=12, guests=20, keepers=3, open=True), usual_load=True),
+    "lone-keeper": Scenario(lone_keeper.play, lone_keeper.judge, lone_keeper.FORGERIES, dict(hosts=20, keepers=3)),
+}
+
+
+def catches(scenario: Scenario, forgery: Forgery, path: str) -> bool:
+    history, verdict = History(path), Verdict()
+    for event in forgery.candidates(history)[-1:]:
+        event.update(forgery.change)
+    scenario.judge(history, verdict)
+    return any(rule == forgery.rule for rule, _ in verdict.broken)
+
+
+def judge(path: str, strict: bool = False) -> tuple[str, int]:
+    """Returns the verdict and the exit status. A run counts only if the judge also catches each forgery of its record."""
+    history, verdict = History(path), Verdict()
+    scenario = SCENARIOS[history.setup["scenario"]]
+    judge_processes(history, verdict)
+    scenario.judge(history, verdict)
+    faults = [event["text"] for event in history.of("check-error")]
+    faults += [f"no forgery was caught by: {forgery.rule}" for forgery in scenario.forgeries if not catches(scenario, forgery, path)]
+    report = [f"{count:7} {rule}" for rule, count in sorted(verdict.checked.items())]
+    report += [f"BROKEN {rule}: {json.dumps(evidence, default=str)[:1200]}" for rule, evidence in verdict.broken[:40]]
+    usual_report, usual_status = usual.judge(path, strict) if scenario.usual_load else ("", 0)
+    broken = sorted({rule.split()[0] for rule, _ in verdict.broken})
+    status = 1 if broken or usual_status == 1 else 2 if faults or usual_status else 0
+    outcome = ["kept", " ".join(["BROKEN", *broken]), "INCOMPLETE"][status]
+    summary = [f"{len(history.of('call'))} calls, {len(history.of('fault'))} faults, {len(scenario.forgeries)} forgeries",
+               f"seed {history.setup['seed']} {history.setup['scenario']} {outcome}", ""]
+    return usual_report + "\n".join(report + faults + summary), status
+
+
+if __name__ == "__main__":
+    text, status = judge(sys.argv[1])
+    print(text, end="")
+    sys.exit(status)
