@@ -46,6 +46,8 @@ On one busy machine, with five cores for a swarm of three keepers and 24 or 30 h
 | one of those paths, by a new client, the worst of 21 | **137 kB** received, with handshakes; 393 kB with the file's pack |
 | the same with 16 of the 24 hosts and one keeper killed | 130 kB; 386 kB |
 
+Under the lane code, the 100,000 files take 4.84 times their bytes. Packs were cut from 247 to 237 KiB for it, as by the layout that fills slots of 40 KiB, and the larger took 44.
+
 ## What it costs
 Nothing is ever freed: old nodes and versions stay. A writer that sends one small file at a time pays for a whole version each time, about 96 KiB of disk.
 While a node cannot be read, the keys below it are unavailable, and so are the name's writes once they must rewrite it.

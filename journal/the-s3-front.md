@@ -49,7 +49,7 @@ The figures are in [Performance](../docs/performance.md#s3).
 | aim | outcome |
 |---|---|
 | 300 PUTs a second from 32 writers | met: 707 to 820. The trial made 111 |
-| a lone PUT takes at most two plain stores at 60 ms | met: 1.04, and 0.84 in an earlier run. All of a name's writes go to one keeper, which may or may not lead etcd |
+| a lone PUT takes at most two plain stores at 60 ms | met: 0.93. Two runs from before the commit note waited for the second keeper gave 1.04 and 0.84. All of a name's writes go to one keeper, which may or may not lead etcd |
 | multipart at 0.7 of `put`, at 100 Mbit/s and 60 ms | met: 0.88 by aws-cli, and 0.91 with parts of 64 MiB |
 | the same on loopback, on two cores | 0.84 with parts of 64 MiB. **Missed** with the clients' defaults: 0.62 by aws-cli, and 0.59 by rclone |
 | the same on 32 cores | **missed**: 0.14 by aws-cli, 0.35 by rclone, and 0.55 by rclone with parts of 64 MiB |
