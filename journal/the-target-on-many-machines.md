@@ -48,10 +48,13 @@ An abrupt start of 40,000 hosts cannot be judged on four cores, since their ping
 | before | 3,336 | 42% |
 | callers that have hung up are passed over; a host joins at its own keeper, and measures its link after that | 7,193 | |
 | the same, but the listener always paces its handshakes: rejected | 5,532 | |
-| without that pacing; a join that waits for etcd is answered `busy`, and the losers of a race to enrol back off | 7,984 | 5% |
+| without that pacing; a join that waits for etcd is answered `busy`, and the losers of a race to enrol back off | 7,984 | 5 to 8% |
+| counts of the hosts are spaced out on a starved keeper | all, in 148 s | 9% |
+| a keeper that keeps losing that race sends all new hosts on, as in run 3: rejected | 5,454 at 165 s | 25% |
+| it sends on only the hosts that have waited for it: kept | 7,975 at 170 s | 14% |
 
 The guess had been that pings to silent hosts kept the collapse going. A profile showed handshakes with callers that had long left.
-The last row did harm on real machines, where it kept hosts at keepers that could not enrol them (B1016).
+`busy` did harm on real machines, where it kept hosts at keepers that could not enrol them (B1016). The last row is a compromise between the two beds, and has not run on the large one.
 With 16,000 hosts and their keepers on the same four cores, no build converged: 300 were good before, and 1,000 to 2,000 after. The packs themselves starve there.
 
 ## What still follows the size of the swarm

@@ -10,7 +10,8 @@ An enrolment succeeds only if the keeper's mirror has every host. One that is se
 such a keeper answered `busy`, and hosts came back to it.
 
 ## Fix
-A keeper that has failed for two beats, while others succeeded, tells new hosts to ask another.
+A keeper that has failed for two beats, while others succeeded, tells the hosts that are waiting for it to ask another.
+At first it told all new hosts so. That brought the seven minutes down to five, but on starved keepers one try then had a handshake with each. The narrower rule has not run at size.
 
 ## Tests
-`TestAKeeperThatLosesEveryRaceToEnrolSendsHostsOnForAWhile` in `internal/keeper/members`.
+`TestAKeeperThatLosesEveryRaceToEnrolSendsOnTheHostsThatWait` in `internal/keeper/members`.

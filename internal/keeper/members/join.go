@@ -65,9 +65,10 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return s.welcomeHost(known), nil
 	}
 
-	if !enrolled && s.Catalog.Outrun() {
+	// Only a host that has waited here is sent on. Otherwise one try could have a handshake with every keeper.
+	if waits := s.joins.isRecording(from.ID); waits && !enrolled && s.Catalog.Outrun() {
 		return api.Welcome{}, rpc.Errorf(rpc.Unavailable, "many hosts are joining, and other keepers record them sooner than this one")
-	} else if s.joins.isRecording(from.ID) {
+	} else if waits {
 		return api.Welcome{}, s.joins.busy(stillRecording)
 	}
 	end, err := s.beginJoin(from, req.Addr, known)

@@ -85,18 +85,18 @@ func TestAJoinThatWaitsForTheCatalogIsAnsweredWithinABeatAndCalledBackOnce(t *te
 	})
 }
 
-func TestAKeeperThatLosesEveryRaceToEnrolSendsHostsOnForAWhile(t *testing.T) {
+func TestAKeeperThatLosesEveryRaceToEnrolSendsOnTheHostsThatWait(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		j := newJoiner(t)
 		j.etcd.delay.Store(int64(time.Second / 4))
 		j.etcd.rival.Store(true)
-		for range 2 {
+		for range 3 {
+			time.Sleep(j.Deadline.Prompt())
 			if err := j.join(); rpc.CodeOf(err) != rpc.Busy {
 				t.Fatalf("the answer was %v", err)
 			}
-			time.Sleep(j.Deadline.Prompt())
 		}
-		if err := j.join(); rpc.CodeOf(err) != rpc.Unavailable || j.callBacks.Load() != 2 {
+		if err := j.join(); rpc.CodeOf(err) != rpc.Unavailable || j.callBacks.Load() != 3 {
 			t.Errorf("after %d call backs the answer was %v", j.callBacks.Load(), err)
 		}
 		j.etcd.rival.Store(false)
