@@ -1,5 +1,73 @@
 # Readers' latency in a storm, and where the uploads go
 
+- **Problem.** In the first valid run of [the target's storm](the-targets-storm.md), fetch p99 was 11 times that of the calm. A heal time counts only up to 2.
+- **Options.** A wider margin under the link's limit; paying for a window before it is opened; paced handshakes; smaller reads from the kernel; larger windows and pieces; fewer spare requests.
+- **Choice.** The first four, and fewer rebuilds at once.
+- **Figure.** The p99 went from 3.8 s to 0.64 s, and the heal time from 0.89 to 0.85 of the deadline.
+
+## How we knew
+A script sampled each link's bytes and queue from `tc`, and a temporary log line showed every request of every race. Uploads that were paced to 0.965 ran at 1.00, with queues of 100 ms and more.
+Downloads had up to 500 ms. A reader's request and all its acknowledgements wait in both, and a reply takes two or three such round trips. The worst fetches came when all hosts opened connections at once.
+
+Three seconds of packets, in the middle of a storm, with windows of three packets:
+
+| of all that the hosts sent | |
+|---|---|
+| data to hosts, with its headers | 0.82 |
+| the same data again, though none was lost: the kernel probes a window that stays shut | 0.03 |
+| acknowledgements, one for each packet | 0.04 |
+| restores, which ask for 0.03 | 0.04 |
+| small fetches, which ask for 0.02 | 0.045 |
+| keepers | 0.02 |
+
+## What each change gained
+All are `drill storm --target --random 0.05 --over 0 --seed 1 --calm 0.4`, once each, on eight cores of a busy machine. Like runs differ by about 0.02 in heal time. The p99 is the fifth slowest of about 410 fetches, so it is rough.
+That of the calm was 260 to 290 ms wherever the slow hosts had finished their first proofs. Margins are the share of the limit that repair is paced to.
+
+| | change | window, packets | margin up; down | heal | p99, ms | wire bytes a lost byte |
+|---|---|---|---|---|---|---|
+| 1 | none | 3 | 0.965; 0.965 | 0.89, 0.88 | 3,835, 3,057 | 1.40, with the roll call |
+| 2 | windows are paid for first; dials wait; two large rebuilds and not three; [fewer stand-ins](what-helpers-read.md) | 3 | 0.93; 0.93 | 0.88 | 1,297 | 1.32 |
+| 3 | as 2 | 10 | 0.93; 0.965 | 0.90 | 1,675 | 1.28 |
+| 4 | as 3, with pieces of six packets | 12 | 0.93; 0.965 | 1.05 | 2,395 | 1.58 |
+| 5 | as 2, the largest shelves strictly first, and scrubs out of step | 5 | 0.93; 0.965 | 0.84 | 1,066 | 1.24 |
+| 6 | as 5, and a stand-in for any helper that seems 1.5 times as slow | 3 | 0.93; 0.965 | 0.86 | 1,134 | 1.29 |
+| 7 | as 5, and a stand-in from 1.2 times | 5 | 0.93; 0.88 | 0.86 | 701 | 1.24 |
+| 8 | as 5, and a small fetch asks 3 spare hosts and not 8 | 4 | 0.93; 0.88 | 0.83 | 993 | 1.23 |
+| 9 | as 5 | 5 | 0.93; 0.90 | 0.85 | 943 | 1.23 |
+| 10 | as 9, and the second rebuild begins at a random time | 5 | 0.93; 0.90 | 0.86 | 893 | 1.24 |
+| 11 | as 10, and replies are read from the kernel a piece at a time: **kept** | 5 | 0.93; 0.90 | 0.85 | 642 | 1.25 |
+| 12 | as 11, without the random time | 5 | 0.93; 0.93 | 0.85 | 983 | 1.27 |
+
+On another machine, whose cores were often taken away, three storms ran side by side with the fewer stand-ins. With none of the other changes the storm took 0.87 with a p99 of 1,267 ms; as in row 2, 0.91 and 1,008; and with pieces
+of four packets and windows of eight, 0.94 and 1,946. So some of row 2's gain may belong to the stand-ins, and its changes were not timed apart. The wider margins apply only to links under about 7 Mbit/s.
+
+## Wrong guesses
+- **Larger pieces and windows** save acknowledgements, but all windows together are the queue. The queue made requests late, and hedges then wasted 15% of the shares.
+- **A wider margin should empty the download's queue,** and did not. The transport read ahead, so each read opened a whole window. A rebuild's streams take turns, and so all did that in the same round.
+- **Overloaded helpers seemed to make the tail.** Nearly all ordinary helpers sent within 15% of the mean, and more stand-ins only raised the bytes read, from 4.1 to 4.8 for each one sent.
+- **Hosts in step.** The random start did not remove the lull after the first shelves. It was kept because the four slowest fetches of row 12 came when all second rebuilds began.
+
+## The bottleneck now
+Of row 11's 102 s, the floor is 54.
+
+| | seconds |
+|---|---|
+| shares that were needed, on 95 full links | 54 |
+| five slow hosts and the liar, which help with next to nothing | 3 |
+| headers, acknowledgements, resends, handshakes, hedges and the liar's shelves | 13 |
+| operators | 10 |
+| keepers | 3 |
+| noticing the loss, which takes five beats, and connecting | 7 |
+| the pacer's margin, and lulls | 7 |
+| the tail, the last proof and the drill's poll | 5 |
+
+At the target a beat is a third as much of the deadline, a shelf a sixth as much of a link, and no window is narrow. Fewer spares for small fetches would give 3 s, at a cost to their p99.
+
+## The test bed
+The storm needs five cores for the swarm, and about two more for the kernel, the delay and the drill's polls. On eight it lost no packet in any run. But several of the slowest fetches waited as long for the keeper, whose link has no cap,
+so some of that p99 is a wait for a core. The storms that lost packets had twice the packets on ten cores each, so they were short of processor by this measure. Whether one `ifb` device would also have been a limit was not tested.
+
 ## A question for real machines
-On one machine, a hundred hosts share eight cores, round trips are scaled down to 4 ms, and disks are memory. So that storm cannot say what a real delay and a cold disk add to heal time,
-nor how much of a slow fetch is a wait for a core. Sixty machines with a host each are the fewest on which 5% is three hosts, and a group's 24 are well under half.
+On one machine, a hundred hosts share eight cores, links have 2 Mbit/s, round trips are scaled down to 4 ms, and disks are memory. So that storm cannot say what a real delay and a cold disk add to heal time,
+nor how much of its cost comes from slow links. Sixty machines with a host each are the fewest on which 5% is three hosts, and a group's 24 are well under half.
