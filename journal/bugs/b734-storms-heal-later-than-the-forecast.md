@@ -1,6 +1,6 @@
 # B734: a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 A developer ran the storm that [B35](b35-admission-too-generous.md) still lacked: 60 hosts that hold about as much as admission allows, of which 5% leave at once.
@@ -17,8 +17,8 @@ At least seven tests have figures that rest on the old one, some from long simul
 
 At the full weight the gap is wider, under the lane code too: a storm took 1.06 against a forecast of 0.82. [Those runs](../the-targets-storm.md) give constants that would cover it.
 
-## Tests
-`TestTheForecastCoversTheStormsAtTheLimitOfAdmission` in `keeper/repair/planner` is an expected failure. It compares the forecast with the measured storms, and runs none. If repair is made faster, its figure must be measured again.
+## Fix
+The allowance is 1.62 for links, and still 1.4 for disks. Audits count for 8,000 bytes a slot. [The storms, and what that costs](../a-true-forecast.md).
 
-## Known issue
-A swarm that holds nearly all that it will take heals a sudden loss of 5% of its hosts in about the whole deadline, or just over it, though `status` and `plan` forecast 0.85 of it. Nothing was lost in those runs. Add hosts once the forecast passes 0.7 of the deadline.
+## Tests
+`TestNoStormOutlastsItsForecast` in `keeper/forecast`. It compares the forecast with measured storms, and runs none.

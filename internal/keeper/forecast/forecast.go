@@ -36,8 +36,8 @@ type Holdings struct {
 const (
 	// StormShare of the hosts, lost all at once, is the storm that a swarm must heal in time.
 	StormShare = 0.05
-	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms have
-	// taken up to 0.06 longer than their forecasts, and hosts leave after stores have stopped.
+	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms may
+	// take up to 0.05 longer than their forecasts, and hosts leave after stores have stopped.
 	AdmitShare = 0.85
 	// UnderWayShare is the longest forecast if every store that is under way ends well. One operator's
 	// stop at AdmitShare, so tickets that it never uses leave the difference to the others.
@@ -45,15 +45,16 @@ const (
 )
 
 const (
-	// proofBytes is a proof on the wire: the slot roots, a cell or two, their paths,
-	// and its share of the headers.
-	proofBytes = 2600
+	// proofBytes is what audits take of a link for each slot in a period. Its proof is a third of that. The rest allows for
+	// pings and probes, which count only on links so slow that proofs do too.
+	proofBytes = 8000
 	// slotBytes is what each rebuilt slot moves besides its shares: its head and first proof.
 	slotBytes = 3000
-	// inefficiency is how much longer than its floor a storm takes. Headers, readers
-	// and stores keep part of each link, and the last shelves cannot fill it. This
-	// and proofBytes are as measured in journal/healing-a-region.md.
-	inefficiency = 1.4
+	// linkInefficiency is how much longer than its links' floor a storm takes. Headers, readers and stores keep part of each link,
+	// and the last shelves cannot fill it. This and proofBytes are as measured in journal/a-true-forecast.md.
+	linkInefficiency = 1.62
+	// diskInefficiency is the same for disks, which pay for no headers. No storm that was short of disks has been measured.
+	diskInefficiency = 1.4
 )
 
 // HealTime returns the longest that a slot would wait, from its loss, if a
@@ -65,7 +66,7 @@ func HealTime(network settings.Network, h Holdings) time.Duration {
 	byDisks := TransferTime(StormShare*float64(h.Reads), surviving*float64(h.Disks))
 
 	noticed := d.NoticeLoss()
-	backlog := time.Duration(inefficiency * float64(max(byLinks, byDisks)))
+	backlog := time.Duration(max(linkInefficiency*float64(byLinks), diskInefficiency*float64(byDisks)))
 	return max(d.Grace()+d.Move(), noticed+backlog)
 }
 

@@ -1,12 +1,9 @@
 package forecast
 
 import (
-	"fmt"
-	"math"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -24,8 +21,8 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 		Holdings
 		minutes time.Duration // or zero if stores are refused
 	}{
-		"the target":          {regenerating, target(40_000, 135e6, 150e6), 23},
-		"after a storm":       {regenerating, target(38_000, 135e6, 150e6), 24},
+		"the target":          {regenerating, target(40_000, 155e6, 150e6), 23},
+		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 24},
 		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 150e6), 0},
 		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
@@ -56,32 +53,29 @@ func TestEachGroupCountsUnderItsOwnCode(t *testing.T) {
 	}
 }
 
-// The heal times are from `drill storm --true-weight --link 1200kbit --random 0.05 --over 0`. A
-// weight is what a host holds, in deadlines of its link.
-func TestTheForecastIsForALossThatComesAllAtOnce(t *testing.T) {
-	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
-	network := settings.Network{Code: code, Deadline: settings.DefaultDeadline}
-	deadline := time.Duration(network.Deadline).Seconds()
-	for weight, measured := range map[float64]float64{5: 0.85, 6.7: 1.14} {
-		const links, usable = 1e9, 0.9
-		held := Holdings{Stored: Stored{}.Plus(code, 0, int64(weight*deadline*links)), Links: usable * links, Disks: 1e15}
-		share := HealTime(network, held).Seconds() / deadline
-		if math.Abs(share-measured) > 0.1 || measured > 1 && Admits(network, held) {
-			t.Errorf("a weight of %v healed in %v deadlines; the forecast is %.2f, and admits is %v", weight, measured, share, Admits(network, held))
+// These are the slowest storms of each kind in journal/a-true-forecast.md. A weight is what a host holds, in deadlines of
+// its link, and five hosts of the hundred had a fifth of that link.
+func TestNoStormOutlastsItsForecast(t *testing.T) {
+	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+	msr, _ := erasure.UsualCode(erasure.Regenerating, 8, 24)
+	for name, c := range map[string]struct {
+		code             erasure.Code
+		weight, link     float64
+		deadline, period time.Duration
+		slots            int64 // of a host
+		measured         float64
+	}{
+		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.90},
+		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 1.23},
+		"the release's limit": {msr, 5, 1.2e6 / 8, 3 * time.Minute, 0, 515, 1.02},
+	} {
+		const hosts, usable = 100, 0.96
+		network := settings.Network{Code: c.code, Deadline: settings.Deadline(c.deadline), Period: c.period}
+		bytes := int64(hosts * c.weight * c.link * c.deadline.Seconds())
+		held := Holdings{Stored: Stored{}.Plus(c.code, hosts*c.slots, bytes), Links: int64(usable * hosts * c.link), Disks: 1e15}
+		share := HealTime(network, held).Seconds() / c.deadline.Seconds()
+		if share < c.measured-0.05 || share > c.measured+0.1 || Admits(network, held) {
+			t.Errorf("%s: it healed in %v deadlines; the forecast is %.3f, and admits is %v", name, c.measured, share, Admits(network, held))
 		}
 	}
-}
-
-// The storms are those of journal/results-of-the-first-release.md, "At the limit of admission". The fastest of three is taken.
-func TestTheForecastCoversTheStormsAtTheLimitOfAdmission(t *testing.T) {
-	const weight, measured, links, usable = 5, 0.99, 1e9, 0.9
-	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
-	network := settings.Network{Code: code, Deadline: settings.DefaultDeadline}
-	deadline := time.Duration(network.Deadline).Seconds()
-	held := Holdings{Stored: Stored{}.Plus(code, 0, int64(weight*deadline*links)), Links: usable * links, Disks: 1e15}
-	var hopeful error
-	if share := HealTime(network, held).Seconds() / deadline; share < measured-0.1 {
-		hopeful = fmt.Errorf("the forecast is %.2f of the deadline, and storms took %v or more", share, measured)
-	}
-	knownbug.Shows(t, "B734", hopeful)
 }

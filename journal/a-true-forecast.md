@@ -1,0 +1,25 @@
+# A forecast that storms do not outlast
+
+- **Problem.** Keepers take stores by a forecast of the heal time, and storms took up to 0.4 of the deadline longer ([B734](bugs/b734-storms-heal-later-than-the-forecast.md)).
+- **Options.** One larger allowance; a larger one for links alone; more for audits; a term for probes; an allowance that falls with the link's speed.
+- **Choice.** The second and third.
+- **Figure.** No measured storm outlasts the forecast by over 0.05. `plan` admits 1.8 PB at the target, where it said 2.1.
+
+## The storms
+Each had 100 hosts, a liar and a fresh seed, and lost 5% at once. Times are shares of the deadline. The new forecasts are worked out, since these runs had the old one.
+
+| storm | heal times | old forecast | new |
+|---|---|---|---|
+| `--target` | 0.90, 0.84, 0.86 | 0.74 | 0.86 |
+| the same with large files alone, no small fetches and no liar | 0.79 | 0.72 | 0.84 |
+| `--true-weight --link 1200kbit`, where keepers take a fifth of the uploads | 1.18, 1.23, 1.16 | 0.82 | 1.19 |
+
+The first kind sets the allowance for links: 1.62 times the floor, where it was 1.4. The last sets that for audits. Proofs there are about 3,300 bytes, but pings, probes and checks of progress
+take as much again, and readers' share does not shrink. At 8,000 bytes a slot the target's audits count for 2% of its links, which is over twice what they take.
+
+## What was not done
+- A term for probes would be more exact, but needs the number of hosts, and changes nothing at the target.
+- The allowance for disks stays at 1.4. To raise it too kept `plan` from admitting 2 PB on any link.
+
+## What it costs
+At the weight of 2 PB the drill's swarm is now just full. So it refuses stores, and a storm there counts without a quarter of them.
