@@ -1,5 +1,6 @@
 """The features' scenarios. To judge a kept record again, run this in check/: python3 -m features.scenarios RECORD"""
 import json
+import re
 import sys
 from dataclasses import dataclass
 from typing import Callable
@@ -47,8 +48,8 @@ def judge(path: str, strict: bool = False) -> tuple[str, int]:
     report = [f"{count:7} {rule}" for rule, count in sorted(verdict.checked.items())]
     report += [f"BROKEN {rule}: {json.dumps(evidence, default=str)[:1200]}" for rule, evidence in verdict.broken[:40]]
     usual_report, usual_status = usual.judge(path, strict) if scenario.usual_load else ("", 0)
-    broken = sorted({rule.split()[0] for rule, _ in verdict.broken})
-    status = 1 if broken or usual_status == 1 else 2 if faults or usual_status else 0
+    broken = sorted({rule.split()[0] for rule, _ in verdict.broken} | set(re.findall(r"^(P\d+) BROKEN", usual_report, re.MULTILINE)))
+    status = 1 if broken else 2 if faults or usual_status else 0
     outcome = ["kept", " ".join(["BROKEN", *broken]), "INCOMPLETE"][status]
     summary = [f"{len(history.of('call'))} calls, {len(history.of('fault'))} faults, {len(scenario.forgeries)} forgeries",
                f"seed {history.setup['seed']} {history.setup['scenario']} {outcome}", ""]
