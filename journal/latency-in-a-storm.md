@@ -64,6 +64,13 @@ Of row 11's 102 s, the floor is 54.
 
 At the target a beat is a third as much of the deadline, a shelf a sixth as much of a link, and no window is narrow. Fewer spares for small fetches would give 3 s, at a cost to their p99.
 
+## On fresh seeds, and what it costs
+Three fresh seeds took 0.90, 0.84 and 0.86, with a p99 of 3.8, 3.0 and 2.2 times the calm. So row 11 was one of the better runs, and the goal of 2 is not met.
+
+The margins cost the storm of small files (`--true-weight --link 1200kbit --liar`). One run had taken 1.06, and three now took 1.16 to 1.23 on another machine, with 1.46 to 1.51 wire bytes where there had been 1.41.
+Other changes lie between those builds, and the causes were not separated. Short shares lose most by paying for a window first. A storm of 40 hosts with a deadline of one minute, on three busy cores, went from 0.92 to about 1.5.
+It sent four times as much to the keeper, and why was not traced.
+
 ## The test bed
 The storm needs five cores for the swarm, and about two more for the kernel, the delay and the drill's polls. On eight it lost no packet in any run. But several of the slowest fetches waited as long for the keeper, whose link has no cap,
 so some of that p99 is a wait for a core. The storms that lost packets had twice the packets on ten cores each, so they were short of processor by this measure. Whether one `ifb` device would also have been a limit was not tested.

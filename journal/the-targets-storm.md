@@ -66,6 +66,5 @@ The rest was 0.12 of headers and other shelves, 0.11 for operators, 0.03 for kee
 
 The lane code was quicker than msr in every pair that was not short of processor. It is not the default, as the tests have not all been run with it.
 
-## To run next
-The preset has not been run since its links were halved. Each of these needs three seeds, about four minutes, 26 GB and some eight idle cores:
-`bin/drill storm --target --code lanes`, the same with `--random 0.05 --over 0`, and that with `--liar=false --large-share 1`. A run that warns of lost packets does not count.
+## Since then
+The preset has been run: see [readers' latency in a storm](latency-in-a-storm.md) and [the forecast](a-true-forecast.md).
