@@ -825,3 +825,26 @@ Each run had two cores of a full machine, at a high priority.
 | denial | 113606 | kept |
 | replace-member | 113611 | kept |
 | bad-keeper | 113616 | kept |
+
+## The first runs with names, S3, parts and guests
+Up to four runs shared three cores of a busy machine. The last four had the programs of 31e337fa, and the others those of a quarter of an hour earlier.
+
+| scenario | seed | verdict |
+|---|---|---|
+| names | 1 | kept: 2,730 calls, 80 conditional races, 85 reads of `NAME@N` with no quorum or no keeper |
+| lone-keeper | 1 | kept: 1,652 reads and proofs of a file |
+| parts | 1 | broken by the check itself, which gave `stat` a flag that it lacks |
+| closed-network, hosts dead for good | 1 | **P17 broken**, see below. No file was lost |
+| open-network, hosts dead for good | 1 | kept |
+| parts | 1 | kept: 33 files, 110 resumed fetches |
+| closed-network | 1 | kept |
+| open-network | 1 | kept |
+| names | 2 | kept: 2,481 calls |
+| one-loss | 2 | kept |
+
+The first `closed-network` killed all 14 guests and three invited hosts for good. An unknown ID then stayed `unavailable`, and `end-wait` gave up `not_found`.
+The runbook says so of hosts with a third of the seats, and for guests alone it is [B869](bugs/b869-guests-can-withhold-not-found.md). P17 ends the wait only when the hosts are back.
+So the scenario now keeps the same hosts away for over a deadline, reads every file at both ends of that time, and brings them back. The judge of P17 was not changed.
+
+P29 went untested once readers could fall back on hosts. A config without hosts is not enough to restore it, since a client learns of hosts from any keeper that answers.
+So `lone-keeper` also runs `verify`, and ends with a control in which both must fail for want of a keeper.
