@@ -13,6 +13,8 @@ The logs of two failures showed two ways.
 ## Fix
 A read that is served only after a silence leaves the complaint open, for one more at a random time. A verdict that rests on a grace and a half of failed reads is written to the seat as it is after the wait (`audit/check.go`).
 
+A third way showed later, once: a verdict after a single check was void for the same reason, and its failed reads were forgotten with it. They are now saved in the complaint.
+
 ## Cost
 An honest host that was silent during a check is read from once more.
 

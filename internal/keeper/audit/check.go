@@ -160,7 +160,7 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
 			return s.recordOffence(ctx, host, judge.FailedRead, held.Shelf.Group, away && outcome == judge.Stalled)
 		} else if _, _, holds := s.latest(held); err != nil && (!errors.Is(err, catalog.ErrConflict) || holds && outcome == judge.Stalled) {
-			return errors.Join(err, s.saveComplaint(ctx, host, c))
+			return errors.Join(err, s.saveComplaint(ctx, host, open)) // The verdict is void, but its failed reads still add up.
 		}
 	}
 	return s.dropComplaint(ctx, host.Num, c)
