@@ -165,7 +165,7 @@ func TestLoweringTheSpaceShedsJustEnough(t *testing.T) {
 		held = awaitReport(t, host.Dir, standing(api.Good))
 	}
 
-	const largestShelf = 1<<20 + 100<<10 // a file this large has a group to itself
+	largestShelf := held.Used/int64(held.Shelves) + 100<<10 // They are alike, since a file this large has a group to itself.
 	space := held.Used * 3 / 4
 	check(t, host.RestartAs(swarm.WithFlag(host.Argv, "--space", fmt.Sprint(space))))
 	r := awaitReport(t, host.Dir, func(r volunteer.Report) bool {

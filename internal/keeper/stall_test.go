@@ -54,18 +54,18 @@ func (s *swarm) awaitWarning(words string) (status client.SwarmReport) {
 	return status
 }
 
-// fillEtcd raises the alarm that etcd raises at its quota.
+// fillEtcd raises the alarm that etcd raises at its quota. It does so in no member's name, since
+// the database has room, and a member would lift its own alarm within two beats.
 func (s *swarm) fillEtcd() {
 	etcd, err := quorum.Dial(quorum.Config{
 		Self: s.keeper.self, Client: rpctest.Client(s.T, s.keeper.self), Members: s.members, Deadline: quorumtest.Deadline,
 	}, nil)
 	s.must(err)
 	defer etcd.Close()
-	reply, err := etcd.Get(s.Context(), "nothing")
-	s.must(err)
+	const noMember = 1
 	s.await("the alarm to be raised", func() bool { // This client hangs up on a member that is slow.
 		_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(s.Context(), &etcdserverpb.AlarmRequest{
-			Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: reply.Header.MemberId,
+			Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: noMember,
 		})
 		return err == nil
 	})
