@@ -82,7 +82,7 @@ func TestTheDashboardFollowsALoss(t *testing.T) {
 	awaitPage(t, d.Dashboard, 200, "<h1>The history is safe</h1>", "could lose any 2")
 	awaitPage(t, pages+"find?q="+file.CID, 200, "4 of its 4 slots are held", holders[3].ID)
 	for _, host := range holders { // Each has its own keeper, which alone knows of its proofs.
-		awaitPage(t, pages+"hosts/"+host.ID, 200, "in good standing", host.ID, `key held`)
+		awaitPage(t, pages+"hosts/"+host.ID, 200, "in good standing", host.ID, host.Region, `key held`)
 	}
 	awaitPage(t, pages+"files/"+someFiles(22, 1)[0].CID, 404, "never stored")
 

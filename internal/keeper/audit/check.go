@@ -159,8 +159,10 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 		s.members.MonitorOf(host.Num).NoteLoss()
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
 			return s.recordOffence(ctx, host, judge.FailedRead, held.Shelf.Group, away && outcome == judge.Stalled)
-		} else if _, _, holds := s.latest(held); err != nil && (!errors.Is(err, catalog.ErrConflict) || holds && outcome == judge.Stalled) {
+		} else if _, _, holds := s.latest(held); errors.Is(err, catalog.ErrConflict) && holds && outcome == judge.Stalled {
 			return errors.Join(err, s.saveComplaint(ctx, host, open)) // The verdict is void, but its failed reads still add up.
+		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return errors.Join(err, s.saveComplaint(ctx, host, c)) // The trouble may be this keeper's own.
 		}
 	}
 	return s.dropComplaint(ctx, host.Num, c)
