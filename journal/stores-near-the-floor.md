@@ -1,0 +1,62 @@
+# Stores near the floor
+
+## The problem
+A large store kept 2.5 of eight cores busy. It spooled, made two passes on one goroutine, and then waited for the hosts to sync. Parts went one at a time. Small files formed batches by
+keeper, so with three keepers a batch was a third full. Then the lane code became the default, which sends and writes 28% more, and fingerprints were added.
+[Performance](../docs/performance.md#stores-and-fetches) has the figures now.
+
+## The floor
+A byte of file is 3.84 bytes of slots. Each must be encrypted, sent, decrypted, hashed, copied into the page cache and synced. `drill files --via floor` does just that, in one process.
+FLOOR
+
+## What each change gains
+ALONE
+
+- **Several stripes at once** (`slot/pipeline.go`). One goroutine reads, each stripe is encoded and checked on its own, and the slots' hashes are shared out. The stripes beyond the first come from a
+  budget that nobody waits for. Counted against the client's usual budget, they would have cut a gateway from six large stores at once to two.
+- **Aligned pieces** (`slot/tilewriter.go`). A host wrote each leaf of each lane as it filled. In a loop of plain writes, in CPU-seconds a GB:
+
+  | 16 KiB | 16 KiB aligned | **32 KiB aligned** | 64 KiB | 64 KiB aligned | a whole tile of 5 MB |
+  |---|---|---|---|---|---|
+  | 1.2 | 0.9 | 0.65 | 0.85 | 0.6 | 0.5 |
+
+  An upload holds a piece for each lane, so 32 KiB costs it 0.5 MB.
+- **Writing behind.** A host tells the kernel to start on each finished tile, or on each MiB under the other codes. An unfinished tile has 16 gaps, so it is left alone.
+- **Several parts at once** (`client/partwriter.go`). The next part begins once the last has sent an eighth of its bytes within five seconds, up to four. So a slow link still has one, and a kill loses no more than before.
+  A fixed four would have put 28 minutes of a 20 Mbit/s link at risk. A client's streams share four spare temporary files, so a gateway's 64 uploads do not take five each.
+- **An early start** (`client/early.go`). A gateway knows a body's length, so the first pass can follow the spool. It is dropped if the sender is slower than 128 MiB/s, or a few slow senders could hold all the client's memory.
+- **Fingerprints by rows.** A host made 64 KiB of sums and 1,800 calls for a lone small file. It now gathers one chunk of each symbol into a row. A slot of a 256 KiB file takes 32 to 40 µs, not 68 to 100. The gathering made
+  large slots 15% slower, and runs of 16 stripes, not 8, won that back.
+- **A shelf's head is decoded once** while its page stays the same. That was 2% of a lone store's processor time.
+
+## Batches that are not split by keeper
+Senders of one file must meet at one keeper, or each makes a copy. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Any keeper takes any batch | Operators often store the same files at the same time, and each would make a copy |
+| One keeper takes all small files, by turns | Senders still meet, but one of 46 keepers would do all the work |
+| The client asks each file's keeper first | It adds a round trip over the operator's link |
+| **The keeper that takes a batch reserves its files with their own keepers** | Two calls between keepers for each that is concerned, where a batch has 75 |
+
+A reservation is a hint. A keeper that does not answer in half a second is not asked for a while, which risks a second copy. One that is never ended costs others one turn, and each keeper has only one at a file, so a stolen key
+cannot hold a file for ever. A sender whose batch has failed says so, and does not wait for its own reservation.
+
+## What gained little, or nothing
+| trial | result |
+|---|---|
+| A batch waits 40 ms, not 10 | 10.5 files in a batch, not 7, and no gain that two pairs of runs could show. A batch now waits up to three times 10 ms, and only while files keep coming |
+| Hosts' timers 2 ms late, not 0.3 | 5% less processor time for small stores, and about 2% for lone ones. They are now 1 ms late |
+| `GOGC=300` | The collector falls from 4% to 1%. Not kept, as it triples a host's garbage |
+| Copying symbols in pieces under 2 KiB, to avoid `REP MOVS` | Nothing. A copy runs at 30 GB/s within one stripe, and at 4 to 10 across twelve. So the second pass holds only six |
+
+## Where the time goes now
+Shares of a large store's samples: the hosts' receiving 28% (a quarter of that in the page cache), encoding twice 12%, sending 12%, the slots' hashes at the client 8%, sleeping and waking 7%, fingerprints 6%, the self-check 4%.
+A small store is flatter still. Of 26 ms on a busy machine the hosts take 16, the keepers 5 and the client 4.5, and no step but the upload itself is over a tenth.
+
+Not tried: keeping each symbol once in the client's memory, where it is now copied into both of its blocks (7% of a large store), and summing a fingerprint as the upload arrives, which would end the last stage that runs alone.
+
+## Wrong guesses, and a bug
+- I expected fuller batches to halve the cost of small files. Most of what is left is for each file, in 24 hosts: its writes, its proof and its fingerprint.
+- I took the copies for slow instructions, and they were misses of the cache.
+- The first pipeline passed on an empty run if a read failed at a run's start, and hashing that never ended. Only a cancelled store in another test showed it.
