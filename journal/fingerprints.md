@@ -50,6 +50,8 @@ no limit on links, so the processor is the bottleneck. Each figure is the median
 
 So it costs the nodes under a tenth more processor time. A hard disk that must read a large slot back was not measured, nor were duplicates in unchecked groups.
 
+The sums have since gone [by rows](stores-near-the-floor.md), with three factors and odds of one in 2⁵¹.
+
 ## A wrong guess
 The first test of duplicates passed with the check taken out. Its refused files had been listed as soon as k shelves showed them, and no store counts on such a file. That mark is lost with the
 catalog, so the test now loses the catalog first.

@@ -7,10 +7,25 @@ keeper, so with three keepers a batch was a third full. Then the lane code becam
 
 ## The floor
 A byte of file is 3.84 bytes of slots. Each must be encrypted, sent, decrypted, hashed, copied into the page cache and synced. `drill files --via floor` does just that, in one process.
-FLOOR
+It takes 9 CPU-seconds a GB, so eight cores allow about 900 MB/s, and it reaches 600 to 760. A real store takes 26, as it also encodes twice, checks itself, hashes every slot at the client, and has it read back for its fingerprint.
+So stores reach 0.3 to 0.4 of the floor, and stay behind MinIO, which writes half as much. The goals were 1.25 times 0f04413 for 256 MiB, 1.5 for 2 GiB, 1.2 for small files, and a lone store at most 1.1 times as long. They came to 1.73,
+1.39 (1.77 with `put`), 1.22 and 1.11. Warm fetches were to keep 0.9, and have 0.82 to 0.85. Why the gateway is slower than `put` at 2 GiB was not traced. Its temporary files share the hosts' disk, and may be written back to it.
 
 ## What each change gains
-ALONE
+Each row is three alternating runs on six cores of a very busy machine, where equal runs differed by up to 40%. So a ratio under about 1.2 proves little. Figures are the median and the range.
+
+| change | file | without | with | ratio |
+|---|---|---|---|---|
+| several stripes at once, alone | 256 MiB, MB/s | 71 (70–101) | 116 (82–117) | 1.6 |
+| aligned pieces, alone | | the same | 96 (72–103) | 1.3 |
+| writing behind, alone | | the same | 103 (71–105) | 1.4 |
+| those three together | | the same | 124 (107–143) | 1.7 |
+| several parts at once, after those | 1 GiB | 154 (126–155) | 187 (147–199) | 1.2 |
+| an early start, after all the others | 256 MiB | 104 (94–116) | 143 (128–147) | 1.4 |
+| batches across keepers | 256 KiB, files a second | 150 (144–178) | 173 (152–272) | 1.15 |
+| a batch waits again, after that | | 236 (214–238) | 238 (213–240) | 1.0 |
+
+The medians flatter the first three. Round by round, aligned pieces gave 1.4, 1.0 and 0.95, and writing behind 1.5, 1.0 and 1.0, on a machine whose processor was the limit.
 
 - **Several stripes at once** (`slot/pipeline.go`). One goroutine reads, each stripe is encoded and checked on its own, and the slots' hashes are shared out. The stripes beyond the first come from a
   budget that nobody waits for. Counted against the client's usual budget, they would have cut a gateway from six large stores at once to two.
@@ -57,6 +72,6 @@ A small store is flatter still. Of 26 ms on a busy machine the hosts take 16, th
 Not tried: keeping each symbol once in the client's memory, where it is now copied into both of its blocks (7% of a large store), and summing a fingerprint as the upload arrives, which would end the last stage that runs alone.
 
 ## Wrong guesses, and a bug
-- I expected fuller batches to halve the cost of small files. Most of what is left is for each file, in 24 hosts: its writes, its proof and its fingerprint.
+- I expected fuller batches to gain far more. Much of what is left is for each file, in 24 hosts: its writes, its proof and its fingerprint.
 - I took the copies for slow instructions, and they were misses of the cache.
 - The first pipeline passed on an empty run if a read failed at a run's start, and hashing that never ended. Only a cancelled store in another test showed it.
