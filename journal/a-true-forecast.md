@@ -3,7 +3,7 @@
 - **Problem.** Keepers take stores by a forecast of the heal time, and storms took up to 0.4 of the deadline longer ([B734](bugs/b734-storms-heal-later-than-the-forecast.md)).
 - **Options.** One larger allowance; a larger one for links alone; more for audits; a term for probes; an allowance that falls with the link's speed.
 - **Choice.** The second and third.
-- **Figure.** No measured storm outlasts the forecast by over 0.05. `plan` admits 1.8 PB at the target, where it said 2.1.
+- **Figure.** No storm that was short of links outlasts the forecast by over 0.05, but one that was short of seeks did. `plan` admits 1.8 PB at the target, where it said 2.1.
 
 ## The storms
 Each had 100 hosts, a liar and a fresh seed, and lost 5% at once. Times are shares of the deadline. The new forecasts are worked out, since these runs had the old one.
@@ -20,6 +20,9 @@ take as much again, and readers' share does not shrink. At 8,000 bytes a slot th
 ## What was not done
 - A term for probes would be more exact, but needs the number of hosts, and changes nothing at the target.
 - The allowance for disks stays at 1.4. To raise it too kept `plan` from admitting 2 PB on any link.
+
+- [On real machines](latency-in-a-storm.md#the-answer) with ten times the link, the target's storm took 0.78, against a new forecast of about 0.83. With the disks capped at 150 operations a second it took 1.07.
+  The forecast has no term for seeks, and admission was not lowered further on the strength of that one run.
 
 ## What it costs
 At the weight of 2 PB the drill's swarm is now just full. So it refuses stores, and a storm there counts without a quarter of them.

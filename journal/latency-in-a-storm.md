@@ -78,3 +78,24 @@ so some of that p99 is a wait for a core. The storms that lost packets had twice
 ## A question for real machines
 On one machine, a hundred hosts share eight cores, links have 2 Mbit/s, round trips are scaled down to 4 ms, and disks are memory. So that storm cannot say what a real delay and a cold disk add to heal time,
 nor how much of its cost comes from slow links. Sixty machines with a host each are the fewest on which 5% is three hosts, and a group's 24 are well under half.
+
+### The answer
+Two storms ran at c583c1ac on 60 two-core virtual machines, once each, with the target's weight and mix, a liar, and three slow hosts that were not told. Links had 20 Mbit/s, so that a shelf was an 84th of what one sends in the
+deadline of two minutes, as at the target. Round trips took 60 ms. Shelves were dropped from the page cache every two seconds, and disks were capped at 29 MiB/s, which is to that link as a hard disk is to the target's.
+Three hosts were frozen at once.
+
+| | disks capped in bytes | and at 150 operations a second |
+|---|---|---|
+| heal time | 0.78 | 1.07 |
+| fetch p99, calm and storm | 246 and 657 ms: **2.7 times** | 2,131 and 2,769 ms: 1.3 times |
+| slowest restore; stores acknowledged | 0.69; 0.94 | 0.57; 0.93 |
+| failed fetches; honest hosts banned | 0; 0 | 0; 0 |
+| honest hosts that lost a shelf | **1** | **1** |
+| disks of four hosts, each second: reads, MB read, writes | 123 to 137, 14 to 16, 31 to 40 | 115 to 136, 9 to 14, 17 to 36 |
+
+Neither counts, as each took a shelf from an honest host. In the first that was a slow host, which failed a keeper's read near the end. In the second it was an ordinary host, whose proof took over the grace
+of 20 s while the disks were at their cap: proofs go first on a host's link, but not on its disk. Neither cause has a test or a fix.
+
+So delay and cold reads added nothing that faster links did not make up for, and seeks are the next bottleneck. A host's disk read about six times what its link can carry, counting the scrub,
+readers and the kernel's read-ahead. The cap charges a seek for every read, even one that follows on from the last, and gives a fifteenth of the seeks that a deadline has at the target. But a host there moves 75 times the bytes.
+No real hard disk was measured, and the forecast has no term for seeks.
