@@ -7,6 +7,8 @@ Status: open. Effect: repair.
 While 1.2 million shelves healed, 783 were moved from hosts that had never left. 599 were those of one slow host, which was dismissed for three failed reads.
 The logs of 27 keepers had 77 offences. No file was at risk.
 
+Each of [two storms on 60 machines](../latency-in-a-storm.md#the-answer) also took a shelf from one honest host. One was slow, and failed a keeper's read. The other's proof waited for a saturated disk, where proofs do not go first.
+
 ## Cause
 Not traced, as most of the logs were not kept. A keeper's budget of calls was often full, and it then ends calls that are over a beat old. Read probes draw on that budget,
 and one that it ends counts as a read that the host failed. So the keeper may have caused these failures itself.
@@ -15,4 +17,4 @@ and one that it ends counts as a read that the host failed. So the keeper may ha
 To excuse such reads would need care: the budget is meant to end the calls of hosts that stall them.
 
 ## Known issue
-In a storm of the target's size, a host that takes over five seconds to answer may lose shelves, or be dismissed for a day. No file is at risk.
+In a storm, a host that takes over five seconds to answer, or whose disk is saturated, may lose shelves, or be dismissed for a day. No file is at risk.
