@@ -371,6 +371,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1019](b1019-slow-hosts-robbed-in-the-targets-storm.md) | slow hosts lost shelves in a storm of 40,000 hosts | **open** |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |
 | [B1041](b1041-a-removed-key-took-an-unheard-hosts-seat.md) | a removed key's label took the seat of a host that a keeper had not heard yet | fixed |
+| [B1042](b1042-trash-was-emptied-before-an-inventory.md) | a host that had just started could free a file's last slots from its trash | fixed |
 | [B1050](b1050-a-commit-note-on-one-keepers-word.md) | a version got its commit note on one keeper's word | fixed |
 | [B1051](b1051-offers-waited-behind-a-whole-queue.md) | an offer waited behind all of another operator's | fixed |
 | [B1052](b1052-a-note-was-saved-many-times.md) | a host saved a commit note once for each call that came at the same time | fixed |
