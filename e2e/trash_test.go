@@ -182,9 +182,11 @@ func (d dev) abandon(f load.File) (holder *swarm.Node) {
 func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Keepers: 3, Code: "rs", Deadline: deadline})
-	// So many that every keeper has a group open.
+	// So many that every keeper has a group open. Each goes alone, since one keeper takes a whole batch.
 	stored, small, large := someFiles(31, slices.Repeat([]int64{1000}, 60)...), load.NewFile(32, 2000), load.NewFile(33, 3<<20)
-	d.put(stored...)
+	for _, f := range stored {
+		d.put(f)
+	}
 	first, leaver := d.abandon(small), d.abandon(large)
 	if first != leaver {
 		want(t, done, "host", "leave", "--dir", first.Dir)
