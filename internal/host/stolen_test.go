@@ -144,12 +144,12 @@ func TestOnlyALowerLimitThanBeforeEmptiesTheTrashEarly(t *testing.T) {
 	if r.restartOn(fsys); fsys.Used() <= r.cfg.Space {
 		t.Fatalf("the host uses only %d bytes", fsys.Used())
 	}
-	if r.host.emptyTrash(t.Context(), true); r.reply().Trashed != 1 {
+	if r.host.emptyTrash(t.Context()); r.reply().Trashed != 1 {
 		t.Error("a restart emptied the trash")
 	}
 	r.cfg.Space--
 	r.restartOn(fsys)
-	if r.host.emptyTrash(t.Context(), true); r.reply().Trashed != 0 {
+	if r.host.emptyTrash(t.Context()); r.reply().Trashed != 0 {
 		t.Error("a lower limit did not empty the trash")
 	}
 }

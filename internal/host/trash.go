@@ -60,29 +60,23 @@ func (n *trashNeeds) useful(id group.ShelfID) bool { return n.of(id) == api.Usef
 // tendTrash empties the trash once in a grace, and whenever a drop may have put it over a lowered limit.
 func (h *Host) tendTrash(ctx context.Context) {
 	for wait := h.firstRound(); ; wait = h.deadline().Grace() {
-		mayAsk := true
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.trashDue:
 		case <-time.After(wait):
-			// Until they have taken this host's inventory, keepers cannot know that its trash has a file's last slots.
-			mayAsk = time.Since(h.started) >= h.deadline().Grace()
 		}
-		h.emptyTrash(ctx, mayAsk)
+		h.emptyTrash(ctx)
 	}
 }
 
 // emptyTrash asks the keepers only if a shelf may soon have to go, since each question costs every keeper a handshake.
 // Otherwise it forgets their last answers, so that no shelf is ever removed by an old one.
-func (h *Host) emptyTrash(ctx context.Context, mayAsk bool) {
-	switch {
-	case !h.store.TrashMayGo():
-		h.trashNeeds.forget()
-	case mayAsk:
+func (h *Host) emptyTrash(ctx context.Context) {
+	if h.store.TrashMayGo() {
 		h.askAboutTrash(ctx, h.deadline().Grace()/2)
-	default:
-		return
+	} else {
+		h.trashNeeds.forget()
 	}
 	if err := h.store.EmptyTrash(); err != nil {
 		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)

@@ -110,7 +110,7 @@ func TestTheKeepersAreAskedAgainBeforeTheTrashGivesUpRoom(t *testing.T) {
 			left int
 		}{{api.Needed, 1}, {api.Useful, 0}} {
 			r.need.Store(uint64(api.Unneeded))
-			r.host.emptyTrash(t.Context(), true)
+			r.host.emptyTrash(t.Context())
 			r.need.Store(uint64(c.need))
 			time.Sleep(time.Minute)
 			err := r.put(next, next.Slots[0])

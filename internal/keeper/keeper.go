@@ -115,7 +115,9 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.roster = roster.New(n)
-	k.report = report.New(n, report.Deps{Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
+	k.report = report.New(n, report.Deps{
+		Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
+	})
 
 	k.handover.RecordShelves = k.recovery.RecordShelves
 	k.handover.SuccessorFailed = k.repair.CheckForRing

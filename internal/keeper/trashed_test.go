@@ -38,7 +38,7 @@ func (s stored) leaveOnlyTrash() (old, holders []*node) {
 	return old, holders
 }
 
-// wantTrashNeeded asks in the host's name, as its owner's command does.
+// wantTrashNeeded asks in the host's name, as its owner's command does, and as the host does before it frees the shelf.
 func (s *swarm) wantTrashNeeded(h *node, shelf group.ShelfID) {
 	s.Helper()
 	s.await("the catalog to be complete", func() bool {
@@ -48,6 +48,16 @@ func (s *swarm) wantTrashNeeded(h *node, shelf group.ShelfID) {
 		}
 		return err == nil && account.Complete
 	})
+	if need := s.needOfTrash(h, shelf); need != api.Needed {
+		s.Errorf("the host is told that its shelf has need %d, and so may free it", need)
+	}
+}
+
+func (s *swarm) needOfTrash(h *node, shelf group.ShelfID) api.Need {
+	s.Helper()
+	needs, err := api.AskNeeded.Do(s.Context(), rpctest.Client(s.T, h.self), s.keeper.peer(), []group.ShelfID{shelf})
+	s.must(err)
+	return needs[0]
 }
 
 func TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty(t *testing.T) {
@@ -99,13 +109,18 @@ func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
 			s.strikeAbsent(1)
 
 			s.ageTrash(old[0])
+			s.wantTrashNeeded(old[0], shelf) // as if the keeper could not call it back
 			s.start(old[0])
+			s.wantTrashNeeded(old[0], shelf) // before its inventory
 			s.awaitWarning(s.f.cid.String())
 			time.Sleep(time.Duration(s.deadline))
 			s.wantTrashNeeded(old[0], shelf)
 			s.start(old[1])
 			time.Sleep(time.Duration(s.deadline))
 			s.awaitWhole(s.f, dead...)
+			if need := s.needOfTrash(old[0], shelf); need != api.Unneeded {
+				t.Errorf("the file is whole again, but the old shelf still has need %d", need)
+			}
 		})
 	}
 }

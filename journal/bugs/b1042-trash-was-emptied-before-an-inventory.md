@@ -3,13 +3,17 @@
 Status: fixed.
 
 ## How it showed
-`TestAFileThatWasStruckOutIsListedAgainFromTheTrash` failed in one run of five, and the file was lost. No release had this.
+`TestAFileThatWasStruckOutIsListedAgainFromTheTrash` failed in one run of five, and the file was lost, once hosts began to ask about their trash at a random time in their first grace.
 
 ## Cause
-To spread their calls, hosts began to ask about their trash at a random time in their first grace, and not at its end. A keeper that had struck a file out, and had yet to take the returning
-host's inventory, then said that its week-old shelf was not needed.
+A keeper knew that trash had a struck-out file only from an inventory. Asked before it had taken that of a returning host, it said that the week-old shelf was not needed.
+The same held for a host that returned after a catalog had been put back from a backup, and for "safe to switch off".
+
+## A first fix, which was not enough
+Hosts did not ask in their first grace. But one that was short of room still asked at once, as in 0f04413, and no time is long enough if the keeper cannot call the host back.
 
 ## Fix
-A host does not ask in its first grace, unless a drop has put it over a lowered limit.
+A keeper now compares such a shelf when it is asked (`recovery.MayHaveLastSlots`), and calls it needed if it cannot. The test asks at both moments, and fails every time without this.
 
-This rests on time, as it did before. It would be surer for a keeper to call a struck group's trash needed until it has compared that very shelf.
+To remember which shelves had been compared would have taken a record that all keepers share. To call all trash of a struck group needed would have kept it for ever.
+The cost is that a host which takes seconds to answer keeps such trash, and that a stopped host with some is not told that it is safe.

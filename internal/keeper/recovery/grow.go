@@ -34,6 +34,8 @@ type extras struct {
 	Revoked bool
 	// Trashed means that it is in the trash. What it keeps has been read, in place of a proof.
 	Trashed bool
+	// NoList means that it is in the trash with no current keeper's list, and so may have more files than it names.
+	NoList bool
 }
 
 // support is who names a file.

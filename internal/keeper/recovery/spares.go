@@ -68,7 +68,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	if errors.Is(err, groups.ErrRevoked) && held.Trashed &&
 		(!known || len(shown.Places) == 0 && s.isUnseen(h, held.Shelf) && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return recorded, s.bringBack(ctx, h, held.Shelf) // Its files cannot be listed, but are then read and warned of.
-	} else if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
+	} else if hasNoShelf(err) || err != nil && known {
 		return recorded, nil
 	} else if err != nil {
 		return false, err
@@ -148,12 +148,11 @@ func (s *Service) startRevoked(v *view.View) {
 // relist lists again what a revoked host helps to prove of files that the catalog has lost, or that were struck out.
 // Its silence does not save a file from that, so its return must undo it. Nothing is recorded on its word.
 func (s *Service) relist(ctx context.Context, h catalog.Host, id group.ShelfID) error {
-	struck := s.isStruck(id.Group)
-	if !struck && s.Catalog.Generation().BehindMS == 0 {
+	if !s.mayHaveLostFiles(id.Group) {
 		return nil
 	}
 	shelf, err := s.extrasOf(ctx, h, id)
-	if err == nil && len(shelf.Kept) > 0 && (struck || shelf.Recovered) {
+	if err == nil && len(shelf.Kept) > 0 && (s.isStruck(id.Group) || shelf.Recovered) {
 		s.Tasks.Start(growTask, id.Group, func(ctx context.Context) error { return s.grow(ctx, shelf) })
 	}
 	return err

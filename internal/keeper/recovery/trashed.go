@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // A shelf in the trash may have the last slots of a file that its group's list has lost, to a backup or to the
@@ -22,6 +23,63 @@ import (
 func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
 	_, known := s.Catalog.Group(shelf.Group)
 	return !known || s.isUnseen(h, shelf) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+}
+
+// MayHaveLastSlots reports, for each of some shelves in a host's trash, whether it may have slots of a file that was acknowledged
+// and that no group lists. A host can ask before its inventory is taken, so a shelf that is in doubt is compared there and then.
+// One that cannot be compared in the time that the host waits stays in doubt.
+func (s *Service) MayHaveLastSlots(ctx context.Context, h catalog.Host, shelves []group.ShelfID) []bool {
+	may := make([]bool, len(shelves))
+	var doubtful []int
+	for i, shelf := range shelves {
+		if _, known := s.Catalog.Group(shelf.Group); !known || h.HasUnread(shelf) || s.Catalog.KeepsUnprotected(h.Num, shelf) {
+			may[i] = true
+		} else if s.mayHaveLostFiles(shelf.Group) && s.mayHaveMore(h, shelf) {
+			may[i], doubtful = true, append(doubtful, i)
+		}
+	}
+	if len(doubtful) == 0 || h.Num == group.Vacant { // A host that has not joined cannot be called.
+		return may
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout()/2)
+	defer cancel()
+	_ = task.EachOf(doubtful, ShelvesAtOnce, func(i int) error {
+		if ctx.Err() != nil {
+			return nil
+		}
+		shelf, err := s.extrasInTrash(ctx, h, shelves[i])
+		_, refused := errors.AsType[*rpc.Error](err)
+		switch {
+		case ctx.Err() != nil: // A read that was cut short shows nothing.
+		case err == nil:
+			may[i] = s.leavesDoubt(h, shelf)
+		case hasNoShelf(err):
+			may[i] = false
+		case !refused:
+			cancel() // The host is out of reach.
+		}
+		return nil
+	})
+	return may
+}
+
+// leavesDoubt is [Service.MayHaveLastSlots] for a shelf that has just been compared. If it is from
+// lost history and may not name all its files, they are known only once an inventory has brought it back.
+func (s *Service) leavesDoubt(h catalog.Host, shelf extras) bool {
+	label := shelf.Shown.Label
+	return shelf.Shown.Unreadable ||
+		shelf.Forgotten && slices.ContainsFunc(shelf.Kept, s.Catalog.IsListedNowhere) ||
+		shelf.NoList && s.isUnseen(h, label.Shelf) && s.Catalog.Generation().Forgot(label.Mark)
+}
+
+// hasNoShelf reports whether an error shows that a host has no such shelf, or none that a keeper ordered.
+func hasNoShelf(err error) bool {
+	return errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound
+}
+
+// mayHaveLostFiles reports whether a group's list may lack files that it once had.
+func (s *Service) mayHaveLostFiles(id group.ID) bool {
+	return s.Catalog.Generation().BehindMS != 0 || s.isStruck(id)
 }
 
 // isUnseen reports whether a host has yet to show a shelf to this generation.
@@ -44,7 +102,7 @@ func (s *Service) noteUnreadable(c *comparison, h catalog.Host, held api.Holding
 
 // noteMissed notes a shelf whose files are unknown, if the catalog may have forgotten any. Callers that run at once hold c.mu.
 func (s *Service) noteMissed(c *comparison, shelf group.ShelfID) {
-	if s.Catalog.Generation().BehindMS != 0 || s.isStruck(shelf.Group) {
+	if s.mayHaveLostFiles(shelf.Group) {
 		c.missed = with(c.missed, shelf)
 		slices.SortFunc(c.missed, group.ShelfID.Compare)
 		c.missed = c.missed[:min(len(c.missed), catalog.MaxUnreadTrash)]
@@ -86,7 +144,7 @@ func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.Sh
 		return extras{}, errors.New("the host did not answer a read of its trash")
 	}
 	shelf.Kept, shelf.Forgotten, shelf.Recovered = read.Served, s.isForgotten(d.Label, read.Served), len(list) == 0
-	shelf.Shown.Unreadable = len(read.Unreadable) > 0
+	shelf.Shown.Unreadable, shelf.NoList = len(read.Unreadable) > 0, !d.ListStands()
 	if d.ListStands() && !s.isStruck(id.Group) {
 		shelf.Signed = read.Served
 	}

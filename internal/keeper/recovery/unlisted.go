@@ -121,7 +121,7 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 		return nil
 	case seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0 && !held.HidesFiles:
 	default:
-		if shelf, err = s.extrasOf(ctx, h, held.Shelf); errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound {
+		if shelf, err = s.extrasOf(ctx, h, held.Shelf); hasNoShelf(err) {
 			return nil
 		} else if owned && shelf.Shown.Sealed { // by another catalog, so it takes no more stores
 			err = s.Catalog.Seal(ctx, rec.ID)

@@ -53,8 +53,8 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	}
 	asking, cancel := context.WithTimeout(ctx, holesTime)
 	defer cancel()
-	for _, shelf := range req.Trashed {
-		if s.needsTrashed(asking, v, h, shelf) {
+	for i, lastSlots := range s.recovery.MayHaveLastSlots(asking, h, req.Trashed) {
+		if lastSlots || s.needsTrashed(asking, v, h, req.Trashed[i]) {
 			a.Needed++
 		}
 	}
@@ -91,10 +91,10 @@ func (s *Service) isSuperseded(v *view.View, host group.HostNum, shelf group.She
 }
 
 // needsTrashed reports whether the swarm may need a shelf in a host's trash. It may have the files of a group
-// that the catalog has lost, or until the host has shown it, those of one that seems empty. If the host could not show it, it may have any.
+// that the catalog has lost, or until the host has shown it, those of one that seems empty.
 func (s *Service) needsTrashed(ctx context.Context, v *view.View, h catalog.Host, shelf group.ShelfID) bool {
 	switch rec, known := s.Catalog.Group(shelf.Group); {
-	case !known || h.HasUnread(shelf) || s.Catalog.KeepsUnprotected(h.Num, shelf):
+	case !known:
 		return true
 	case s.ContentsOf(rec).Files == 0:
 		return !v.HasShown(h.Num) && h.Standing != api.Banned // A banned host never will.

@@ -4,8 +4,12 @@
 package report
 
 import (
+	"context"
+
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
@@ -20,14 +24,15 @@ import (
 // Service makes the reports. It is safe for concurrent use.
 type Service struct {
 	*node.Node
-	load    *load.Service
-	groups  *groups.Service
-	members *members.Service
-	fitness *fitness.Service
-	audit   *audit.Service
-	intake  *intake.Service
-	repair  *repair.Service
-	names   *names.Service
+	load     *load.Service
+	groups   *groups.Service
+	members  *members.Service
+	fitness  *fitness.Service
+	audit    *audit.Service
+	intake   *intake.Service
+	repair   *repair.Service
+	recovery Recovery
+	names    *names.Service
 
 	overviews overviewCache
 	report    cachedReport
@@ -35,23 +40,29 @@ type Service struct {
 	misplaced misplacedGroups
 }
 
+// Recovery is what this service needs of the one that compares shelves with lists.
+type Recovery interface {
+	MayHaveLastSlots(context.Context, catalog.Host, []group.ShelfID) []bool
+}
+
 // Deps are the services that this one calls.
 type Deps struct {
-	Load    *load.Service
-	Groups  *groups.Service
-	Members *members.Service
-	Fitness *fitness.Service
-	Audit   *audit.Service
-	Intake  *intake.Service
-	Repair  *repair.Service
-	Names   *names.Service
+	Load     *load.Service
+	Groups   *groups.Service
+	Members  *members.Service
+	Fitness  *fitness.Service
+	Audit    *audit.Service
+	Intake   *intake.Service
+	Repair   *repair.Service
+	Recovery Recovery
+	Names    *names.Service
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
-		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair,
+		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair, recovery: deps.Recovery,
 		names: deps.Names,
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must,
-// and so must one of a group that the catalog knows nothing of, that keeps a file which no group lists, or that the host could not show.
+// and so must one that may have the last slots of a file which no group lists.
 func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
 	if len(shelves) > api.InventoryPage {
 		return nil, rpc.Errorf(rpc.Usage, "a question names at most %d shelves", api.InventoryPage)
@@ -59,10 +59,14 @@ func (s *Service) needsOf(ctx context.Context, from rpc.Caller, shelves []group.
 	if v.Session == 0 {
 		return nil, node.ErrNoQuorum
 	}
+	if !complete {
+		return slices.Repeat([]need{{otherwise: api.Needed}}, len(shelves)), nil
+	}
 	asker, _ := s.Catalog.HostByID(from.ID)
-	needs := make([]need, len(shelves))
+	needs, lastSlots := make([]need, len(shelves)), s.recovery.MayHaveLastSlots(ctx, asker, shelves)
+	v = s.View() // That may have taken a while.
 	for i, shelf := range shelves {
-		if rec, known := s.Catalog.Group(shelf.Group); !complete || !known || asker.HasUnread(shelf) || s.Catalog.KeepsUnprotected(asker.Num, shelf) {
+		if rec, known := s.Catalog.Group(shelf.Group); !known || lastSlots[i] {
 			needs[i].otherwise = api.Needed
 		} else if s.ContentsOf(rec).Files > 0 {
 			needs[i].otherwise = needOf(v, rec, shelf.Index, asker.Num)
