@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper lint bug-lists clean
+.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper race-s3 lint bug-lists clean
 
 # s3/ is a module of its own, so that hosts and keepers do not link its dependencies.
 build:
@@ -69,12 +69,12 @@ fuzz:
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
 # `make race RACE=./client` runs one package.
 RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
-RACE_ENV = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864
+RACE_ENV = CGO_ENABLED=1 GORACE='clear_shadow_mmap_threshold=67108864 halt_on_error=1'
 # The standard library's arithmetic for handshakes and signatures starts no goroutine, and is costly to instrument.
 RACE_EXEMPT = -gcflags='crypto/internal/fips140/edwards25519/...=-race=false' -gcflags='crypto/internal/fips140/mlkem=-race=false'
-RACE_TEST = $(RACE_ENV) go test -race $(RACE_EXEMPT) -overlay bin/race/overlay.json -tags raceoverlay -timeout 30m -count=1
+RACE_TEST = $(RACE_ENV) go test -race $(RACE_EXEMPT) -overlay $(CURDIR)/bin/race/overlay.json -tags raceoverlay -timeout 30m -count=1
 ifeq ($(origin RACE),file)
-race: race-packages race-etcd race-keeper
+race: race-packages race-etcd race-keeper race-s3
 else
 race: race-packages
 endif
@@ -87,6 +87,10 @@ KEEPER_ON_ETCD = TestAFlippedBitInEtcdsDatabase|TestAKeeperWithAnOldDiskCatchesU
 race-etcd: bin/race/overlay.json
 	$(RACE_TEST) ./internal/keeper/catalog/...
 	$(RACE_TEST) -run '$(KEEPER_ON_ETCD)' ./internal/keeper
+
+# The tests start their own program as the front, so a race shows by halting it.
+race-s3: bin/race/overlay.json
+	cd s3 && $(RACE_TEST) ./...
 
 # The keeper's other tests, a few to a process: the detector slows down with the number
 # of goroutines in its process, and each of these tests has a whole swarm. Those that last a day

@@ -43,6 +43,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
+	os.Setenv("CGO_ENABLED", "0") // The race detector turns it on.
 	if out, err := exec.Command("go", "build", "-C", "../../..", "-trimpath", "-o", dir, "./cmd/holdfast").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build holdfast: %v\n%s", err, out))
 	}
