@@ -204,7 +204,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		uplink:     newUplink(),
 		timingOf:   timingOf,
 	}
-	c.spareSpools = semaphore.NewWeighted(partsAtOnce)
+	c.spareSpools = semaphore.NewWeighted(maxSpools - 1)
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})

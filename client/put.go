@@ -109,7 +109,9 @@ const spoolInMemory = 512<<10 - bytes.MinRead
 
 // PutStream stores all that r yields as [Client.Put] does, and returns its size
 // too. Nothing of a part can be sent before all of it is hashed, so a long stream passes
-// through a file of up to 256 MiB in [os.TempDir]. All of a client's streams share four more, to store several parts at once.
+// through a file of up to 256 MiB in [os.TempDir]. All of a client's streams share six more, to store several parts at once.
+//
+// A file that release 0f04413 stored in one piece is recognised only if all of it fits in those, which is up to 1.75 GiB.
 func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) (ContentID, int64, error) {
 	if err := c.mayStore(0); err != nil {
 		return ContentID{}, 0, err

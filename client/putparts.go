@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -71,6 +74,12 @@ func (c *Client) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o p
 }
 
 var errNotStoredWhole = errors.New("the swarm has no copy of the file in one piece")
+
+// mayHaveWholeFiles reports whether a network has had a code that release 0f04413 knew.
+func mayHaveWholeFiles(network identity.Set) bool {
+	known := func(code erasure.Code) bool { return code.Kind != erasure.Lanes }
+	return known(network.Code) || slices.ContainsFunc(network.EarlierCodes, known)
+}
 
 // putIfStoredWhole stores a file in one piece if the swarm has it so already, as release 0f04413 stored
 // those of up to 4 GiB. That costs every file of such a size one more pass, to find its content ID.

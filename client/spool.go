@@ -12,9 +12,12 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+// maxSpools is the most temporary files of one stream. Seven parts of the usual size stay under 2 GiB.
+const maxSpools = 7
+
 // putSpooled stores a stream through temporary files, each of which holds one part at a time.
 func (c *Client) putSpooled(ctx context.Context, stream io.Reader, o putOptions) (ContentID, int64, error) {
-	files := &spools{spare: c.spareSpools, free: make(chan *os.File, 1+partsAtOnce)}
+	files := &spools{spare: c.spareSpools, free: make(chan *os.File, maxSpools)}
 	defer files.close()
 	spool, err := files.take()
 	if err != nil {
@@ -33,16 +36,24 @@ func (c *Client) putSpooled(ctx context.Context, stream io.Reader, o putOptions)
 		cid, err := c.newStore(o).run(ctx, spool, size)
 		return cid, size, err
 	}
-	return c.putSpooledParts(ctx, r, spool, files, o)
+	return c.putSpooledParts(ctx, r, files, o)
 }
 
 // putSpooledParts stores the first part of a stream, which has been spooled, and then the rest.
-func (c *Client) putSpooledParts(ctx context.Context, rest *bufio.Reader, first *os.File, files *spools, o putOptions) (ContentID, int64, error) {
+func (c *Client) putSpooledParts(ctx context.Context, rest *bufio.Reader, files *spools, o putOptions) (ContentID, int64, error) {
+	size, ended, err := c.holdBack(ctx, rest, files, o)
+	if err != nil {
+		return ContentID{}, 0, err
+	} else if ended {
+		cid, err := c.putInParts(ctx, joinedSpools{files.all, c.partSize()}, size, o)
+		return cid, size, err
+	}
 	w := c.newPartWriter(ctx, o, 0)
 	add := func(spool *os.File, size int64) error { return w.add(spool, size, func() { files.free <- spool }) }
-	err := add(first, c.partSize())
+	for i := 0; err == nil && i < len(files.all); i++ {
+		err = add(files.all[i], c.partSize())
+	}
 	for last := false; err == nil && !last; {
-		var size int64
 		var spool *os.File
 		if spool, err = files.take(); err != nil {
 			err = spoolFailure(err)
@@ -55,6 +66,43 @@ func (c *Client) putSpooledParts(ctx context.Context, rest *bufio.Reader, first 
 	}
 	cid, err := w.finish(ctx)
 	return cid, w.begun, err
+}
+
+// holdBack spools as much of a stream as there are files for, if the swarm may have it in one piece. Such a copy
+// is found only by the content ID of the whole. It returns the bytes that are spooled, and whether those are all.
+func (c *Client) holdBack(ctx context.Context, rest *bufio.Reader, files *spools, o putOptions) (size int64, ended bool, _ error) {
+	network, err := c.newStore(o).network(ctx)
+	if size = c.partSize(); err != nil || !mayHaveWholeFiles(network) || o.expected > maxSpools*c.partSize() {
+		return size, false, err
+	}
+	for !ended && files.spare.TryAcquire(1) {
+		spool, err := files.create()
+		if err != nil {
+			return 0, false, spoolFailure(err)
+		}
+		more, last, err := spoolPart(ctx, spool, rest, c.partSize())
+		if err != nil {
+			return 0, false, err
+		}
+		size, ended = size+more, last
+	}
+	return size, ended, nil
+}
+
+// joinedSpools reads as one file. All but the last have a whole part.
+type joinedSpools struct {
+	files    []*os.File
+	partSize int64
+}
+
+func (j joinedSpools) ReadAt(p []byte, at int64) (n int, err error) {
+	err = io.EOF
+	for i, skip := int(at/j.partSize), at%j.partSize; i < len(j.files) && err == io.EOF; i, skip = i+1, 0 {
+		var more int
+		more, err = j.files[i].ReadAt(p[n:], skip)
+		n += more
+	}
+	return n, err
 }
 
 func spoolFailure(err error) error { return fmt.Errorf("spool the file (TMPDIR says where): %w", err) }
@@ -86,6 +134,11 @@ func (s *spools) take() (*os.File, error) {
 	if len(s.free) > 0 || len(s.all) > 0 && !s.spare.TryAcquire(1) {
 		return <-s.free, nil
 	}
+	return s.create()
+}
+
+// create adds a file. For all but the first, the caller has acquired a spare.
+func (s *spools) create() (*os.File, error) {
 	f, err := os.CreateTemp("", "holdfast-spool-")
 	if err != nil {
 		s.spare.Release(int64(min(len(s.all), 1)))

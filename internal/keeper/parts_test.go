@@ -221,8 +221,8 @@ func TestAPartsIDIsTakenByStatAndRefusedByGet(t *testing.T) {
 
 func TestAStoreThatBreaksOffIsNoFileAndIsResumed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s, f := newSwarmWithSmallParts(t), largeFile(4*testPart)
-		for _, cut := range []int{2 * testPart, 2*testPart + 5} {
+		s, f := newSwarmWithSmallParts(t), largeFile(10*testPart)
+		for _, cut := range []int{8 * testPart, 8*testPart + 5} { // Under this code, seven parts are held back.
 			stream := io.MultiReader(bytes.NewReader(f.data[:cut]), iotest.ErrReader(io.ErrUnexpectedEOF))
 			if _, _, err := s.client.PutStream(t.Context(), stream); !errors.Is(err, io.ErrUnexpectedEOF) || !strings.Contains(err.Error(), "count against the quota") {
 				t.Errorf("a stream that broke off at %d: %v", cut, err)
@@ -233,8 +233,8 @@ func TestAStoreThatBreaksOffIsNoFileAndIsResumed(t *testing.T) {
 				}
 			}
 		}
-		if s.wantSound(f, s.putLarge(f), 4); s.anyStatus().Files != 5 {
-			t.Errorf("four parts and their list took %d entries", s.anyStatus().Files)
+		if s.wantSound(f, s.putLarge(f), 10); s.anyStatus().Files != 11 {
+			t.Errorf("ten parts and their list took %d entries", s.anyStatus().Files)
 		}
 	})
 }
@@ -326,6 +326,28 @@ func TestAFileThatWasStoredWholeIsNotSentAgainNorHiddenByAList(t *testing.T) {
 		}
 		if s.wantSound(f, whole.Root, 0); s.putLarge(f) != whole.Root || s.anyStatus().Files != 4 {
 			t.Errorf("the file was stored again, and the swarm has %d entries", s.anyStatus().Files)
+		}
+	})
+}
+
+func TestAFileThatWasStoredWholeIsNotSentAgainFromAStream(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWithSmallParts(t)
+		for i, size := range []int{testPart + 1, 7 * testPart} {
+			f := largeFile(size)
+			whole := s.packAs(slot.Entry{}, f.data)
+			s.storeAsIs(whole)
+			for _, expected := range []int{0, size} {
+				var root client.Root
+				c, link := s.meteredClient()
+				cid, n, err := c.PutStream(t.Context(), bytes.NewReader(f.data), client.WithRoot(&root), client.WithExpectedSize(int64(expected)))
+				if err != nil || cid != f.cid || n != int64(size) || root != whole.Root {
+					t.Fatalf("a stream of %d bytes was stored as %v, with %d bytes and the root %v: %v", size, cid, n, root, err)
+				}
+				if sent, entries := link.sent.Load(), s.anyStatus().Files; sent > testPart/10 || entries != int64(i+1) {
+					t.Errorf("it sent %d bytes, and the swarm has %d entries", sent, entries)
+				}
+			}
 		}
 	})
 }

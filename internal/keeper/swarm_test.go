@@ -288,7 +288,7 @@ func (s *swarm) clientOf(self *identity.Self, others ...rpc.Peer) *client.Client
 func (s *swarm) clientWith(self *identity.Self, others []rpc.Peer, opts ...client.Option) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
 	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: append(others, s.keeper.peer()), Set: s.set}}.Save(path))
-	c, err := client.Open(path, append(opts, client.WithDialer(rpctest.Dial(s.T)), client.WithKeepersOnly())...)
+	c, err := client.Open(path, append([]client.Option{client.WithDialer(rpctest.Dial(s.T)), client.WithKeepersOnly()}, opts...)...)
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	return c
