@@ -203,7 +203,7 @@ type finding struct {
 // judgeRead goes by what this keeper reads, and by no other host's word. Wrong bytes always
 // count, and withheld ones only if the keeper was fit to judge.
 func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) finding {
-	loaded := s.loadedByRepair(host.Num)
+	loaded := s.readsAreLoaded(host.Num)
 	before := s.uptimeOf(host.Num)
 	if !before.answering && !before.present {
 		return finding{outcome: judge.Void} // Package members judges silence.
@@ -216,7 +216,7 @@ func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.Read
 			return finding{outcome: judge.Void}
 		}
 	}
-	found.excusable = found.excusable || !after.answering || unfit+absent > slack || loaded || s.loadedByRepair(host.Num)
+	found.excusable = found.excusable || !after.answering || unfit+absent > slack || loaded || s.readsAreLoaded(host.Num)
 	return found
 }
 
@@ -349,6 +349,12 @@ func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.Re
 // any answer, and to move its shelves would add to the load.
 func (s *Service) loadedByRepair(num group.HostNum) bool {
 	return isSlow(s.View().Host(num)) && s.load.InStorm() || s.rebuildsLack(num, func(c erasure.Code) int { return c.D })
+}
+
+// readsAreLoaded is [Service.loadedByRepair] for any host in a storm. Pings and proofs go first on a
+// host's link and disk, so it need not seem slow for its reads to be late.
+func (s *Service) readsAreLoaded(num group.HostNum) bool {
+	return s.load.InStorm() || s.loadedByRepair(num)
 }
 
 func isSlow(h *view.Host) bool { return h.SlowLink || h.Standing() == api.Slow }

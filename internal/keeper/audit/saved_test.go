@@ -29,12 +29,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// slowHost is a keeper whose one host is slow, and has just been complained of in a storm.
+// slowHost is a keeper whose one host has just been complained of in a storm.
 type slowHost struct{ rig }
-
-func newSlowHost(t *testing.T, serve func(rig)) slowHost {
-	return complainedOfInAStorm(t, api.Slow, serve)
-}
 
 // oneSlot is what such a host holds.
 var oneSlot = shelftest.New(nil, identity.ID{}, 1000).Slots[0]
@@ -84,14 +80,19 @@ func (k slowHost) expect(t *testing.T, when string, want standing) {
 	}
 }
 
+// B1131: only a host whose pings were late was excused.
 func TestAStormExcusesAHostThatFailsItsReadersOnlyOnce(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		k := newSlowHost(t, func(k rig) { k.withhold(func() {}) })
-		k.pass(2, true)
-		k.expect(t, "after one check", standing{complaints: 1})
-		k.pass(1, true)
-		k.expect(t, "after two", standing{lost: true})
-	})
+	for _, as := range []api.Standing{api.Slow, api.Good} {
+		t.Run(string(as), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				k := complainedOfInAStorm(t, as, func(k rig) { k.withhold(func() {}) })
+				k.pass(2, true)
+				k.expect(t, "after one check", standing{complaints: 1})
+				k.pass(1, true)
+				k.expect(t, "after two", standing{lost: true})
+			})
+		})
+	}
 }
 
 // queueRebuilders has the host serve readers at once, and never get to a rebuilder.
