@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -18,6 +19,8 @@ type Reply struct {
 	Self *identity.Self
 	// Slot opens the slot at an offset of the shelf asked for.
 	Slot func(offset int64) (*slot.Stored, error)
+	// Plan, if not nil, is told of ranges of the shelf that are best read together.
+	Plan func(from, to int64)
 	// Failed is told of each slot that could not be served in full, and why.
 	Failed func(offset int64, err error)
 	Load   api.Load
@@ -80,6 +83,7 @@ func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
 	stored, failure := r.Slot(span.Offset)
 	pieces, n := noPieces(span), span.From
 	if failure == nil && [8]byte(stored.Entry.Root[:]) == span.Root {
+		r.plan(req, span, stored)
 		pieces = r.pieces(req, span, stored)
 	}
 	for piece, err := range pieces {
@@ -98,6 +102,20 @@ func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
 		r.Failed(span.Offset, failure)
 	}
 	return nil
+}
+
+func (r *Reply) plan(req api.ReadRequest, span api.Span, stored *slot.Stored) {
+	var extents []merkle.Range
+	switch {
+	case r.Plan == nil || req.Form == api.Heads:
+	case req.Form == api.Shares:
+		extents = stored.ShareExtents(req.Target, span.From, span.To)
+	default:
+		extents = stored.BlockExtents(span.From, span.To)
+	}
+	for _, e := range extents {
+		r.Plan(e.From, e.To)
+	}
 }
 
 // mayPass reports whether an error from reading a slot leaves open what the disk holds.

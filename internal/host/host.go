@@ -85,6 +85,7 @@ type Host struct {
 	roster  *savedRoster
 	notes   *noteFiles
 	link    *link.Link
+	disk    diskTurns
 	traffic traffic.Meter
 	client  *rpc.Client
 	server  *rpc.Server
@@ -143,6 +144,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
 		state:     loadState(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
+		disk:      newDiskTurns(),
 		roster:    loadRoster(fsys, cfg.Self.Trust()),
 		notes:     &noteFiles{fs: fsys},
 		rebuilt:   make(chan rebuiltShelf, maxRebuiltShelves),

@@ -41,9 +41,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		return api.Answer{}, refusal(err)
 	}
 	defer sh.Close()
-	if farApart(c.Offsets) {
-		sh.Scatter()
-	}
+	sh.Schedule(h.disk.forChallenge(from), c.Offsets)
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {
@@ -70,6 +68,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 			return api.Answer{}, errMayHaveSlot
 		} else if err == nil && wantsFingerprint {
 			proved[i] = stored
+			sh.Plan(stored.BodyAt(), stored.BodyAt()+stored.Entry.Layout().Body())
 		}
 	}
 	if c.List {
@@ -94,14 +93,6 @@ func checkChallenge(c api.Challenge) error {
 		return rpc.Errorf(rpc.Usage, "a challenge has at most %d offsets, rising", api.MaxChallenge)
 	}
 	return nil
-}
-
-// farApart reports whether reading ahead of one slot's cells is unlikely to bring
-// the next's. Where it does, it turns many reads into one.
-func farApart(offsets []int64) bool {
-	const readAhead = 128 << 10 // as is usual on Linux
-	n := len(offsets)
-	return n > 0 && offsets[n-1]-offsets[0] >= int64(n-1)*readAhead
 }
 
 func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64, prove prover) (*slot.Stored, []byte, error) {

@@ -22,13 +22,15 @@ const (
 // the keepers before any challenge would find it.
 func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 	reply := gather.Reply{Self: h.cfg.Self, Permitted: h.isPermitted(from, req)}
-	serving, meter := &h.reads, &h.readers
+	serving, meter, turns := &h.reads, &h.readers, h.disk.reads
 	if isRepair(from.Class) {
-		serving, meter = &h.helps, &h.rebuilders
+		serving, meter, turns = &h.helps, &h.rebuilders, h.disk.repairs
 	}
 	if sh, err := h.store.Get(req.Shelf); err == nil {
 		defer sh.Close()
 		sh.CountReads(&meter.read)
+		sh.Schedule(turns, offsetsOf(req.Spans))
+		reply.Plan = sh.Plan
 		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {
 			if shelf.IsLoss(err) {
 				h.suspect(req.Shelf, offset)
@@ -49,6 +51,14 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	serving.Add(1)
 	defer serving.Add(-1)
 	return reply.Send(countingWriter{w, &meter.sent}, req)
+}
+
+func offsetsOf(spans []api.Span) []int64 {
+	offsets := make([]int64, len(spans))
+	for i, span := range spans {
+		offsets[i] = span.Offset
+	}
+	return offsets
 }
 
 func isRepair(class rpc.Class) bool { return class == rpc.Repair || class == rpc.ExtraRepair }

@@ -18,6 +18,8 @@ const (
 	// scrubRate is a tenth of what a hard disk reads, and 10 TB a week. A host
 	// that needs more to finish in time reads at twice what it needs.
 	scrubRate = 16 << 20
+	// yieldingRate takes its place while others are waiting for the disk. That is a seek every two seconds.
+	yieldingRate = 512 << 10
 	// steadyRate is the least that a host reads on average, in bytes a second, until a pass is as short as
 	// is useful. It is 150 GB a day, or the 55 TB a year that a desktop's hard disk is rated for.
 	steadyRate = 150e9 / (24 * 60 * 60)
@@ -142,14 +144,21 @@ func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
 }
 
 func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
-	rate := max(scrubRate, 2*float64(h.store.Used())/h.deadline().Scrub().Seconds())
-	began, read := time.Now(), 0.0
+	needed := 2 * float64(h.store.Used()) / h.deadline().Scrub().Seconds()
+	due := time.Now()
 	pace := func(n int) error {
-		read += float64(n)
-		pause.For(ctx, time.Duration(read/rate*float64(time.Second))-time.Since(began))
+		rate := max(scrubRate, needed)
+		if h.disk.busy() {
+			rate = max(yieldingRate, needed)
+		}
+		due = due.Add(time.Duration(float64(n) / rate * float64(time.Second)))
+		pause.For(ctx, time.Until(due))
 		return ctx.Err()
 	}
-	h.examine(ctx, id, func(sh *shelf.Shelf) error { return sh.Scrub(pace) })
+	h.examine(ctx, id, func(sh *shelf.Shelf) error {
+		sh.Schedule(h.disk.scrubs, nil)
+		return sh.Scrub(pace)
+	})
 }
 
 // examine runs a check on a shelf, and logs what it finds.

@@ -208,6 +208,7 @@ func (s *Shelf) Scrub(pace func(n int) error) error {
 	if head, headErr := s.Head(); headErr == nil && !head.Sealed() && logErr == nil {
 		places = l.places()
 	}
+	s.Plan(SlotsAt, SlotsAt+maxOffset)
 	for _, place := range places {
 		if err := s.check(pacedReader{s.file, pace}, place); err != nil && !IsLoss(err) {
 			return explain(s.ID, err)

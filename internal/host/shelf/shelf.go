@@ -90,9 +90,6 @@ func (s *Shelf) linked() error {
 	return err
 }
 
-// Scatter advises the system that reads will be small and far apart, so that it does not read ahead.
-func (s *Shelf) Scatter() { s.file.Scatter() }
-
 // Head reads the shelf's label and seal.
 func (s *Shelf) Head() (Head, error) { return settled(s, s.readHead) }
 
@@ -111,12 +108,12 @@ func settled[T any](s *Shelf, read func() (T, error)) (T, error) {
 // Slot opens the slot at an offset, for reading. It checks the slot's header, not its
 // body. For a proof, use [Shelf.Keep].
 func (s *Shelf) Slot(offset int64) (*slot.Stored, error) {
-	return s.slotsIn(servedFile{s}).at(offset)
+	return s.openPlanned(s.slotsIn(servedFile{s}), offset)
 }
 
 // SlotForShares is [Shelf.Slot] by [slot.Key.OpenForShares].
 func (s *Shelf) SlotForShares(offset int64) (*slot.Stored, error) {
-	return slots{servedFile{s}, s.ID.Index, s.key.OpenForShares}.at(offset)
+	return s.openPlanned(slots{servedFile{s}, s.ID.Index, s.key.OpenForShares}, offset)
 }
 
 // CountReads has the bytes that are read for slots added to total. Call it before any other use of s.

@@ -62,6 +62,7 @@ func (w *wholeness) learn(epoch int, f func()) {
 func (s *Shelf) readWhole(r io.ReaderAt, p group.Place) error {
 	w := &s.wholeness
 	_, epoch := s.allWhole()
+	s.Plan(SlotsAt+p.Offset, SlotsAt+p.End())
 	if err := s.slotsIn(r).verify(p); err != nil {
 		return err
 	}

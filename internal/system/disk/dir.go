@@ -149,6 +149,8 @@ func (f *file) StartSync(off, n int64) { startSync(f.File, off, n) }
 
 func (f *file) Scatter() { scatter(f.File) }
 
+func (f *file) Prefetch(off, n int64) { prefetch(f.File, off, n) }
+
 func (f *file) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

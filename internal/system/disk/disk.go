@@ -45,6 +45,8 @@ type File interface {
 	NextData(off int64) (int64, error)
 	// Scatter advises that reads will jump about, so that to read ahead is waste.
 	Scatter()
+	// Prefetch advises that a range is about to be read, so that the system can cache it in one read of the disk.
+	Prefetch(off, n int64)
 	// Size returns the file's length, holes included.
 	Size() (int64, error)
 	// Allocated returns the bytes of disk that the file takes.

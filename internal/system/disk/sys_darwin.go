@@ -15,6 +15,8 @@ func startSync(*os.File, int64, int64) {}
 
 func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }
 
+func prefetch(*os.File, int64, int64) {}
+
 func uncache(*os.File) {}
 
 // available returns the bytes that a file system has free.

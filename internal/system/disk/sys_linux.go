@@ -23,6 +23,8 @@ func startSync(f *os.File, off, n int64) {
 
 func scatter(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
+func prefetch(f *os.File, off, n int64) { _ = unix.Fadvise(int(f.Fd()), off, n, unix.FADV_WILLNEED) }
+
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 // available returns the bytes that a file system has free. Linux counts them in units of Frsize. Bsize is

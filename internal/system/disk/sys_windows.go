@@ -100,6 +100,8 @@ func startSync(*os.File, int64, int64) {}
 
 func scatter(*os.File) {}
 
+func prefetch(*os.File, int64, int64) {}
+
 func uncache(*os.File) {}
 
 // sameDisk need not tell disks apart: on Windows the paths of a disk that has gone lead nowhere, and not to a disk beneath.

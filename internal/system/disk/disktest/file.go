@@ -185,6 +185,8 @@ func (f *file) StartSync(_, _ int64) {}
 
 func (f *file) Scatter() {}
 
+func (f *file) Prefetch(_, _ int64) {}
+
 func (f *file) Size() (int64, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()

@@ -1,0 +1,74 @@
+package disk
+
+import (
+	"slices"
+	"sync"
+)
+
+// LongRead is the most bytes that are asked of the disk at once. A hard disk reads them in about the time of a
+// seek, so longer reads would gain little, and hold up more urgent ones.
+const LongRead = 1 << 20
+
+// Extent is the bytes of a file in [From, To).
+type Extent struct{ From, To int64 }
+
+func (e Extent) contains(part Extent) bool { return e.From <= part.From && part.To <= e.To }
+
+// Turns bounds the reads that one kind of caller has waiting at a disk, by its capacity. The system serves
+// reads roughly as they come, so kinds that all want more share the disk in proportion to their turns.
+type Turns chan struct{}
+
+// Planned is a file whose reader says which bytes it will want, where the system would guess. The first read in
+// a planned extent brings the rest of it into the system's cache, a [LongRead] at a time. So many short reads cost
+// one seek, and none of our memory. It is safe for concurrent use.
+type Planned struct {
+	File
+	turns Turns
+
+	mu      sync.Mutex
+	extents []Extent
+	fetched map[Extent]bool // pieces of the extents
+}
+
+// NewPlanned turns off the system's own reading ahead in f. Reads that may go to the disk wait for one of the turns.
+func NewPlanned(f File, turns Turns) *Planned {
+	f.Scatter()
+	return &Planned{File: f, turns: turns, fetched: map[Extent]bool{}}
+}
+
+// Plan notes that an extent is best read together. It reads nothing. Where extents overlap, the earlier one counts.
+func (f *Planned) Plan(e Extent) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.extents = append(f.extents, e)
+}
+
+// ReadAt implements [io.ReaderAt].
+func (f *Planned) ReadAt(p []byte, off int64) (int, error) {
+	pieces, planned := f.claimPieces(Extent{off, off + int64(len(p))})
+	if !planned || len(pieces) > 0 {
+		f.turns <- struct{}{}
+		defer func() { <-f.turns }()
+	}
+	for _, piece := range pieces {
+		f.Prefetch(piece.From, piece.To-piece.From)
+	}
+	return f.File.ReadAt(p, off)
+}
+
+// claimPieces returns the pieces that a read is the first to touch, if it lies in a planned extent.
+func (f *Planned) claimPieces(read Extent) (pieces []Extent, planned bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := slices.IndexFunc(f.extents, func(e Extent) bool { return e.contains(read) })
+	if i < 0 {
+		return nil, false
+	}
+	e := f.extents[i]
+	for at := read.From - (read.From-e.From)%LongRead; at < read.To; at += LongRead {
+		if piece := (Extent{at, min(at+LongRead, e.To)}); !f.fetched[piece] {
+			f.fetched[piece], pieces = true, append(pieces, piece)
+		}
+	}
+	return pieces, true
+}
