@@ -262,12 +262,22 @@ type Challenge struct {
 	Seed    slot.Seed     `cbor:"2,keyasint"`
 	Offsets []int64       `cbor:"3,keyasint"` // rising; at most MaxChallenge
 	List    bool          `cbor:"4,keyasint"` // and for a cell of the packing list
-	// Abridged asks for the slots' proofs as [slot.Abridge] leaves them.
-	Abridged bool `cbor:"5,keyasint,omitempty"`
+	// Form is that of the slots' proofs.
+	Form slot.Form `cbor:"5,keyasint,omitempty"`
+	// ListDigest has the list proved by [group.DigestList], in place of a cell.
+	ListDigest bool `cbor:"8,keyasint,omitempty"`
 	// Strict asks the host to admit only what is certain: an error of its disk, which may pass, fails the call.
 	Strict bool `cbor:"6,keyasint,omitempty"`
 	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. Only a keeper is given that.
 	Fingerprint slot.Seed `cbor:"7,keyasint,omitzero"`
+}
+
+// ProveList returns the proof of an encoded packing list that c asks for.
+func (c Challenge) ProveList(encoded []byte) []byte {
+	if c.ListDigest {
+		return group.DigestList(encoded, c.Seed)
+	}
+	return group.ProveList(encoded, c.Seed)
 }
 
 // MaxChallenge is the most slots in a challenge.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
@@ -76,7 +75,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		if err := admit(noSlot, err); err != nil {
 			return api.Answer{}, err
 		}
-		answer.List = group.ProveList(list, c.Seed)
+		answer.List = c.ProveList(list)
 	}
 	if wantsFingerprint && headErr == nil && !slices.Contains(proved, nil) {
 		if answer.Fingerprint, err = h.fingerprint(ctx, c, head, proved); err != nil {
@@ -91,6 +90,8 @@ var errMayHaveSlot = rpc.Errorf(rpc.Unavailable, "the disk has failed to read a 
 func checkChallenge(c api.Challenge) error {
 	if len(c.Offsets) > api.MaxChallenge || !slices.IsSorted(c.Offsets) {
 		return rpc.Errorf(rpc.Usage, "a challenge has at most %d offsets, rising", api.MaxChallenge)
+	} else if c.Form > slot.WithHead {
+		return rpc.Errorf(rpc.Usage, "proofs have no form %d", c.Form)
 	}
 	return nil
 }
@@ -101,8 +102,8 @@ func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64, prove prover) (*s
 		return nil, nil, err
 	}
 	proof, err := prove(stored, c.Seed, offset)
-	if err == nil && c.Abridged {
-		proof = slot.Abridge(stored.Entry, stored.Index, c.Seed, offset, proof)
+	if err == nil {
+		proof = slot.Abridge(c.Form, stored.Entry, stored.Index, c.Seed, offset, proof)
 	}
 	return stored, proof, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -90,6 +91,22 @@ func TestAPassingProblemAdmitsNothing(t *testing.T) {
 func TestAnOversizedChallengeIsRefused(t *testing.T) {
 	r := newRig(t, time.Hour)
 	c := api.Challenge{Shelf: r.open().ID, Offsets: make([]int64, api.MaxChallenge+1)}
+	r.want(rpc.Usage, errOf(order(r, api.Prove, c)))
+}
+
+func TestAChallengeIsAnsweredInTheFormThatItAsksFor(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(600_000)
+	place := s.Slots[0].Place
+	c := api.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, Offsets: []int64{place.Offset}, List: true, ListDigest: true}
+	for _, c.Form = range []slot.Form{slot.BodyOnly, slot.WithHead} {
+		answer := must(order(r, api.Prove, c))
+		roots, err := slot.AbridgedRoots(c.Form, s.ID.Index, c.Seed, []slot.Abridged{{Entry: &place.Entry, Offset: place.Offset, Proof: answer.Proofs[0]}})
+		if err != nil || roots[0] != s.Slots[0].Head.Roots[s.ID.Index] || !bytes.Equal(answer.List, group.DigestList(group.List{place}.Encode(), c.Seed)) {
+			t.Errorf("a wrong answer in form %d: %v", c.Form, err)
+		}
+	}
+	c.Form++
 	r.want(rpc.Usage, errOf(order(r, api.Prove, c)))
 }
 

@@ -66,12 +66,12 @@ func (s stored) holdNothing(index int) (answered *atomic.Int32) {
 			return api.Answer{}, err
 		}
 		proof, err := made.Prove(c.Seed, 0)
-		if c.Abridged {
-			proof = slot.Abridge(made.Entry, index, c.Seed, 0, proof)
+		if err == nil {
+			proof = slot.Abridge(c.Form, made.Entry, index, c.Seed, 0, proof)
 		}
 		answer := api.Answer{Proofs: slices.Repeat([][]byte{proof}, len(c.Offsets))}
 		if c.List {
-			answer.List = group.ProveList(description.Places.Encode(), c.Seed)
+			answer.List = c.ProveList(description.Places.Encode())
 		}
 		answered.Add(1)
 		return answer, err

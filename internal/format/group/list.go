@@ -188,6 +188,16 @@ func CheckList(c Contents, seed slot.Seed, proof []byte) error {
 	return nil
 }
 
+// DigestList answers a challenge to an encoded list for a checker that has the list itself. It is shorter than
+// [ProveList], and covers every cell. The seed is the hash's key: as a mere prefix, it would change only the first cell's node.
+func DigestList(encoded []byte, seed slot.Seed) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	digest := merkle.KeyedSum(merkle.Sum(seed[:]), encoded)
+	return digest[:]
+}
+
 func listCell(seed slot.Seed, size int64) int64 {
 	return merkle.Draw([merkle.HashSize]byte{}, seed[:], merkle.Cells(size))
 }

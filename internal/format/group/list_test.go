@@ -81,6 +81,18 @@ func TestListIsProved(t *testing.T) {
 	}
 }
 
+func TestAListsDigestIsItsHashUnderAKeyFromTheSeed(t *testing.T) {
+	for i, files := range []int{1, 12, 200, MaxFiles} {
+		encoded, seed := sampleList(files).Encode(), slot.Seed{byte(i)}
+		key := blake3.Sum256(seed[:])
+		plain := must(blake3.NewKeyed(key[:]))
+		plain.Write(encoded)
+		if !bytes.Equal(DigestList(encoded, seed), plain.Sum(nil)) {
+			t.Errorf("a list of %d files has another digest", files)
+		}
+	}
+}
+
 func TestSeedsReachEveryCellOfAList(t *testing.T) {
 	encoded, cells := sampleList(100).Encode(), map[string]bool{}
 	for i := range byte(200) {

@@ -28,6 +28,12 @@ const (
 // no goroutines.
 func Sum(data []byte) [HashSize]byte { return finish(overData(data, 0), true) }
 
+// KeyedSum returns the keyed BLAKE3 of data. It starts no goroutines.
+func KeyedSum(key [HashSize]byte, data []byte) [HashSize]byte {
+	keyWords := words(key[:])
+	return finish(overKeyed(data, 0, &keyWords, guts.FlagKeyedHash), true)
+}
+
 // Node returns the node above part, which lies at offset in some longer data.
 // The part must be a whole subtree: a power of two of cells that starts at a
 // multiple of its length, or what there is of one at the end of the data.
@@ -54,15 +60,17 @@ func Draw(key [HashSize]byte, message []byte, n int64) int64 {
 }
 
 // A guts.Node is a node that still lacks its last compression, which differs
-// for the root. The next three functions make one, and finish completes it.
+// for the root. The next functions make one, and finish completes it.
 
-func overData(data []byte, offset int64) guts.Node {
+func overData(data []byte, offset int64) guts.Node { return overKeyed(data, offset, &guts.IV, 0) }
+
+func overKeyed(data []byte, offset int64, key *[8]uint32, flags uint32) guts.Node {
 	if len(data) <= leafSize {
-		return guts.CompressSlice(data, &guts.IV, uint64(offset/CellSize), 0)
+		return guts.CompressSlice(data, key, uint64(offset/CellSize), flags)
 	}
 	half := leftShare(len(data))
-	left, right := overData(data[:half], offset), overData(data[half:], offset+int64(half))
-	return overPair(guts.ChainingValue(left), guts.ChainingValue(right))
+	left, right := overKeyed(data[:half], offset, key, flags), overKeyed(data[half:], offset+int64(half), key, flags)
+	return guts.ParentNode(guts.ChainingValue(left), guts.ChainingValue(right), key, flags)
 }
 
 func overNodes(nodes []byte) guts.Node {

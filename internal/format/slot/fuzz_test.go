@@ -87,16 +87,21 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
-func FuzzAbridgedRoot(f *testing.F) {
+func FuzzAbridgedRoots(f *testing.F) {
 	sample := vectorFile(rs(2, 4), 600_000)
-	good := Abridge(sample.Entry, 1, vectorSeed, 0, must(must(Open(sample.shelve(f, 1), shelfStart)).Prove(vectorSeed, 0)))
-	f.Add(good)
-	f.Add(good[:len(good)-1])
+	full := must(must(Open(sample.shelve(f, 1), shelfStart)).Prove(vectorSeed, 0))
+	good := func(form Form) []byte { return Abridge(form, sample.Entry, 1, vectorSeed, 0, full) }
+	for _, form := range abridgedForms {
+		f.Add(good(form))
+		f.Add(good(form)[:len(good(form))-1])
+	}
 	f.Add(sample.Roots[1][:])
 	f.Fuzz(func(t *testing.T, proof []byte) {
-		root, err := AbridgedRoot(sample.Entry, 1, vectorSeed, 0, proof)
-		if passed := err == nil && root == sample.Roots[1]; passed != bytes.Equal(proof, good) {
-			t.Errorf("wrong verdict: %v", err)
+		for _, form := range abridgedForms {
+			roots, err := AbridgedRoots(form, 1, vectorSeed, []Abridged{{&sample.Entry, 0, proof}})
+			if passed := err == nil && (form == WithHead || roots[0] == sample.Roots[1]); passed != bytes.Equal(proof, good(form)) {
+				t.Errorf("wrong verdict in form %d: %v", form, err)
+			}
 		}
 	})
 }

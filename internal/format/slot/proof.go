@@ -84,6 +84,14 @@ func (c challenge) appendSpacedCells(cells []int64, body int64) []int64 {
 	return cells
 }
 
+// appendTreeCell appends the cell of the file's tree that is asked for, if it has a tree.
+func (c challenge) appendTreeCell(cells []int64, l Layout) []int64 {
+	if l.tree() == 0 {
+		return cells
+	}
+	return append(cells, c.cell(treeDraw, l.tree()))
+}
+
 // appendLaneCells takes the cell of a random byte of each lane, unless that is the cell before.
 func (c challenge) appendLaneCells(cells []int64, l Layout) []int64 {
 	symbol := int64(l.code.Symbol)
@@ -152,8 +160,7 @@ func (s *Stored) prove(c challenge) ([]byte, error) {
 }
 
 // Check returns [ErrBadProof] unless proof is the answer of slot number index,
-// at the given offset in its group, to the challenge with that seed. It is the
-// keeper's main work, and allocates nothing.
+// at the given offset in its group, to the challenge with that seed. It allocates nothing.
 func Check(e Entry, index int, seed Seed, offset int64, proof []byte) error {
 	return challenge{root: e.Root, seed: seed, offset: offset, index: index}.check(e, proof)
 }

@@ -1,22 +1,51 @@
 package challenge
 
 import (
+	"bytes"
 	"hash/maphash"
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 )
 
-// mayBeAbridged leaves some routine challenges, at random, to ask for full proofs even if the shelf's roots are known.
-// Those show that the host has kept the slots' heads too. It goes by the seed, so that a host cannot change the answer by stalling.
-func (q Question) mayBeAbridged() bool { return q.Routine && q.Seed[0]%slot.FullEvery > 0 }
+// coversHeads picks some routine challenges, at random, to show that the host has kept the slots' heads too,
+// even if the shelf's roots are known. It goes by the seed, so that a host cannot change the answer by stalling.
+func (q Question) coversHeads() bool { return q.Seed[0]%slot.HeadEvery == 0 }
 
-// rootDigests remembers, for each shelf, one digest of the roots of its slots, taken from
-// full proofs. Later proofs can then be abridged, which saves over a quarter of their bytes.
-// The roots themselves would take 1.5 GB a keeper at the target. A forgotten digest costs one full
-// proof.
+// checkAbridged passes all of the proofs, or judges none.
+func (q Question) checkAbridged(proofs []codec.Borrowed, form slot.Form) Answer {
+	abridged := make([]slot.Abridged, len(proofs))
+	for i, proof := range proofs {
+		abridged[i] = slot.Abridged{Entry: &q.Places[i].Entry, Offset: q.Places[i].Offset, Proof: proof}
+	}
+	roots, err := slot.AbridgedRoots(form, q.Shelf.Index, q.Seed, abridged)
+	if err != nil {
+		return Answer{Slots: judge.Void}
+	}
+	return Answer{Slots: judge.Passed, roots: q.digest(roots)}
+}
+
+// hasWholeList reports whether the question's places are all of the packing list that it asks about.
+func (q Question) hasWholeList() bool {
+	return q.List != nil && q.List.ListSize() == len(q.Places)*group.PlaceSize
+}
+
+func (q Question) checkListDigest(digest []byte) error {
+	if !bytes.Equal(digest, group.DigestList(q.Places.Encode(), q.Seed)) {
+		return slot.ErrBadProof
+	}
+	return nil
+}
+
+// rootDigests remembers, for each shelf, one digest of the roots of its slots, taken from proofs that
+// covered their heads. Later proofs can then leave those out, which saves over a quarter of their bytes.
+// The roots themselves would take 1.5 GB a keeper at the target. A forgotten digest costs one proof
+// of the heads.
 type rootDigests struct {
 	mu       sync.Mutex
 	new, old map[uint64]rootDigest // by the slots asked for
@@ -38,15 +67,13 @@ func (q Question) subject() uint64 {
 	return h.Sum64()
 }
 
-// slotRoots collects the roots that some proofs lead to, each with the file that it belongs to.
-type slotRoots []byte
-
-func (r slotRoots) add(file, slot slot.Hash) slotRoots {
-	return append(append(r, file[:]...), slot[:]...)
-}
-
-func (r slotRoots) digest() rootDigest {
-	sum := merkle.Sum(r)
+// digest sums up the roots of a question's slots, each with the file that it belongs to.
+func (q Question) digest(roots []slot.Hash) rootDigest {
+	all := append(make([]byte, 0, 1+2*merkle.HashSize*len(roots)), byte(q.Shelf.Index))
+	for i, root := range roots {
+		all = append(append(all, q.Places[i].Entry.Root[:]...), root[:]...)
+	}
+	sum := merkle.Sum(all)
 	return rootDigest(sum[:])
 }
 

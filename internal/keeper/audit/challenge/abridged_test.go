@@ -38,28 +38,26 @@ func firstSlot(t *testing.T, content string) *slot.Stored {
 	return stored
 }
 
-func TestAnAbridgedProofPassesOnlyWithTheRootsOfAFullOne(t *testing.T) {
+func TestAnAbridgedProofPassesOnlyWithRootsThatLedToTheEntrys(t *testing.T) {
 	network := rpctest.NewNetwork()
 	e, client := New(time.Hour), rpctest.Client(t, network.Keeper())
 	owed, other := firstSlot(t, "the true one"), firstSlot(t, "another file")
 
 	var mu sync.Mutex
-	held, abridged := owed, []bool{}
+	held, forms := owed, []slot.Form{}
 	host := rpctest.StartOn(t, network.Anyone(), rpctest.Listen(t), rpc.ServerOptions{})
 	api.Prove.Handle(host.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		proof, err := held.Prove(c.Seed, 0)
-		if abridged = append(abridged, c.Abridged); c.Abridged {
-			proof = slot.Abridge(held.Entry, 0, c.Seed, 0, proof)
-		}
-		return api.Answer{Proofs: [][]byte{proof}}, err
+		forms = append(forms, c.Form)
+		return api.Answer{Proofs: [][]byte{slot.Abridge(c.Form, held.Entry, 0, c.Seed, 0, proof)}}, err
 	})
-	// ask challenges a host that holds some slot, and returns which calls were for abridged proofs.
-	ask := func(holds *slot.Stored, routine bool, want judge.Outcome) []bool {
+	// ask challenges a host that holds some slot, and returns the form that each call asked for.
+	ask := func(holds *slot.Stored, routine bool, want judge.Outcome) []slot.Form {
 		t.Helper()
 		mu.Lock()
-		held, abridged = holds, nil
+		held, forms = holds, nil
 		mu.Unlock()
 		for range 300 {
 			q := NewQuestion(host.Peer, group.ShelfID{}, group.List{{Entry: owed.Entry}})
@@ -70,27 +68,31 @@ func TestAnAbridgedProofPassesOnlyWithTheRootsOfAFullOne(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		return abridged
+		return forms
 	}
 
-	if calls := ask(owed, true, judge.Passed); len(calls) != 300 || calls[0] || !slices.Contains(calls, true) || !slices.Contains(calls[1:], false) {
-		t.Errorf("want one call each: the first in full, and then both kinds. Got %v", calls)
+	if calls := ask(owed, true, judge.Passed); len(calls) != 300 || calls[0] != slot.WithHead || !slices.Contains(calls, slot.BodyOnly) || !slices.Contains(calls[1:], slot.WithHead) {
+		t.Errorf("want one call each: the first with heads, and then both kinds. Got %v", calls)
 	}
-	if slices.Contains(ask(owed, false, judge.Passed), true) {
+	if slices.Max(ask(owed, false, judge.Passed)) != slot.Full {
 		t.Error("a first proof was abridged")
 	}
-	ask(other, true, judge.Lied)
+	for calls := range slices.Chunk(ask(other, true, judge.Lied), 2) {
+		if calls[1] != slot.Full {
+			t.Fatal("a host was found to lie by an abridged proof")
+		}
+	}
 }
 
 // Else a host could drop the other slots' roots, and stall until it was asked for less.
 func TestAQuestionThatIsPutAgainAsksForAsMuch(t *testing.T) {
 	network := rpctest.NewNetwork()
 	e, client := New(time.Hour), rpctest.Client(t, network.Keeper())
-	var inFull atomic.Int32
+	var withHeads atomic.Int32
 	host := rpctest.Start(t, network.Anyone())
 	api.Prove.Handle(host.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
-		if !c.Abridged {
-			inFull.Add(1)
+		if c.Form != slot.BodyOnly {
+			withHeads.Add(1)
 		}
 		return api.Answer{}, rpc.Errorf(rpc.Busy, "later")
 	})
@@ -102,8 +104,45 @@ func TestAQuestionThatIsPutAgainAsksForAsMuch(t *testing.T) {
 		for range tries {
 			e.Ask(t.Context(), client, q)
 		}
-		if n := inFull.Swap(0); n != 0 && n != tries {
-			t.Fatalf("%d of %d tries asked for a proof in full", n, tries)
+		if n := withHeads.Swap(0); n != 0 && n != tries {
+			t.Fatalf("%d of %d tries asked for the heads", n, tries)
 		}
+	}
+}
+
+func TestARoutineChallengeOfAWholeShelfCoversAllOfItsList(t *testing.T) {
+	network := rpctest.NewNetwork()
+	e, client, stored := New(time.Hour), rpctest.Client(t, network.Keeper()), firstSlot(t, "a file")
+	list := make(group.List, 60)
+	for i := range list {
+		list[i] = group.Place{Offset: int64(i) * slot.Align, Entry: stored.Entry}
+	}
+	var held atomic.Pointer[[]byte]
+	host := rpctest.Start(t, network.Anyone())
+	api.Prove.Handle(host.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+		a := api.Answer{List: c.ProveList(*held.Load())}
+		for _, offset := range c.Offsets {
+			proof, _ := stored.Prove(c.Seed, offset)
+			a.Proofs = append(a.Proofs, slot.Abridge(c.Form, stored.Entry, 0, c.Seed, offset, proof))
+		}
+		return a, nil
+	})
+	ask := func(places group.List, holds []byte, want judge.Outcome) {
+		t.Helper()
+		held.Store(&holds)
+		q := NewQuestion(host.Peer, group.ShelfID{}, places)
+		q.Routine, q.List = true, new(list.Contents())
+		if a, err := e.Ask(t.Context(), client, q); err != nil || a.Slots != judge.Passed || a.List != want {
+			t.Fatalf("got %v for the slots and %v for the list (%v); want %v for the list", a.Slots, a.List, err, want)
+		}
+	}
+	for _, places := range []group.List{list, list[1:]} {
+		ask(places, list.Encode(), judge.Passed)
+		ask(places, nil, judge.Admitted)
+	}
+	for row := range list {
+		spoiled := list.Encode()
+		spoiled[row*group.PlaceSize]++
+		ask(list, spoiled, judge.Lied)
 	}
 }

@@ -48,7 +48,7 @@ type Answer struct {
 	Slots, List judge.Outcome
 	Fingerprint []byte     // the host's word, if it was asked
 	roots       rootDigest // of one part of a routine question, if its slots passed
-	passed      group.List // of one part of any other question
+	passed      group.List // of one part that was proved in full
 }
 
 // Outcome returns the worse of the outcomes for the slots and for the packing list.
@@ -104,25 +104,22 @@ const answerSlack = 16 << 10
 // askPart makes the calls for at most [api.MaxChallenge] slots. Only a full proof can count
 // against a host: if an abridged one does not pass, the same seed is sent again for a full one.
 func (c *Challenger) askPart(ctx context.Context, client *rpc.Client, q Question) (Answer, error) {
-	subject := q.subject()
-	if known, ok := c.roots.get(subject); ok && q.mayBeAbridged() {
-		a, err := c.call(ctx, client, q, true)
-		if err != nil {
-			return a, err
-		} else if a.Slots == judge.Passed && a.roots == known {
-			c.remember(subject, known)
-			return a, nil
-		}
+	if !q.Routine {
+		return c.call(ctx, client, q, slot.Full)
 	}
-	a, err := c.call(ctx, client, q, false)
-	if err == nil && a.Slots == judge.Passed && q.Routine {
-		c.remember(subject, a.roots)
+	subject, form := q.subject(), slot.WithHead
+	known, ok := c.roots.get(subject)
+	if ok && !q.coversHeads() {
+		form = slot.BodyOnly
+	}
+	a, err := c.call(ctx, client, q, form)
+	if err == nil && (a.Slots != judge.Passed || form == slot.BodyOnly && a.roots != known) {
+		a, err = c.call(ctx, client, q, slot.Full)
+	}
+	if err == nil && a.Slots == judge.Passed {
+		c.roots.set(subject, a.roots, 2*c.period)
 	}
 	return a, err
-}
-
-func (c *Challenger) remember(subject uint64, digest rootDigest) {
-	c.roots.set(subject, digest, 2*c.period)
 }
 
 // borrowedAnswer is an [api.Answer] that is checked in the buffer that received it. Copies would
@@ -133,10 +130,11 @@ type borrowedAnswer struct {
 	Fingerprint codec.Borrowed   `cbor:"3,keyasint"`
 }
 
-// call makes one call, and checks its answer. The roots of abridged proofs are left for the
+// call makes one call, and checks its answer. The roots of [slot.BodyOnly] are left for the
 // caller to compare.
-func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, abridged bool) (a Answer, _ error) {
-	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Strict: q.Strict, Fingerprint: q.Fingerprint, Offsets: make([]int64, len(q.Places))}
+func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, form slot.Form) (a Answer, _ error) {
+	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Form: form, Strict: q.Strict, Fingerprint: q.Fingerprint, Offsets: make([]int64, len(q.Places))}
+	challenge.ListDigest = form != slot.Full && q.hasWholeList()
 	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
 	call.Limit, call.ToRevoked = answerSlack, q.toRevoked
 	for i, p := range q.Places {
@@ -144,7 +142,7 @@ func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, a
 		call.Limit += int64(slot.ProofSize(p.Entry))
 	}
 	var malformed error
-	err := call.Borrow(ctx, client, q.Host, challenge, func(reply borrowedAnswer) { a, malformed = q.check(reply, abridged) })
+	err := call.Borrow(ctx, client, q.Host, challenge, func(reply borrowedAnswer) { a, malformed = q.check(challenge, reply) })
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return Answer{Slots: judge.Admitted}, nil
 	} else if err = cmp.Or(err, malformed); err == nil {
@@ -153,37 +151,38 @@ func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, a
 	return a, err
 }
 
-func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
+func (q Question) check(asked api.Challenge, reply borrowedAnswer) (Answer, error) {
 	if len(reply.Proofs) != len(q.Places) {
 		return Answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.Places))
 	}
-	a := Answer{Slots: judge.Passed, Fingerprint: slices.Clone(reply.Fingerprint)}
-	roots := append(make(slotRoots, 0, 1+2*len(slot.Hash{})*len(q.Places)), byte(q.Shelf.Index))
-	for i, p := range q.Places {
-		root, err := q.slotRoot(p, reply.Proofs[i], abridged)
-		outcome := outcomeOf(reply.Proofs[i], err)
-		a.Slots, roots = max(a.Slots, outcome), roots.add(p.Entry.Root, root)
-		if outcome == judge.Passed && !q.Routine {
-			a.passed = append(a.passed, p)
-		}
+	var a Answer
+	if asked.Form == slot.Full {
+		a = q.checkFull(reply.Proofs)
+	} else {
+		a = q.checkAbridged(reply.Proofs, asked.Form)
 	}
-	if q.List != nil {
+	a.Fingerprint = slices.Clone(reply.Fingerprint)
+	if asked.ListDigest {
+		a.List = outcomeOf(reply.List, q.checkListDigest(reply.List))
+	} else if asked.List {
 		a.List = outcomeOf(reply.List, group.CheckList(*q.List, q.Seed, reply.List))
-	}
-	if a.Slots == judge.Passed && q.Routine {
-		a.roots = roots.digest()
 	}
 	return a, nil
 }
 
-// slotRoot returns the root of the slot that a proof is of. Only that of a full proof has been checked.
-func (q Question) slotRoot(p group.Place, proof []byte, abridged bool) (slot.Hash, error) {
-	if abridged {
-		return slot.AbridgedRoot(p.Entry, q.Shelf.Index, q.Seed, p.Offset, proof)
-	} else if err := slot.Check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, proof); err != nil {
-		return slot.Hash{}, err
+func (q Question) checkFull(proofs []codec.Borrowed) Answer {
+	a := Answer{Slots: judge.Passed}
+	var roots []slot.Hash
+	for i, p := range q.Places {
+		outcome := outcomeOf(proofs[i], slot.Check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, proofs[i]))
+		if a.Slots = max(a.Slots, outcome); outcome == judge.Passed {
+			a.passed, roots = append(a.passed, p), append(roots, slot.RootInProof(q.Shelf.Index, proofs[i]))
+		}
 	}
-	return slot.RootInProof(q.Shelf.Index, proof), nil
+	if a.Slots == judge.Passed && q.Routine {
+		a.roots = q.digest(roots)
+	}
+	return a
 }
 
 func outcomeOf(proof []byte, check error) judge.Outcome {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -15,7 +16,7 @@ import (
 func (c *Challenger) Passed(ctx context.Context, client *rpc.Client, q Question) (passed, unanswered group.List) {
 	unanswered, q.toRevoked = q.Places, true
 	for q.Places = range slices.Chunk(q.Places, api.MaxChallenge) {
-		a, err := c.call(ctx, client, q, false)
+		a, err := c.call(ctx, client, q, slot.Full)
 		if err != nil {
 			break
 		}
