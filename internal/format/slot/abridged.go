@@ -112,6 +112,7 @@ func (e Entry) commitsTo(index int, root Hash, others []byte, tree Hash) bool {
 	if e.checkIndex(index) != nil || len(others) != (e.Code.N-1)*merkle.HashSize {
 		return false
 	}
-	at := index * merkle.HashSize
-	return e.rootOver(slices.Concat(others[:at], root[:], others[at:]), tree) == e.Root
+	var room [merkle.CellSize]byte // enough for the usual codes
+	roots := slices.Insert(append(room[:0], others...), index*merkle.HashSize, root[:]...)
+	return e.rootOver(roots, tree) == e.Root
 }
