@@ -123,6 +123,10 @@ func TestWhatAProofCostsAtTheTarget(t *testing.T) {
 			if estimated /= slots; estimated < each(&proofs) || estimated > 1.03*each(&proofs) {
 				t.Errorf("the estimate is %.0f bytes", estimated)
 			}
+			// `holdfast plan` knows only the mean file, which has a longer proof than most, but no parts.
+			if planned := files * slot.RoutineProofSize(slot.Entry{Code: code, Size: 33_333_333}) / float64(wire.Load()); planned < 1 || planned > 1.05 {
+				t.Errorf("a plan has %.3f of the bytes on the wire", planned)
+			}
 		})
 	}
 }
