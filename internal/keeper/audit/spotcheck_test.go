@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -52,7 +51,6 @@ func TestSpotChecksFindWhatAnotherKeeperCoversUp(t *testing.T) {
 				for range wait / s.Deadline.Beat() {
 					time.Sleep(s.Deadline.Beat())
 					synctest.Wait()
-					s.Challenger = challenge.New(s.Settings.ProofPeriod()) // This host cannot abridge a second proof.
 					s.startSpotChecks(s.View())
 				}
 				var r api.SwarmReport

@@ -80,11 +80,11 @@ func (c *Claim) Proves(s *rpc.Server, spoil func(proofs [][]byte) error) {
 		nodetest.Check(c.t, slot.Write(disk, s.Offset, s.Head, shelftest.Index, s.Reader()))
 	}
 	api.Prove.Handle(s, func(_ context.Context, _ rpc.Caller, q api.Challenge) (api.Answer, error) {
-		a := api.Answer{List: group.ProveList(list, q.Seed)}
+		a := api.Answer{List: q.ProveList(list)}
 		for _, offset := range q.Offsets {
 			stored, _ := slot.Open(bytes.NewReader(disk), offset)
 			proof, _ := stored.Prove(q.Seed, offset)
-			a.Proofs = append(a.Proofs, proof)
+			a.Proofs = append(a.Proofs, slot.Abridge(q.Form, stored.Entry, stored.Index, q.Seed, offset, proof))
 		}
 		return a, spoil(a.Proofs)
 	})
