@@ -140,7 +140,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [An index of files without a database](finding-a-file.md) | An index that is only appended to, and five times the look-ups. |
 | [Saving a keeper's copy of the catalog without Pebble](saving-the-mirror.md) | A checksummed log. |
 | [What a proof costs a keeper, and what more keepers add](what-a-proof-costs-a-keeper.md) | Copying cost nearly as much as hashing, and overloaded keepers lost their sessions. |
-| [Shorter proofs, and no weaker](shorter-proofs.md) | A tenth fewer bytes and a quarter fewer seeks, with every cell of the body still sent. |
+| [Shorter proofs, and no weaker](shorter-proofs.md) | A tenth fewer bytes and a quarter fewer seeks, with every cell of the body still sent. Eight proofs share a vector. |
 | [A month of 40,000 hosts in the capacity model](a-month-in-the-simulator.md) | What weeks of churn do to placement and repair. |
 | [Small files share a ticket](small-files-share-a-ticket.md) | One upload, sync and challenge for many files. |
 | [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |

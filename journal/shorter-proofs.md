@@ -4,34 +4,41 @@
 At the target, proofs took 3,057 bytes and 2.15 seeks a slot. That is 30 Gbit/s into the keepers, and 64 seeks a second on each volunteer's disk. Parts add 9% more slots, and the lane code makes each 28% longer.
 
 ## What each change gained
-The figures come from `TestWhatAProofCostsAtTheTarget`, under the old code so that they compare with 0f04413.
+The figures come from `TestWhatAProofCostsAtTheTarget`, at first under the old code so that they compare with 0f04413.
 
 | change | bytes | seeks |
 |---|---|---|
 | 0f04413 | 3,057 | 2.15 |
 | read a slot's head, outboards and cells in the order of the disk; files in parts | | 1.59 |
 | the tree's cell goes only with the other slots' roots, the two roots are not sent, and cells share their nodes; files in parts | 2,717 | |
-| all of that, under the lane code | **2,777** | **1.64** |
+| all of that, under the lane code | 2,777 | 1.64 |
+| the same, counted on a real connection: framing takes 32 bytes, where we had added 40 | 2,769 | |
+| the eighth challenge, which covers the heads, is abridged too | 2,751 | |
+| the packing list is proved by a keyed hash | **2,736** | **1.64** |
 
-By arithmetic, the tree's cell was worth about 200 of those bytes, the roots 56, and shared nodes 56 or more. The bar was 2,750, which the lane code's longer paths miss by 1%.
+The bar was 2,750. By arithmetic, the tree's cell was worth about 200 bytes, the roots 56, and shared nodes 56 or more.
+Of the 2,736, the proofs are 2,720. The request, HTTP, CBOR, TLS and the list's digest are the other 16.
 
 Every cell of the body that was asked for still is. An honest host makes and checks the whole proof before it abridges it, so it finds rot as often as before.
 A liar's spoiled tree is now sampled in one challenge of eight, as its other slots' roots always were, and each head lies on all n hosts.
+
+The list's proof is stronger than it was. A keeper has the list, so it needs no cell of it, and a hash covers every row. The seed must be the hash's key.
+As a prefix it would change only the first cell's node, and a liar could keep the other nodes in place of their cells.
 
 ## What lost
 | option | gain | why not |
 |---|---|---|
 | send one cell of the two, or only a cell's tail | to a third of the bytes | a liar could hide a contiguous half, or the start of every cell |
-| a third form, with shared nodes in the eighth challenge too | 27 bytes, by arithmetic | another format on the wire, for 1% |
-| sample the packing list only in that challenge | 15 bytes | weaker |
-| stored answers: a keeper reads small slots once, and works out a month of seeds and digests | up to 87% of slots need 32 bytes a shelf | new secret state for 24 million shelves, which a restart must not lose. Not built |
+| sample the packing list only in the eighth challenge | 15 bytes | weaker, and the digest gains as much |
+| stored answers: a keeper reads slots of up to 650 KB once, and works out 256 periods' seeds and digests | about half of the bytes, by arithmetic | such a slot averages 90 KB, all of which the keeper must hash for each period: 20 µs, or as much again as a proof cost in all. Hosts would read it all too. A restart loses 750 MB of secrets, and reading for new ones takes a dozen periods' traffic or more |
+| stored answers for the other slots' roots alone | 90 bytes, by arithmetic | the same kind of state, for 3% |
 
-Two cells are 2,048 of the bytes, so the aim of half cannot be met while both are sent.
+Two cells are 2,048 of the bytes, so **the aim of half is missed,** and cannot be met while both are sent.
 
 ## The processor
-We hoped for 1.2 times as many proofs in a CPU-second, and got 0.99: medians of 49,500 against 50,000, in three alternating runs of `drill scale proofs`. Its files have 1 MiB, so their trees are tiny and little was saved.
+The bar was 1.2 times as many proofs in a CPU-second as 0f04413. Shorter proofs alone gave 0.99, and this profile of `drill scale proofs`:
 
-| of the keeper's processor, in both versions | |
+| of the keeper's processor | |
 |---|---|
 | checking proofs, of which hashing is two thirds | 30% |
 | system calls | 20% |
@@ -40,9 +47,24 @@ We hoped for 1.2 times as many proofs in a CPU-second, and got 0.99: medians of 
 | pings and inventories | 8% |
 | decrypting | 5% |
 
-Hashing cells of different slots side by side would need assembly of our own, as the library's takes only neighbouring cells, and could save a fifth at most.
-It is not the bottleneck: a keeper's gigabit carries 45,000 proofs a second, which take one of its four cores.
+We took that for flat, and stopped. But the first and third rows were far from what the hardware allows.
+
+**The roofline.** The drill's proof has two cells of 16 blocks, about 14 pairs and one draw: 47 compressions. Each waits for the one before, so alone it takes about 70 ns.
+Eight that share an AVX2 vector take under 20 ns each, which makes 0.9 µs a proof. Decrypting 2.6 KB takes 0.5 µs, and its share of a challenge's
+system calls 1 µs. So the floor is about 2.4 µs, or 400,000 proofs a CPU-second. The rest is paid for each challenge or each second, and not for each proof.
+
+| option | outcome |
+|---|---|
+| the libraries' vector code | it takes only neighbouring cells of one tree, since a cell's number goes into its hash, and it returns only their common node |
+| draw neighbouring cells for neighbouring slots, to suit it | the draws would not be independent, so a liar could delete in step with them |
+| Go's `simd` package | it needs `GOEXPERIMENT`, which `go install` and users of the Go client would not set |
+| **eight unrelated cells or pairs in a vector,** by 150 lines of our own assembly | 0.7, 1.2 and 1.6 µs a proof for bodies of 8 KiB, 128 KiB and 4 MiB. One at a time takes 3.4, 5.1 and 6.8 (`BenchmarkBatch`, with and without `GODEBUG=cpu.avx2=off`) |
+| the same with AVX-512, or NEON | not built. The vector code is now 6% of the profile, so AVX-512 could save 3%. Other processors hash one at a time, as before |
+| drawing cells in a vector too | not built: draws were 2% |
+| **give each of the keeper's goroutines 16 KiB of stack as it starts** | growing stacks fell from 9.5% of a profile on one core to 3.4% |
+
+A slip in our assembly could not ban an honest host. It sees only abridged proofs, and one that fails is asked for again in full, and checked by the library.
 
 ## After a restart
-A keeper that has restarted knows no roots, so its first period takes 1.37 times the bytes. If all restart together, their links need a few minutes more than the period.
+A keeper that has restarted knows no roots, so its first period takes 1.34 times the bytes. If all restart together, their links need a few minutes more than the period.
 That wait is in the keeper's own queue, and a host's clock starts only when its challenge leaves it. The 2,048 that may be open are three seconds of a gigabit.

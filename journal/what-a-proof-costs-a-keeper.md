@@ -29,7 +29,7 @@ With the usual 48 hosts, the first build and the last in turn, three times each:
 | the shared Xeon | 82,400 to 82,900 | 107,500 to 107,700 |
 | a slower machine of 8 cores, with no other work | 49,900 to 54,600 | 66,500 to 70,000 |
 
-Hashing sixteen proofs side by side in one vector was not tried. It needs assembly of our own, and could save at most a quarter.
+Hashing sixteen proofs side by side in one vector was not tried then. It needs assembly of our own, which [came later](shorter-proofs.md#the-processor).
 
 ## Eight keepers
 We used to report that eight keepers do 7.8 times the work of one. That figure was eight times a ratio of costs per proof, at light load.
