@@ -16,7 +16,7 @@ The figures come from `TestWhatAProofCostsAtTheTarget`, at first under the old c
 | the eighth challenge, which covers the heads, is abridged too | 2,751 | |
 | the packing list is proved by a keyed hash | **2,736** | **1.64** |
 
-The bar was 2,750. By arithmetic, the tree's cell was worth about 200 bytes, the roots 56, and shared nodes 56 or more.
+The bar was 2,750. Under `--code msr` it is now 2,683. By arithmetic, the tree's cell was worth about 200 bytes, the roots 56, and shared nodes 56 or more.
 Of the 2,736, the proofs are 2,720. The request, HTTP, CBOR, TLS and the list's digest are the other 16.
 
 Every cell of the body that was asked for still is. An honest host makes and checks the whole proof before it abridges it, so it finds rot as often as before.

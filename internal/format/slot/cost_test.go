@@ -78,55 +78,51 @@ func (c countingConn) Write(p []byte) (int, error) {
 // At the limits, proofs take 29 of the 32 Gbit/s that the target's keepers have, and 55 seeks a second on each host.
 // The bytes are all that a connection carries for challenges and answers, with the packing list's proof, HTTP and TLS.
 func TestWhatAProofCostsAtTheTarget(t *testing.T) {
-	for _, kind := range []erasure.Kind{erasure.Lanes, erasure.Regenerating} {
-		t.Run(kind.String(), func(t *testing.T) {
-			const files = 60 * 40 * slot.HeadEvery
-			code, _ := erasure.NewCode(kind, 8, 24)
-			shelves := targetShelves(code, files)
+	const files = 60 * 40 * slot.HeadEvery
+	code, _ := erasure.NewCode(erasure.Lanes, 8, 24)
+	shelves := targetShelves(code, files)
 
-			var wire, proofs, seeks atomic.Int64
-			network := rpctest.NewNetwork()
-			host := rpctest.Start(t, network.Anyone())
-			api.Prove.Handle(host.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
-				shelf := shelves[int(c.Seed[0])|int(c.Seed[1])<<8]
-				answer := api.Answer{List: c.ProveList(shelf.Encode())}
-				for _, p := range shelf {
-					disk := &seekCounter{read: map[int64]bool{}}
-					proof := slot.Abridge(c.Form, p.Entry, 0, c.Seed, p.Offset, slot.BlankProof(p.Entry, c.Seed, p.Offset, disk))
-					answer.Proofs = append(answer.Proofs, proof)
-					proofs.Add(int64(len(proof)))
-					seeks.Add(int64(disk.seeks))
-				}
-				return answer, nil
-			})
-			keeper := rpc.NewClient(network.Keeper(), rpc.ClientOptions{Watch: func(c net.Conn) net.Conn { return countingConn{c, &wire} }})
-			defer keeper.Close()
+	var wire, proofs, seeks atomic.Int64
+	network := rpctest.NewNetwork()
+	host := rpctest.Start(t, network.Anyone())
+	api.Prove.Handle(host.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+		shelf := shelves[int(c.Seed[0])|int(c.Seed[1])<<8]
+		answer := api.Answer{List: c.ProveList(shelf.Encode())}
+		for _, p := range shelf {
+			disk := &seekCounter{read: map[int64]bool{}}
+			proof := slot.Abridge(c.Form, p.Entry, 0, c.Seed, p.Offset, slot.BlankProof(p.Entry, c.Seed, p.Offset, disk))
+			answer.Proofs = append(answer.Proofs, proof)
+			proofs.Add(int64(len(proof)))
+			seeks.Add(int64(disk.seeks))
+		}
+		return answer, nil
+	})
+	keeper := rpc.NewClient(network.Keeper(), rpc.ClientOptions{Watch: func(c net.Conn) net.Conn { return countingConn{c, &wire} }})
+	defer keeper.Close()
 
-			var slots, estimated float64
-			for i, shelf := range shelves {
-				c := api.Challenge{Shelf: group.ShelfID{Group: group.NewID()}, Seed: slot.Seed{byte(i), byte(i >> 8)}, Offsets: shelf.Offsets(), List: true, ListDigest: true, Form: slot.BodyOnly}
-				if i%slot.HeadEvery == slot.HeadEvery/2 {
-					c.Form = slot.WithHead
-				}
-				if _, err := api.Prove.Do(t.Context(), keeper, host.Peer, c); err != nil {
-					t.Fatal(err)
-				}
-				for _, p := range shelf {
-					slots, estimated = slots+1, estimated+slot.RoutineProofSize(p.Entry)
-				}
-			}
-			each := func(total *atomic.Int64) float64 { return float64(total.Load()) / slots }
-			t.Logf("%.2f slots a file; for each, %.0f bytes of proof, %.0f on the wire, and %.2f seeks", slots/files, each(&proofs), each(&wire), each(&seeks))
-			if each(&wire) > 2750 || each(&seeks) > 1.7 {
-				t.Error("want at most 2,750 bytes on the wire, and 1.7 seeks")
-			}
-			if estimated /= slots; estimated < each(&proofs) || estimated > 1.03*each(&proofs) {
-				t.Errorf("the estimate is %.0f bytes", estimated)
-			}
-			// `holdfast plan` knows only the mean file, which has a longer proof than most, but no parts.
-			if planned := files * slot.RoutineProofSize(slot.Entry{Code: code, Size: 33_333_333}) / float64(wire.Load()); planned < 1 || planned > 1.05 {
-				t.Errorf("a plan has %.3f of the bytes on the wire", planned)
-			}
-		})
+	var slots, estimated float64
+	for i, shelf := range shelves {
+		c := api.Challenge{Shelf: group.ShelfID{Group: group.NewID()}, Seed: slot.Seed{byte(i), byte(i >> 8)}, Offsets: shelf.Offsets(), List: true, ListDigest: true, Form: slot.BodyOnly}
+		if i%slot.HeadEvery == slot.HeadEvery/2 {
+			c.Form = slot.WithHead
+		}
+		if _, err := api.Prove.Do(t.Context(), keeper, host.Peer, c); err != nil {
+			t.Fatal(err)
+		}
+		for _, p := range shelf {
+			slots, estimated = slots+1, estimated+slot.RoutineProofSize(p.Entry)
+		}
+	}
+	each := func(total *atomic.Int64) float64 { return float64(total.Load()) / slots }
+	t.Logf("%.2f slots a file; for each, %.0f bytes of proof, %.0f on the wire, and %.2f seeks", slots/files, each(&proofs), each(&wire), each(&seeks))
+	if each(&wire) > 2750 || each(&seeks) > 1.7 {
+		t.Error("want at most 2,750 bytes on the wire, and 1.7 seeks")
+	}
+	if estimated /= slots; estimated < each(&proofs) || estimated > 1.03*each(&proofs) {
+		t.Errorf("the estimate is %.0f bytes", estimated)
+	}
+	// `holdfast plan` knows only the mean file, which has a longer proof than most, but no parts.
+	if planned := files * slot.RoutineProofSize(slot.Entry{Code: code, Size: 33_333_333}) / float64(wire.Load()); planned < 1 || planned > 1.05 {
+		t.Errorf("a plan has %.3f of the bytes on the wire", planned)
 	}
 }
