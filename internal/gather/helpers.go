@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // Under the lane code a helper of another class reads only the lane that it sends. One of the target's own class can
@@ -17,7 +18,7 @@ const costOfStandIn = 1.6
 // favourLanes raises the costs of the stand-ins. None counts as quicker than the median helper: that would not end the batch sooner,
 // and hosts that have not been asked lately always seem idle.
 func (c *race) favourLanes() {
-	if c.form != api.Shares {
+	if c.form != api.Shares || len(c.rows) == 0 || !c.code.SharesAreSymbols() {
 		return
 	}
 	var lanes []float64
@@ -27,6 +28,7 @@ func (c *race) favourLanes() {
 		if _, ok := c.code.Lane(candidate.Index, c.target); ok {
 			lanes = append(lanes, candidate.cost)
 		} else if candidate.Index != c.target {
+			candidate.cost = c.steadyCost(candidate)
 			standIns, best = append(standIns, candidate), min(best, candidate.cost)
 		}
 	}
@@ -37,6 +39,28 @@ func (c *race) favourLanes() {
 	for _, candidate := range standIns {
 		candidate.cost += costOfStandIn + max(lanes[len(lanes)/2]-best, 0)
 	}
+}
+
+// standInCosts is what the stand-ins cost when a run began its latest file.
+type standInCosts struct {
+	file   *file
+	byHost map[identity.ID]float64
+}
+
+// steadyCost returns a stand-in's cost as it was at the start of the race's file, unless the host has failed or been late since.
+// A stand-in reads a whole tile for a batch that is half of one, so a change of stand-in has that tile read twice.
+func (c *race) steadyCost(standIn *candidate) float64 {
+	host := standIn.Peer.ID
+	sound := standIn.cost < costDoubtful && c.peers.Slowness(host) < costOfStandIn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.rows[0].file; c.standIns.file != f {
+		c.standIns = standInCosts{f, map[identity.ID]float64{}}
+	}
+	if _, known := c.standIns.byHost[host]; !known || !sound {
+		c.standIns.byHost[host] = standIn.cost
+	}
+	return c.standIns.byHost[host]
 }
 
 // maxRunBytes bounds the blocks of one run of stripes. It allows half a tile under the default code.

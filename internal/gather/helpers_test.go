@@ -34,6 +34,18 @@ func TestAnIdleHostStandsInOnlyForAHelperThatIsFarBusierThanTheRest(t *testing.T
 	})
 }
 
+func TestOneHostStandsInForAWholeFile(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{49 * mib}, func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts {
+			h.load = 10
+		}
+		s.hosts[12].Silent = true
+		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
+			t.Errorf("%d hosts stood in for one silent helper", s.standIns())
+		}
+	})
+}
+
 func TestSharesAreAskedForInAlignedRuns(t *testing.T) {
 	simulateUnder(t, laneShapes, []int{64 * kib, 13 * mib, 17 * mib, 1}, func(t *testing.T, s *swarm) {
 		s.wantGaps(s.rebuild(0), nil, nil)

@@ -36,6 +36,7 @@ type run struct {
 	mu       sync.Mutex
 	liars    map[identity.ID]bool // may serve only what can be checked
 	timedOut map[identity.ID]bool // not asked again in this run
+	standIns standInCosts
 
 	strict bool // see [api.ReadRequest.Strict]
 }
