@@ -9,8 +9,8 @@ const (
 	// slotFront is read when a slot is opened. Under the default code it is the whole slot of a file of one
 	// stripe, or all but the body for one of 100 MiB. It takes a hard disk a twentieth of the time of a seek.
 	slotFront = 48 << 10
-	// maxGap is the most unwanted bytes that are read between two slots, to spare a seek.
-	maxGap = 128 << 10
+	// maxGap is the most unwanted bytes that are read between two slots, to spare a seek. A proof of a slot so short would take three.
+	maxGap = disk.LongRead / 2
 )
 
 // Schedule has the shelf's reads wait for turns, and go by a plan, which begins with the fronts of the slots
