@@ -21,4 +21,4 @@ An honest host that was silent during a check is read from once more.
 ## Tests
 That case passed 360 runs in a row. Before the fix it failed 6 of 652.
 
-`TestAHostThatGoesSilentAtEachReadIsReplacedInTime` still failed 2 of 150 runs afterwards, with its slot late. That was not traced. The wait for one more read at a random time may be the cause.
+`TestAHostThatGoesSilentAtEachReadIsReplacedInTime` still failed 2 of 150 runs afterwards, with its slot late. That had another cause: [B1160](b1160-a-mostly-silent-host-voided-every-check.md).

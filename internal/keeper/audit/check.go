@@ -277,7 +277,8 @@ const readsPerCheck = 4
 // connection or a brief refusal costs it nothing.
 func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (found finding) {
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
-	began := time.Now()
+	// A host that was mostly silent already has not just gone down. If that excused it, it could void every check.
+	began, seldomUp := time.Now(), s.uptimeOf(host.Num).mostlySilent
 	result, away := s.readWhileUp(ctx, host.Num, req)
 	if began = began.Add(away); away > 0 {
 		found.unserved = time.Millisecond // The host chose when this read was made, so the complaint stays open for one at a random time.
@@ -289,7 +290,7 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 		case api.Wrong:
 			return end(judge.Lied)
 		case api.Unreachable:
-			if away == 0 && !s.uptimeOf(host.Num).present {
+			if away == 0 && !seldomUp && !s.uptimeOf(host.Num).present {
 				return end(judge.Void)
 			}
 			found.excusable = true // It may be hiding from readers, or have only just gone down.
