@@ -113,6 +113,23 @@ func TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting(t *testing.T
 	})
 }
 
+func TestASilenceKeepsItsDateIfTheKeeperRestartsSoonAfterItBegins(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		holders := s.awaitWhole(s.put(1000))
+		time.Sleep(trueDeadline) // A keeper that has had a host for long writes seldom.
+		holders[0].stop()
+		lost := time.Now()
+		time.Sleep(s.deadline.Move())
+		s.keeper.stop()
+		s.start(s.keeper)
+		time.Sleep(s.deadline.Move())
+		if age := s.anyStatus().OldestLoss; age < (time.Since(lost) - s.deadline.Prompt()).Seconds() {
+			t.Errorf("%v after the loss, it is %.0f s old", time.Since(lost), age)
+		}
+	})
+}
+
 // No other host could take the seat, so the loss grows old.
 func TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

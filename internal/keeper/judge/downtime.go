@@ -55,6 +55,9 @@ func (h *Host) ResumeDowntime(saved, since time.Duration, gone bool) {
 // A keeper that has only just met the host may be one that keeps restarting, and writes more often.
 func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
 	step := min(max((now.Real-h.metAt)/8, h.deadline.Prompt()), h.deadline.Recheck())
+	if saved == 0 { // Until the first write, a restart would give the loss a later date.
+		step = min(step, h.deadline.Move()/2)
+	}
 	return (h.Downtime()-saved).Abs() > step || h.Downtime() == 0 && saved > 0 // or its date would be taken for a later silence's
 }
 
