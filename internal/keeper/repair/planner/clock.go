@@ -168,11 +168,11 @@ func (r *round) start(h *history, mv *Move) {
 		}
 		h.firstAt = h.stepAt
 	}
-	mv.askedFirst = h.steps == 0 && h.failures == 0
+	mv.askedFirst, mv.secondTry = h.steps == 0 && h.failures == 0, h.tried(mv.To)
 	if r.allowUnchecked(mv); mv.Resumed { // Its shelf may be finished.
 		mv.keepOnCourse(r.now.Add(r.deadline.CallTimeout()))
 	}
-	if mv.Extra && h.tried(mv.To) { // A second try is worth one host in a step.
+	if mv.Extra && mv.secondTry { // A second try is worth one host in a step.
 		h.owed = 0
 	}
 	h.moves, h.asked = append(h.moves, mv), true
@@ -255,10 +255,12 @@ func (r *round) onLastSources(need seats.Need, rec *group.Record) bool {
 	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K
 }
 
-// readers returns how many moves are rebuilding lost shelves of a group.
-func (r *round) readers(rec *group.Record) (n int) {
+// readersBefore returns how many of the moves that are rebuilding lost shelves of a group a seat must wait for. It
+// does not wait for a host's second try at a seat that has failed more often, or two seats that only liars can take would stop all others.
+func (r *round) readersBefore(h *history, rec *group.Record) (n int) {
 	for _, mv := range r.movesIn(rec) {
-		if !mv.released && !mv.Extant && mv.Reason != seats.Holed {
+		yields := mv.secondTry && r.histories[mv.Shelf].failures > h.failures
+		if !mv.released && !mv.Extant && mv.Reason != seats.Holed && !yields {
 			n++
 		}
 	}

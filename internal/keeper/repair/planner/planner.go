@@ -66,6 +66,7 @@ type Move struct {
 	turn          time.Duration
 	showTime      time.Duration // in which half of a typical link brings it new blocks to show
 	askedFirst    bool          // before any step or failure of its seat
+	secondTry     bool          // its host has failed this shelf before, or been late with it
 	sharedBy      int           // the most moves that its host has been seen to have, with this one
 	timed         bool          // its duration shows how fast a whole shelf is rebuilt
 	releasedAt    time.Time

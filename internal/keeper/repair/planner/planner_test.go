@@ -229,6 +229,25 @@ func TestAGroupsLastKSourcesServeTwoRebuildsAtATime(t *testing.T) {
 	}
 }
 
+func TestTwoSeatsThatKeepFailingDoNotKeepTheLastSourcesFromTheOthers(t *testing.T) {
+	w := newWorld(26, 1)
+	for num := 1; num <= 15; num++ {
+		w.hosts[num].Member, w.hosts[num].Reachable = false, false
+	}
+	const inPlace = 15 // The latest loss. It needs neither of the two free hosts, which fail every move.
+	seats.Lose(w.groups[group.ID{}], inPlace, w.now.UnixMilli())
+	for range 4 {
+		for _, mv := range w.dispatch() {
+			if mv.Shelf.Index == inPlace {
+				return
+			}
+			w.End(w.now, mv, Abandoned)
+		}
+		w.wait(w.deadline.Grace())
+	}
+	t.Error("a shelf that its holder could rebuild was never ordered")
+}
+
 func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {
 	w := newWorld(100, 1)
 	w.hosts[77].Spare, w.hosts[77].Orders = 0, []Order{{}}

@@ -151,7 +151,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
 	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.storm && r.awaitsHelpers(need, rec) ||
-		lastSources && r.readers(rec) >= maxOnLastSources) {
+		lastSources && r.readersBefore(h, rec) >= maxOnLastSources) {
 		return nil
 	}
 	mv := r.newSearch(h, rec, begun, extra).choose()
