@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -256,8 +254,8 @@ func TestOfTwoFilesAtOneOffsetOneIsListedAndBothAreServed(t *testing.T) {
 	})
 }
 
-// Three shelves of six are too few to list a file in a recovery's first grace. So the group is sealed empty, and gives up its seats.
-func TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogSealedEmpty(t *testing.T) {
+// Three shelves of six are too few to list a file in a recovery's first grace. If the group were then sealed empty, it would give up its seats.
+func TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogFindsEmpty(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startSwarmOf(t, 6, 10, settings.DefaultDeadline, false)
 		f := s.put(1000)
@@ -275,11 +273,9 @@ func TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogSealedEmpty(t *testing.
 		s.start(holders[0])
 		time.Sleep(2 * s.deadline.Grace())
 
-		var robbed error
 		if s.awaitWhole(f, holders[3:]...)[0] != holders[0] {
-			robbed = errors.New("a host that was silent for three quarters of a grace has lost its seat")
+			t.Error("a host that was silent for three quarters of a grace has lost its seat")
 		}
-		knownbug.Shows(t, "B744", robbed)
 	})
 }
 

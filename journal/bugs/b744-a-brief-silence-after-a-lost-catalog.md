@@ -1,6 +1,6 @@
-# B744: after a lost catalog, a brief silence can cost a host a seat
+# B744: after a lost catalog, a brief silence could cost a host a seat
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seeds 101970 and 102495 at 6c635dc broke `not-robbed`. In each, the keepers and some hosts went back to old disks, and a group that had been open was recovered from its shelves.
@@ -11,13 +11,9 @@ In a recovery's first grace a file joins a list only if more than n−k shelves 
 Seconds later its files were listed, and the shelves that proved them got their seats back. The silent host's seat stayed vacant, and a vacant seat is rebuilt at once.
 If the files happen to be listed before the seal, the host keeps its seat.
 
-## What was tried
-No change was made. The seal could wait while k shelves are recorded to keep unlisted files, but that is only the hosts' word, so it would need a bound of its own. It would also change the order of a recovery,
-on which the finding of lost files rests. The bug only makes a repair come early.
+## Fix
+An empty group whose keeper has died is not sealed while k shelves are recorded to keep unlisted files (`awaitsFiles` in `keeper/groups/seal.go`). To list the files seals it, with its seats.
+That they keep anything is only the hosts' word, so the wait ends after the recovery's second grace. Nothing is repaired in an empty group, so no repair waits for it.
 
 ## Tests
-`TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogSealedEmpty` in `internal/keeper` is an expected failure. It has not been run on real processes.
-
-## Known issue
-After the catalog has been lost or restored, a host that is silent just as the recovery's first grace ends can lose a seat at once, however short its silence. It takes a group that was still open, with k or more of its shelves lost or away.
-That costs repair traffic. No file is lost, and the host is not banned.
+`TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogFindsEmpty` in `internal/keeper` was an expected failure, and now passes. It has not been run on real processes.

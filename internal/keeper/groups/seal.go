@@ -50,7 +50,7 @@ func (s *Service) Tick(v *view.View, inUse func(group.ID) bool) {
 		case Orphaned(rec, v.Keepers) && Orphaned(rec, s.Catalog.Keepers()): // its keeper may be newer than v
 			// Its keeper has died, and the catalog may have lost its last commits. Those files
 			// are listed from the shelves, and mostly have been by the time that repairs begin.
-			if !s.RepairsWait(v) && v.Ours(id) {
+			if !s.RepairsWait(v) && v.Ours(id) && !s.awaitsFiles(v, rec) {
 				s.Tasks.Start(SealTask, id, func(ctx context.Context) error { return s.Catalog.Seal(ctx, id) })
 			}
 		case v.CatchingUp():
@@ -59,6 +59,13 @@ func (s *Service) Tick(v *view.View, inUse func(group.ID) bool) {
 			s.sendLists(v, rec, p)
 		}
 	}
+}
+
+// awaitsFiles reports whether an empty group may be about to get files from its shelves. Those that few shelves keep are listed
+// only after a recovery's first grace, and to seal it before that would take its seats from hosts that are silent just then.
+// That they keep anything is only the hosts' word, so the wait ends after a second grace.
+func (s *Service) awaitsFiles(v *view.View, rec *group.Record) bool {
+	return v.ScanAge <= 2*s.Deadline.Grace() && s.ContentsOf(rec).Files == 0 && len(s.Catalog.UnlistedIn(rec.ID)) >= rec.Code.K
 }
 
 // Orphaned reports whether a group is open, and its keeper's session is over.
