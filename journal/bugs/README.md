@@ -275,7 +275,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B741](b741-a-called-off-rebuild-was-not-read.md) | readers were not told of a rebuilt shelf whose move had been called off | fixed |
 | [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
 | [B743](b743-a-free-hosts-downtime-was-forgotten.md) | a free host's downtime was forgotten after a full catalog | fixed |
-| [B744](b744-a-brief-silence-after-a-lost-catalog.md) | after a lost catalog, a brief silence can cost a host a seat | **open** |
+| [B744](b744-a-brief-silence-after-a-lost-catalog.md) | after a lost catalog, a brief silence could cost a host a seat | fixed |
 | [B750](b750-a-new-hole-hid-the-age-of-a-loss.md) | a new hole hid the age of a lost shelf, so `status` warned late | fixed |
 | [B751](b751-repair-waited-for-hosts-that-had-earned-a-ban.md) | a repair waited for older hosts that had earned a ban, while an honest host was free | fixed |
 | [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | **open** |
@@ -379,3 +379,6 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1054](b1054-slow-joins-lengthened-the-wait-for-a-ping.md) | slow joins made stores wait half a minute for a silent host | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |
+| [B1160](b1160-a-mostly-silent-host-voided-every-check.md) | a host that went silent at each read could void every check | fixed |
+| [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
+| [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |

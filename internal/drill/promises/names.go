@@ -143,7 +143,8 @@ func (u *nameUser) read(ctx context.Context, r record.NameRead) {
 	r.Name, r.From = u.label, record.Now()
 	err := readName(ctx, m.Client, &r)
 	if name, _ := m.OpenName(u.label); errors.Is(err, client.ErrCatalogLost) {
-		if _, err = name.Resume(ctx); err == nil {
+		_, err = name.Resume(ctx)
+		if r.Unresumed = err != nil; err == nil {
 			err = readName(ctx, m.Client, &r)
 		}
 	}

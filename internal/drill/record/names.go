@@ -12,10 +12,11 @@ type NameWrite struct {
 type NameRead struct {
 	Span
 	Outcome
-	Name     string
-	Pinned   bool              `json:",omitempty"` // it asked for Version, and not for the latest
-	InDoubt  bool              `json:",omitempty"` // it was refused, since nothing said that Version was committed
-	Last     bool              `json:",omitempty"` // it came after the swarm had settled, and the name been resumed if need be
-	Version  uint32            `json:",omitempty"`
-	Contents map[string]string `json:",omitempty"`
+	Name      string
+	Pinned    bool              `json:",omitempty"` // it asked for Version, and not for the latest
+	InDoubt   bool              `json:",omitempty"` // it was refused, since nothing said that Version was committed
+	Last      bool              `json:",omitempty"` // it came after the swarm had settled, and the name been resumed if need be
+	Unresumed bool              `json:",omitempty"` // the name needed a resume, and the outcome is that one's failure
+	Version   uint32            `json:",omitempty"`
+	Contents  map[string]string `json:",omitempty"`
 }

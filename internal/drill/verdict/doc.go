@@ -69,7 +69,8 @@
 //   - No slot of an acknowledged file is lost for longer than the deadline.
 //   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host.
 //   - If a lost catalog seats that host again, since it has rebuilt the slot, or has been back while its
-//     successor is unfit, the time runs from the last stat that named a sound one.
+//     successor is unfit, the time runs from the last stat that named a sound one. So it does if the host
+//     rebuilds the slot while its successor is unfit and the repair clock stands still.
 //   - At the end no host has to keep two slots of a file (but for a stray whose slot has had no host to go to
 //     for a deadline, in a swarm that is short of hosts), and no file is below k for want of slots that had
 //     been lost for over two graces, and could have been noticed.
@@ -225,6 +226,7 @@
 //   - What was acknowledged is never not_found. Its number is not in doubt, and once the swarm has settled the name can be read, after
 //     a resume if it asks for one, unless over n-k hosts are out of reach or have lost data.
 //   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
+//   - A resume may end in busy if fewer than n hosts were fit throughout it.
 //
 // # Rule: settled
 //

@@ -92,6 +92,9 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 
 // shouldSucceed reports whether a read failed with no excuse: at the end of the run, or for want of an acknowledged version's commit note.
 func (h *history) shouldSucceed(r record.NameRead, sinceWrite record.Span) bool {
+	if r.Unresumed && r.Code == record.Busy && r.Span.Minus(h.storeless).Length() == 0 {
+		return false // A resume is a store, and must not be acknowledged on fewer than n hosts.
+	}
 	return !r.OK() && (r.Last || r.InDoubt) && !h.manyHostsFailed(sinceWrite, r.Span) && !h.mayHaveDestroyedAKey(r)
 }
 

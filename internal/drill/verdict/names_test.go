@@ -28,6 +28,16 @@ func (s *story) nameLostWith(hosts ...string) {
 	r.Code, r.Last = record.Unavailable, true
 }
 
+// resumeRefusedWith has a name's last resume end in busy, while some hosts cannot write.
+func (s *story) resumeRefusedWith(full ...string) *record.NameRead {
+	for _, host := range full {
+		s.fault(host, 25, 35, record.Full)
+	}
+	r := s.nameRead(0, nil)
+	r.Code, r.Last, r.Unresumed = record.Busy, true, true
+	return r
+}
+
 // nameResumedWithHostsAway has the catalog lost at 25 seconds, and the name resumed without its acknowledged key.
 func (s *story) nameResumedWithHostsAway(from, to float64) {
 	s.fault("k", 25, 26, record.Forgets)

@@ -186,7 +186,7 @@ func (h *history) wantSeated(f *Finding) {
 				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
 					since := h.lostSince(p, i, s)
-					if h.rebuiltAfterLostCatalog(p, i, s, since) || h.backAfterLostCatalog(i, served, s) {
+					if h.rebuiltAnew(p, i, served, s, since) || h.backAfterLostCatalog(i, served, s) {
 						since = max(since, served.From)
 					}
 					lost = record.Span{From: min(lost.From, since), To: s.From}
@@ -204,11 +204,16 @@ func (h *history) wantSeated(f *Finding) {
 	}
 }
 
-// rebuiltAfterLostCatalog reports whether the host that a report names has rebuilt the slot anew, for
-// keepers that cannot know that it lost that seat at some time. That is a second loss, and not the first going on.
-func (h *history) rebuiltAfterLostCatalog(p *placing, index int, s record.Seats, lost record.Time) bool {
+// rebuiltAnew reports whether the host that a report names has rebuilt the slot since it lost it: for keepers that cannot know
+// of that loss, or for a successor that was unfit while the repair clock stood still. That is a second loss, and not the first going on.
+func (h *history) rebuiltAnew(p *placing, index int, served, s record.Seats, lost record.Time) bool {
 	i := newestOn(p.holdings[index], s.Hosts[index], s.To)
-	return i >= 0 && p.holdings[index][i].came.From > lost && h.catalogLost(record.Span{From: lost, To: p.holdings[index][i].came.From})
+	if i < 0 {
+		return false
+	}
+	came := p.holdings[index][i].came
+	lastResort := served.Hosts != nil && served.To < came.From && h.unfit(served.Hosts[index]).Touches(came) && h.stopped.Touches(came)
+	return came.From > lost && (lastResort || h.catalogLost(record.Span{From: lost, To: came.From}))
 }
 
 // backAfterLostCatalog reports whether a catalog that was lost between two reports may have had no better

@@ -31,6 +31,9 @@ var cases = []struct {
 		r := s.nameRead(0, nil)
 		r.Code, r.Last = record.Unavailable, true
 	}},
+	{"because its resume is refused, with n hosts fit", "names", func(s *story) { s.resumeRefusedWith("d", "e", "x", "y", "z") }},
+	{"but with fewer it must be", "", func(s *story) { s.resumeRefusedWith("c", "d", "e", "x", "y", "z") }},
+	{"which excuses no other read", "names", func(s *story) { s.resumeRefusedWith("c", "d", "e", "x", "y", "z").Unresumed = false }},
 	{"though n-k hosts had shelves erased", "names", func(s *story) { s.nameLostWith("x") }},
 	{"but not if more had", "", func(s *story) { s.nameLostWith("x", "y") }},
 	{"even if it was written to afterwards", "", func(s *story) {
@@ -563,6 +566,9 @@ var cases = []struct {
 		s.Faults[0].Effects, s.Faults[0].Firm = []record.Effect{dishonest, record.NoProofs}, record.Span{}
 	}},
 	{"and the seat must move again in time", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).seats(112, "a", "b", "c") }},
+	{"it may rebuild the slot for a dead successor, if no other host is free", "", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z") }},
+	{"but not if one is", "repaired", func(s *story) { s.rebuildsForSuccessor("x", "y", "z") }},
+	{"and that loss has a deadline too", "repaired", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z").seats(125, "a", "b", "c") }},
 	{"a slot that a host rebuilds in its first return is lost anew", "repaired", func(s *story) { s.rebuiltOnAbsentee(34.2).status(50) }},
 	{"and must be counted in its turn", "repaired counted", func(s *story) { s.rebuiltOnAbsentee(34.2).status(62) }},
 	{"and warned of", "repaired warned", func(s *story) { s.rebuiltOnAbsentee(34.2).status(63).Lost = 1 }},
@@ -1245,6 +1251,24 @@ func (s *story) reseatsAbsentee(ofSuccessor ...record.Effect) *story {
 	s.fault("d", 65, forGood, ofSuccessor...)
 	s.seats(69, "d", "b", "c")
 	s.seats(86, "a", "b", "c")
+	return s
+}
+
+// rebuildsForSuccessor has a be mostly down from 20 s on, and hand its slot over to d. When d has died, a rebuilds
+// the slot while some hosts are full, and e does later.
+func (s *story) rebuildsForSuccessor(full ...string) *story {
+	s.fault("a", 20, forGood, down)
+	s.Faults[len(s.Faults)-1].Firm = span(20, 24)
+	s.gain("d", 0, 35)
+	s.lose("a", 0, 40)
+	s.seats(69, "d", "b", "c")
+	s.fault("d", 72, forGood, down)
+	for _, host := range full {
+		s.fault(host, 72, 82, record.Full)
+	}
+	s.gain("a", 0, 80)
+	s.seats(86, "a", "b", "c")
+	s.gain("e", 0, 90)
 	return s
 }
 
