@@ -80,22 +80,7 @@ func (r *Runner) Count(kind *Kind) int {
 
 // Go runs f in the background. The caller must bound how many such calls are running.
 // A panic ends only f, which must tell whoever waits for it even then.
-func (r *Runner) Go(f func(context.Context)) {
-	r.wg.Go(func() {
-		growStack(0)
-		guard.Run(func() { f(r.ctx) })
-	})
-}
-
-// growStack has the runtime give a new goroutine the 16 KiB of stack that a call to a peer needs. Left to
-// itself it doubles the stack several times, deep in the call, and adjusts every frame each time. That took
-// a tenth of a keeper's processor. The argument and the result keep the compiler from dropping the array.
-//
-//go:noinline
-func growStack(i int) byte {
-	var frame [12 << 10]byte
-	return frame[i]
-}
+func (r *Runner) Go(f func(context.Context)) { r.wg.Go(func() { guard.Run(func() { f(r.ctx) }) }) }
 
 // A Result is what came of asking for a task.
 type Result int
