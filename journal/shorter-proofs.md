@@ -47,7 +47,7 @@ The bar was 1.2 times as many proofs in a CPU-second as 0f04413. Shorter proofs 
 | pings and inventories | 8% |
 | decrypting | 5% |
 
-We took that for flat, and stopped. But the first and third rows were far from what the hardware allows.
+We took that for flat, and stopped. But the first row was far from what the hardware allows.
 
 **The roofline.** The drill's proof has two cells of 16 blocks, about 14 pairs and one draw: 47 compressions. Each waits for the one before, so alone it takes about 70 ns.
 Eight that share an AVX2 vector take under 20 ns each, which makes 0.9 µs a proof. Decrypting 2.6 KB takes 0.5 µs, and its share of a challenge's
@@ -61,9 +61,22 @@ system calls 1 µs. So the floor is about 2.4 µs, or 400,000 proofs a CPU-secon
 | **eight unrelated cells or pairs in a vector,** by 150 lines of our own assembly | 0.7, 1.2 and 1.6 µs a proof for bodies of 8 KiB, 128 KiB and 4 MiB. One at a time takes 3.4, 5.1 and 6.8 (`BenchmarkBatch`, with and without `GODEBUG=cpu.avx2=off`) |
 | the same with AVX-512, or NEON | not built. The vector code is now 6% of the profile, so AVX-512 could save 3%. Other processors hash one at a time, as before |
 | drawing cells in a vector too | not built: draws were 2% |
-| **give each of the keeper's goroutines 16 KiB of stack as it starts** | growing stacks fell from 9.5% of a profile on one core to 3.4% |
+| give each of the keeper's goroutines 16 KiB of stack as it starts (c7ae5ef5) | growing stacks fell from 9.5% of a profile on one core to 3.4%. But timed runs gained nothing, so it was taken out |
 
 A slip in our assembly could not ban an honest host. It sees only abridged proofs, and one that fails is asked for again in full, and checked by the library.
+
+Three alternating runs of `drill scale proofs`, on an EPYC with AVX2 and no AVX-512. The rows ran side by side, on cores of their own, and each keeper was sent about 17,700 proofs a second.
+
+| thousands of proofs a CPU-second | 0f04413 | 23617fe0 | ratio of medians |
+|---|---|---|---|
+| 16 cores, with the larger stacks | 47.7, 50.6, 49.4 | 51.1, 51.4, 54.8 | 1.04 |
+| 8 cores, with them | 50.2, 58.5, 54.4 | 59.1, 62.2, 64.6 | 1.14 |
+| 8 cores, without them | 50.2, 56.6, 52.9 | 59.5, 62.4, 64.6 | 1.18 |
+
+**The bar of 1.2 is missed.** We had guessed 1.4 from profiles on one core. On eight a proof costs 2.6 µs less, but still 16 µs, of which hashing is now under 2.
+The same work costs a fifth more on sixteen cores, where for 0f04413 it costs a tenth more. So much of the rest is the runtime's, in a keeper that uses a third of one core.
+We suspect the collector: a keeper now allows half as much garbage as it did, and the drill's heap is tiny. That is not measured. A floor under the garbage would test it, but would gain nothing at the target.
+The processor is not the bottleneck there: a keeper's gigabit carries 45,000 proofs a second, which take under one of its four cores.
 
 ## After a restart
 A keeper that has restarted knows no roots, so its first period takes 1.34 times the bytes. If all restart together, their links need a few minutes more than the period.
