@@ -47,6 +47,7 @@ const maxSwapTries = 5
 var (
 	errCancelled  = errors.New("the seat needs no new shelf")
 	errNotOurs    = fmt.Errorf("%w from this keeper", errCancelled)
+	errUnreached  = fmt.Errorf("%w from a keeper that cannot reach its holder", errCancelled)
 	errHoles      = errors.New("the shelf still has holes")
 	errAbandoned  = errors.New("the new host did not finish")
 	errUnfollowed = errors.New("this keeper was unable to follow the rebuild")
@@ -234,7 +235,7 @@ func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
 	case rpc.CodeOf(err) == rpc.Conflict && s.wasOvertaken(ctx, mv):
 		return errCancelled // The host works under the later order, which the planner will resume.
 	case mv.inPlace() && !refused && !s.hostStalled(ctx, mv.to, err):
-		return errCancelled // This keeper's network may be at fault, and blame would cost the holder its seat.
+		return errUnreached // This keeper's network may be at fault, and blame would cost the holder its seat.
 	}
 	return fmt.Errorf("%w: %v", errAbandoned, err)
 }

@@ -172,7 +172,7 @@ func TestARepairThatWeCannotOrderIsNoFaultOfTheHolder(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		repair := &move{Move: &planner.Move{Need: seats.Need{Holder: k.Host.Num}, To: k.Host.Num}, to: k.Host}
-		if err := k.orderFailed(t.Context(), repair, context.DeadlineExceeded); endingOf(err) != planner.Cancelled {
+		if err := k.orderFailed(t.Context(), repair, context.DeadlineExceeded); endingOf(err) != planner.Cancelled || !castsDoubtOnLinks(err) {
 			t.Errorf("with no answer to a ping either: %v", err)
 		}
 		if err := k.orderFailed(t.Context(), repair, rpc.Errorf(rpc.Failed, "no")); endingOf(err) != planner.Abandoned {
@@ -183,6 +183,15 @@ func TestARepairThatWeCannotOrderIsNoFaultOfTheHolder(t *testing.T) {
 			t.Errorf("from a host that answers pings: %v", err)
 		}
 	})
+}
+
+func TestOnlyAMoveThatMayHaveMissedItsHostTestsTheKeepersLinks(t *testing.T) {
+	busy := rpc.Errorf(rpc.Busy, "no room")
+	for end, want := range map[error]bool{nil: false, busy: false, errCancelled: false, errUnreached: true, errAbandoned: true} {
+		if got := castsDoubtOnLinks(end); got != want {
+			t.Errorf("%v: the links are tested: %v", end, got)
+		}
+	}
 }
 
 func TestAMoveThatAListOutgrewTakesItsSeatWithHoles(t *testing.T) {

@@ -172,7 +172,7 @@ func (sch *scheduler) noteHandover(mv *move) {
 
 // endMove tells the planner how a move ended, so that it can back off the host or the shelf.
 func (s *Service) endMove(mv *move, err error) {
-	if s.Health.NoteWork(err); err != nil {
+	if s.Health.NoteWork(err); castsDoubtOnLinks(err) {
 		s.Tasks.Start(fitness.LinksTask, nil, s.fitness.CheckLinks)
 	}
 	s.scheduler.underWay.Add(-1)
@@ -187,6 +187,10 @@ func (s *Service) endMove(mv *move, err error) {
 		s.Log.Warn("shelf not healed", "group", mv.Shelf.Group, "index", mv.Shelf.Index, "host", mv.to.Peer.ID.Short(), "tries", tries, "error", err)
 	}
 }
+
+// castsDoubtOnLinks reports whether a move may have ended because this keeper cannot reach hosts. To test that
+// takes nearly a megabyte from their links, and a storm has a refused or cancelled move every second.
+func castsDoubtOnLinks(err error) bool { return endingOf(err).Failed() || errors.Is(err, errUnreached) }
 
 // ownTroubles are the keeper's own failures. No host can cause one, or it could have its move resumed for ever.
 var ownTroubles = []error{errUnfollowed, catalog.ErrNoQuorum, catalog.ErrFull, node.ErrNoList, context.Canceled, context.DeadlineExceeded}
