@@ -27,6 +27,8 @@ func (s *Service) act(ctx context.Context, f finding) error {
 	switch rec, known := s.Catalog.Group(f.Held.Shelf.Group); {
 	case f.action == Nothing:
 		return nil
+	case f.action == Wait && f.isMoving(f.seen) && !f.Scanning && s.load.InStorm():
+		return nil // Every host has such a shelf all through a storm, and would have eight inventories in a period.
 	case known && f.action == Assign:
 		return s.assign(ctx, f.Host, rec, f.Held.Void)
 	case known && f.action == AssignHolder:

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -88,6 +89,21 @@ func TestNoHostHasASecondInventoryWhileAnotherWaitsForItsFirst(t *testing.T) {
 			}
 			first.RequestInventory() // as any host can bring about, by saying that it has restarted
 		}
+	})
+}
+
+func TestAStormsRebuildsBringNoInventoryForward(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		rebuilder, _ := k.AddHost()
+		held := api.Holding{Shelf: group.ShelfID{Group: k.Rec.ID}}
+		k.Members.MonitorOf(rebuilder.Num).Publish(func(p *view.Status) { p.Building = []group.ShelfID{held.Shelf} })
+		k.Recount()
+		if k.EndScan(); k.settle(t.Context(), rebuilder, held) == nil {
+			t.Error("in the calm, the shelf needs no second look")
+		}
+		k.Load.NoteStorm()
+		check(t, k.settle(t.Context(), rebuilder, held))
 	})
 }
 
