@@ -414,6 +414,8 @@ type ReadProbeRequest struct {
 	Within time.Duration `cbor:"5,keyasint"` // for each of its steps
 	// Evidence is the complaint's, unchecked.
 	Evidence *Evidence `cbor:"6,keyasint,omitempty"`
+	// Brief has only that stripe read, and not the batch around it.
+	Brief bool `cbor:"7,keyasint,omitempty"`
 	// Permit is the prober's. If the code asks for one and there is none, no shares are read.
 	Permit *SignedPermit `cbor:"30,keyasint,omitempty"`
 }

@@ -154,9 +154,13 @@ func (t *prober) askProofs(ctx context.Context, stripes []stripe) []*row {
 }
 
 // batchAround returns the batch in which a run over the whole file would read
-// the probe's stripe. An empty file has none.
+// the probe's stripe, or for a brief probe that stripe alone. An empty file has none.
 func (t *prober) batchAround(q query) (batch []stripe) {
-	for batch = range t.batches(q, t.file.stripes(0, t.file.layout.Stripes())) {
+	from, to := int64(0), t.file.layout.Stripes()
+	if t.Brief {
+		from, to = max(from, t.Stripe), min(to, t.Stripe+1)
+	}
+	for batch = range t.batches(q, t.file.stripes(from, to)) {
 		if batch[len(batch)-1].number >= t.Stripe {
 			break
 		}

@@ -150,3 +150,21 @@ func TestATrickleThatPassesItsProbeServesAReaderWithNoTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestABriefProbeJudgesItsStripeAndReadsNoOther(t *testing.T) {
+	simulate(t, []int{5 * mib}, func(t *testing.T, s *swarm) {
+		h := s.hosts[11]
+		h.lie = func(req api.ReadRequest, _, n int64, piece []byte) []byte {
+			if req.Form == api.Shares && n == 17 {
+				piece[0]++
+			}
+			return piece
+		}
+		for stripe, want := range map[int64]api.Finding{16: api.Served, 17: api.Wrong, 18: api.Served} {
+			req := api.ReadProbeRequest{Source: h.Source, Place: s.places[0], Stripe: stripe, Within: within, Permit: new(api.SignedPermit), Brief: true}
+			if got := s.Probe(t.Context(), req); got != want {
+				t.Errorf("stripe %d: finding %d, want %d", stripe, got, want)
+			}
+		}
+	})
+}

@@ -139,6 +139,31 @@ func TestStatusWarnsOfAHostThatFailsEveryProber(t *testing.T) {
 	})
 }
 
+func TestRoutineProbesAreBriefOnlyInAStormOnSlowLinks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		_, prober := k.AddHost()
+		asked := make(chan api.ReadProbeRequest, 2)
+		api.ReadProbe.Handle(prober, func(_ context.Context, _ rpc.Caller, req api.ReadProbeRequest) (api.Finding, error) {
+			asked <- req
+			return api.Served, nil
+		})
+		for _, c := range []struct {
+			link         int64
+			storm, brief bool
+		}{{50e3, false, false}, {50e3, true, true}, {1e6, true, false}} {
+			if k.EditView(func(v *view.View) { v.Swarm.Link = c.link }); c.storm {
+				k.Load.NoteStorm()
+			}
+			k.routineProbe(t.Context(), k.Host)
+			if got := (<-asked).Brief; got != c.brief {
+				t.Errorf("%+v: brief is %v", c, got)
+			}
+		}
+	})
+}
+
 func TestAHostThatAdmitsALossDuringACheckIsNotPutOnProbation(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)

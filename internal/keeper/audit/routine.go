@@ -17,6 +17,9 @@ import (
 
 var routineProbeTask = &task.Kind{Name: "routine read probe", Limit: 64}
 
+// stormSpacing is how many times further apart routine probes are in a storm.
+const stormSpacing = 2
+
 // startRoutineProbe has another host read from this one, a few times in a deadline. Without
 // that, nobody would complain of a shelf that nobody reads until the day that it is needed.
 //
@@ -32,7 +35,7 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 	if h.Status.Reached { // Whether its silence is downtime depends on these reads.
 		period = s.Deadline.Unobserved()
 	} else if s.load.InStorm() {
-		period *= 2
+		period *= stormSpacing
 	}
 	due := now.Real-a.lastProbe >= period
 	if !due && !a.probeSoon || record.Standing != api.Good || s.Starting() {
@@ -68,6 +71,7 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	for _, weigh := range []weight{byBytes, evenly} {
 		for c, req := range s.randomStripes(host, weigh) {
 			if served && (c.Group != last.Group || c.Offset != last.Offset) {
+				req.Brief = s.probesDelayRepair()
 				reports := probe.Read.Ask(ctx, s.Node, readers, s.routineProbeTimeout(host), req)
 				last, served = c, len(reports) > 0 && reports[0].Result == api.Served
 			}
@@ -87,6 +91,14 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	if !served {
 		s.startCheck(savedComplaintTask, host, last, nil)
 	}
+}
+
+// probesDelayRepair reports whether there is a storm, and probes of whole batches would take over a hundredth of a typical link.
+// A host that serves only short reads then passes them, but rebuilders ask it for long ones, and their complaints are checked in full.
+func (s *Service) probesDelayRepair() bool {
+	const probeBytes = 1500 << 10 // two files, each read as blocks, as shares and with proofs
+	between := stormSpacing * s.Settings.ProbeInterval()
+	return s.load.InStorm() && 100*probeBytes > float64(s.View().Swarm.Link)*between.Seconds()
 }
 
 // routineProbeTimeout is how long a routine probe may take before it counts as failed. A host
