@@ -127,6 +127,9 @@ func (h *Host) Met() bool { return h.met }
 // Silent reports whether the host has left a ping unanswered for two beats.
 func (h *Host) Silent(now Time) bool { return h.silence(now) > h.deadline.Prompt() }
 
+// NearlySilent reports whether it has done so for one beat. A ping probe takes two, and so begins then.
+func (h *Host) NearlySilent(now Time) bool { return h.silence(now) > h.deadline.Beat() }
+
 // LongSilent reports whether the host has been silent for so long that a probe's result could give it to another keeper.
 func (h *Host) LongSilent(now Time) bool { return h.silence(now) > h.deadline.PassOnAfter() }
 

@@ -167,6 +167,8 @@ func (s *Service) pingHosts(v *view.View) {
 			case w.history.LongSilent(now): // Until then nothing depends on a host with no seat, and a rush of joins silences thousands.
 				silent = append(silent, h.record)
 			}
+		} else if !retired && v.Host(w.num).Shelves > 0 && w.history.NearlySilent(now) {
+			silent = append(silent, h.record)
 		}
 		if !t.blind {
 			s.reviewStanding(h, now)

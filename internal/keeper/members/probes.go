@@ -152,8 +152,14 @@ func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide b
 		case 2*len(byHosts[i]) >= answered:
 			result = judge.Reached
 		}
-		s.MonitorOf(record.Num).locked(func(h *host, _ judge.Time) {
-			h.monitor.history.NoteProbe(asked, result)
+		s.MonitorOf(record.Num).locked(func(h *host, now judge.Time) {
+			history := h.monitor.history
+			if !history.Silent(now) {
+				return // The host has answered since, or still has time to.
+			} else if result == judge.Missed && history.ProbeResult() == judge.NotAsked {
+				s.News.Raise() // Repair waits for this.
+			}
+			history.NoteProbe(asked, result)
 			h.monitor.reachedBy = keeper
 		})
 	}
