@@ -156,9 +156,9 @@ func (h *Host) silence(now Time) time.Duration {
 	return now.Fair - h.since.Fair
 }
 
-// NoteProbe records the result of a ping probe that began at asked.
+// NoteProbe records the result of a ping probe that began at asked, unless a later one has ended first.
 func (h *Host) NoteProbe(asked Time, t ProbeResult) {
-	if h.waiting && asked.Real >= h.since.Real {
+	if h.waiting && asked.Real >= h.since.Real && asked.Fair >= h.probedAt {
 		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
 			h.reachedAt = max(h.reachedAt, asked.Fair)
 		}

@@ -9,5 +9,5 @@ import (
 func (s *Service) AskAbout(v *view.View, silent catalog.Host) {
 	now, _ := s.table.now()
 	s.SetView(v)
-	s.startPingProbes([]catalog.Host{silent}, false, now)
+	s.startPingProbes(pingProbeTask, []catalog.Host{silent}, false, now)
 }

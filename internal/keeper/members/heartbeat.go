@@ -133,8 +133,8 @@ func (s *Service) pingHosts(v *view.View) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.clock.Now()
-	var reach judge.Reach
-	var silent, gone []catalog.Host
+	var reach, reachSoon judge.Reach
+	var nearlySilent, silent, gone []catalog.Host
 	firstPings := min(maxFirstPings, max(load.MinPermits, s.load.Room()))
 	for _, w := range t.monitors {
 		h := t.hosts[w.num]
@@ -154,6 +154,7 @@ func (s *Service) pingHosts(v *view.View) {
 		}
 		if !retired {
 			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), w.history.ProbeResult())
+			reachSoon.Count(v.Host(h.record.Num).Shelves, w.history.NearlySilent(now), judge.NotAsked)
 		}
 		if w.history.Silent(now) {
 			w.returning, w.interrupted = false, (w.returning || w.interrupted) && !w.history.GoneAgain(now)
@@ -168,14 +169,17 @@ func (s *Service) pingHosts(v *view.View) {
 				silent = append(silent, h.record)
 			}
 		} else if !retired && v.Host(w.num).Shelves > 0 && w.history.NearlySilent(now) {
-			silent = append(silent, h.record)
+			nearlySilent = append(nearlySilent, h.record)
 		}
 		if !t.blind {
 			s.reviewStanding(h, now)
 		}
 	}
 	t.blind = reach.Blind() || v.Reach.Blind()
-	s.startPingProbes(silent, reach.Wide(), now)
+	if !reachSoon.Wide() { // or the trouble may be this keeper's own
+		s.startPingProbes(earlyProbeTask, nearlySilent, false, now)
+	}
+	s.startPingProbes(pingProbeTask, silent, reach.Wide(), now)
 	s.startGoneProbes(v, gone)
 }
 

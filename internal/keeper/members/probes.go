@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -18,7 +19,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-var pingProbeTask = &task.Kind{Name: "ping probes", Limit: 1}
+var (
+	pingProbeTask = &task.Kind{Name: "ping probes", Limit: 1}
+	// earlyProbeTask is for hosts that are nearly silent. Most are only slow, and must not hold up the probes of the rest.
+	earlyProbeTask = &task.Kind{Name: "early ping probes", Limit: 1}
+)
 
 const (
 	keeperProbers = 2
@@ -29,11 +34,11 @@ const (
 )
 
 // startPingProbes asks others whether they can reach the hosts that this keeper cannot.
-func (s *Service) startPingProbes(silent []catalog.Host, wide bool, asked judge.Time) {
+func (s *Service) startPingProbes(kind *task.Kind, silent []catalog.Host, wide bool, asked judge.Time) {
 	if len(silent) == 0 {
 		return
 	}
-	s.Tasks.Start(pingProbeTask, nil, func(ctx context.Context) error {
+	s.Tasks.Start(kind, nil, func(ctx context.Context) error {
 		next := time.After(s.Deadline.Beat()) // Or a round of refusals would be repeated at once.
 		node.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
 		v, seatless := s.View(), 0
@@ -165,24 +170,35 @@ func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide b
 	}
 }
 
-// askProbers returns how many probers answered, and which of them reached each host.
+// askProbers returns how many probers answered, and which of them reached each host. Once most
+// of them agree about every host it waits no longer, so a slow prober does not delay a repair.
 func (s *Service) askProbers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host) (answered int, reachedBy [][]identity.ID) {
 	req := api.PingProbeRequest{Within: s.Deadline.Prompt()}
 	for _, h := range hosts {
 		req.Hosts = append(req.Hosts, h.Peer)
 	}
 	reachedBy = make([][]identity.ID, len(hosts))
-	for _, report := range probe.Ping.Ask(ctx, s.Node, probers, 2*req.Within, req) {
-		if len(report.Result) != len(hosts) {
-			continue
+	inDoubt := func(by []identity.ID) bool { return 2*max(len(by), answered-len(by)) <= len(probers) }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	task.Each(len(probers), func(nth int) {
+		result, err := node.Ask(ctx, s.Node, 2*req.Within, api.PingProbe, probers[nth], req)
+		if err != nil || len(result) != len(hosts) {
+			return
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		answered++
-		for i, reached := range report.Result {
+		for i, reached := range result {
 			if reached {
-				reachedBy[i] = append(reachedBy[i], report.Prober)
+				reachedBy[i] = append(reachedBy[i], probers[nth].ID)
 			}
 		}
-	}
+		if !slices.ContainsFunc(reachedBy, inDoubt) {
+			cancel()
+		}
+	})
 	return answered, reachedBy
 }
 
