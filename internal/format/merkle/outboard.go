@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"lukechampine.com/blake3/guts"
 )
 
 // An outboard is the part of a tree that is kept beside the data. It has the
@@ -60,7 +62,15 @@ func (s shape) hashLeaf(leaf int64, data []byte) [HashSize]byte {
 
 // hashPage returns the node above a page, or the root if it is the highest.
 func (s shape) hashPage(level int, nodes []byte) [HashSize]byte {
-	if s.nodes(level) <= pageNodes {
+	highest := s.nodes(level) <= pageNodes
+	switch {
+	case len(nodes) == pageSize: // The library merges the pairs of a full page side by side.
+		var all [pageNodes][8]uint32
+		for i := range all {
+			all[i] = words(nodes[i*HashSize:])
+		}
+		return finish(guts.MergeEigentree(all[:], &guts.IV, 0), highest)
+	case highest:
 		return Root(nodes)
 	}
 	return unwords(merge(nodes))
