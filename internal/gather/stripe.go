@@ -67,7 +67,7 @@ func (r *run) batchSize() int {
 	if r.narrow {
 		return 0
 	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
-		return 2 * batchBytes
+		return 4 * batchBytes
 	}
 	return batchBytes
 }

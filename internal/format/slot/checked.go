@@ -16,9 +16,9 @@ const (
 	// tileWindow is how many stripes of a tile are read together, in one read for each lane. Their blocks
 	// are held until they have been sent, and take 328 KiB at 8 of 24.
 	tileWindow = 8
-	// wideWindow takes twice the memory, and less processor. Whole leaves are checked,
-	// which is 1.8 times the bytes of a window of 8, and 1.4 times those of this one.
-	wideWindow = 16
+	// wideWindow takes four times the memory, and less processor. Whole leaves are checked,
+	// which is 1.8 times the bytes of a window of 8, and 1.2 times those of this one.
+	wideWindow = 32
 	// provedWindow is shorter, since proofs need the whole leaves that the blocks lie in: 420 KiB for this many.
 	provedWindow = 4
 )
@@ -46,8 +46,10 @@ func (l Layout) allLanes() laneSpan { return laneSpan{0, l.code.Symbols()} }
 
 func (s *Stored) lanes(from, to, window int64, lanes laneSpan) iter.Seq2[[]byte, error] {
 	end, read := func(int64) int64 { return to }, s.flatBlocks
-	if s.Entry.Layout().tiled() {
-		end, read = s.Entry.Layout().windowEnd(window), s.tiledBlocks
+	if l := s.Entry.Layout(); l.tiled() {
+		end, read = l.windowEnd(window), s.tiledBlocks
+	} else if l.Stripes() == 1 {
+		read = s.onlyBlock
 	}
 	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
 		return read(root, from, to, lanes, yield)
@@ -84,16 +86,24 @@ func (s *Stored) pieces(from, to int64, end func(stripe int64) int64, read stret
 
 var blockBuffers sync.Pool
 
-// flatBlocks takes all the lanes, unless there is only one stripe.
-func (s *Stored) flatBlocks(root Hash, from, to int64, lanes laneSpan, yield func([]byte, error) bool) bool {
+// onlyBlock serves a file of one stripe, as most are, with one read and no copy.
+func (s *Stored) onlyBlock(root Hash, _, _ int64, lanes laneSpan, yield func([]byte, error) bool) bool {
+	l := s.Entry.Layout()
+	wanted := merkle.Range{From: l.laneRange(lanes.from, 0, 1).From, To: l.laneRange(lanes.to-1, 0, 1).To}
+	leaves := s.bodyTree(prefetched{s}).Excerpt(root, []merkle.Range{wanted})
+	defer leaves.Release()
+	piece, err := leaves.Bytes(wanted)
+	return yield(piece, blockError(0, err))
+}
+
+// flatBlocks takes all the lanes.
+func (s *Stored) flatBlocks(root Hash, from, to int64, _ laneSpan, yield func([]byte, error) bool) bool {
 	l := s.Entry.Layout()
 	buf := borrow(&blockBuffers, l.code.Block())
 	defer blockBuffers.Put(buf)
 	var body *merkle.RangeReader
 	for stripe := from; stripe < to; stripe++ {
 		_, _, start, length := l.Stripe(stripe)
-		symbol := length / l.code.Symbols()
-		start, length = start+int64(lanes.from*symbol), (lanes.to-lanes.from)*symbol
 		if body == nil {
 			body = s.bodyTree(prefetched{s}).ReadRange(root, start)
 		}
