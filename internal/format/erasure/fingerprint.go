@@ -59,13 +59,37 @@ func (f *Fingerprinter) Add(run [][]byte) error {
 		f.addChunks(run[0], f.sums, f.draw(f.chunks(run[0])))
 		return nil
 	}
+	return f.addProducts(len(run), len(run[0]), func(k *kernel, products [][]byte) error { return k.apply(products, run, false) })
+}
+
+// AddByLanes is [Fingerprinter.Add] for two or more blocks, given one lane at a time: that symbol of each block, end to end.
+func (f *Fingerprinter) AddByLanes(blocks, blockLen int, readLane func(lane int) ([]byte, error)) error {
+	size, in := blockLen/f.code.Symbols(), make([][]byte, 0, blocks)
+	return f.addProducts(blocks, blockLen, func(k *kernel, products [][]byte) error {
+		out := make([][]byte, len(products))
+		for lane := range f.code.Symbols() {
+			for round, product := range products {
+				out[round] = product[lane*size:][:size]
+			}
+			if symbols, err := readLane(lane); err != nil {
+				return err
+			} else if err := k.apply(out, slices.AppendSeq(in, slices.Chunk(symbols, size)), false); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// addProducts has some blocks multiplied by their stripes' factors, into one block for each round, and adds those.
+func (f *Fingerprinter) addProducts(blocks, blockLen int, multiply func(_ *kernel, products [][]byte) error) error {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	products := w.blocks(fingerprintRounds, len(run[0]))
-	if err := newKernel(f.draw(len(run))).apply(products, run, false); err != nil {
+	products := w.blocks(fingerprintRounds, blockLen)
+	if err := multiply(newKernel(f.draw(blocks)), products); err != nil {
 		return err
 	}
-	factors := f.draw(f.chunks(run[0]))
+	factors := f.draw(f.chunks(products[0]))
 	for round, product := range products {
 		f.addChunks(product, f.sums[round:round+1], factors[round:round+1])
 	}

@@ -45,7 +45,7 @@ func (f *Fingerprinter) AddBlock(l Layout, stripe int64, block []byte) error {
 	return f.sums.Add(run)
 }
 
-var runBuffers sync.Pool
+var runBuffers, laneBuffers sync.Pool
 
 // AddRun is [Fingerprinter.AddBlock] for the next few blocks of a slot on a shelf. Call it with stripe
 // zero, and then with what it returns until that is [Layout.Stripes]. If check is set, blocks
@@ -54,6 +54,9 @@ func (f *Fingerprinter) AddRun(s *Stored, stripe int64, check bool) (next int64,
 	l := s.Entry.Layout()
 	next = l.runEnd(stripe)
 	_, _, _, length := l.Stripe(stripe)
+	if l.tiled() && !check && next > stripe+1 {
+		return next, damage(f.addLanes(s, stripe, next))
+	}
 	buf := borrow(&runBuffers, erasure.FingerprintRun*l.code.Block())
 	defer runBuffers.Put(buf)
 	run, read := (*buf)[:int(next-stripe)*length], s.readUnchecked
@@ -80,20 +83,26 @@ func (s *Stored) readChecked(run []byte, from, to int64) error {
 // A run must lie in one tile.
 const _ = -uint(tileStripes % erasure.FingerprintRun)
 
-// readUnchecked is [Stored.readChecked] without the check.
+// addLanes adds the stripes in [from, to) as they lie on the shelf, which takes no copy.
+func (f *Fingerprinter) addLanes(s *Stored, from, to int64) error {
+	l, body := s.Entry.Layout(), s.bodyTree(prefetched{s}).Data
+	ranges, buf := l.laneRanges(from, to), borrow(&laneBuffers, erasure.FingerprintRun*l.code.Symbol)
+	defer laneBuffers.Put(buf)
+	return f.sums.AddByLanes(int(to-from), l.code.Block(), func(lane int) ([]byte, error) {
+		symbols := (*buf)[:ranges[lane].Len()]
+		return symbols, merkle.ReadAt(body, symbols, ranges[lane].From)
+	})
+}
+
+// readUnchecked is [Stored.readChecked] without the check. Of a tile it takes only one stripe.
 func (s *Stored) readUnchecked(run []byte, from, to int64) error {
 	l, body := s.Entry.Layout(), s.bodyTree(prefetched{s}).Data
-	_, _, start, length := l.Stripe(from)
-	if !l.tiled() {
+	if start, _ := l.BodyRange(from, to); !l.tiled() {
 		return merkle.ReadAt(body, run, start)
 	}
-	symbols, symbol := make([]byte, len(run)/l.code.Symbols()), length/l.code.Symbols()
-	for lane, at := range l.laneRanges(from, to) {
-		if err := merkle.ReadAt(body, symbols, at.From); err != nil {
+	for lane, at := range l.BlockRanges(from) {
+		if err := merkle.ReadAt(body, run[int64(lane)*at.Len():][:at.Len()], at.From); err != nil {
 			return err
-		}
-		for i := range int(to - from) {
-			copy(run[i*length+lane*symbol:], symbols[i*symbol:][:symbol])
 		}
 	}
 	return nil
