@@ -61,7 +61,7 @@ func isSmall(e slot.Entry) bool { return int64(e.Code.N)*e.Layout().Body() <= sm
 // stripe, and the head as each pass builds it.
 func memoryFor(e slot.Entry) int64 {
 	layout := e.Layout()
-	perSlot := max((feedDepth+2)*feedPiece, layout.HasherMemory()) + int64(e.Code.Block())
+	perSlot := max((feedDepth+2)*int64(max(feedPiece, e.Code.Block())), layout.HasherMemory()) + int64(e.Code.Block())
 	if isSmall(e) {
 		perSlot = layout.Body() + layout.HasherMemory() + min(layout.Body(), int64(e.Code.Block()))
 	}
@@ -95,12 +95,12 @@ func encodeFile(ctx context.Context, encode encoder, entry slot.Entry, file io.R
 	}
 	width, release := spare.widen(entry, firstWidth)
 	defer release()
-	head, err := encode(entry, c.reader(ctx), width, func(stripe int64, blocks [][]byte) error {
-		_, _, at, _ := entry.Layout().Stripe(stripe)
+	head, err := encode(entry, c.reader(ctx), width, func(stripe *slot.EncodedStripe) error {
+		_, _, at, _ := entry.Layout().Stripe(stripe.Number)
 		for i, body := range c.bodies {
-			copy(body[at:], blocks[i])
+			stripe.AppendBlock(body[:at], i)
 		}
-		return entry.Layout().CheckBlocks(stripe, blocks)
+		return stripe.Check()
 	})
 	if err != nil {
 		return nil, readFailure(err)
@@ -131,12 +131,10 @@ func (c *encodedFile) bodiesAreContent(ctx context.Context) bool {
 
 var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so it is not stored: keep it, and test this machine's memory")
 
-// replay emits the blocks that hosts are sent, stripe by stripe. It encodes a large file again, and checks that it is the same file.
+// replay emits the blocks that hosts are sent, stripe by stripe.
 func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
 	if c.bodies == nil {
-		width, release := c.spare.widen(c.entry, secondWidth)
-		defer release()
-		return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), width, emit))
+		return c.encodeAgain(ctx, slot.AsBlocks(c.entry.Code, emit))
 	}
 	layout, blocks := c.entry.Layout(), make([][]byte, len(c.bodies))
 	for stripe := range layout.Stripes() {
@@ -149,6 +147,13 @@ func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) err
 		}
 	}
 	return nil
+}
+
+// encodeAgain emits the stripes of a large file in order, and checks that it is the same file.
+func (c *encodedFile) encodeAgain(ctx context.Context, emit slot.Visitor) error {
+	width, release := c.spare.widen(c.entry, secondWidth)
+	defer release()
+	return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), width, emit))
 }
 
 func (c *encodedFile) reader(ctx context.Context) io.Reader {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -13,26 +14,24 @@ import (
 // flipping returns an encoder that gets one bit of one block of the last stripe wrong.
 func flipping(index int) encoder {
 	return func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
-		return slot.EncodeWide(entry, r, width, func(i int64, blocks [][]byte) error {
-			if i == entry.Layout().Stripes()-1 {
-				blocks[index][len(blocks[index])-1] ^= 1
+		return slot.EncodeWide(entry, r, width, func(s *slot.EncodedStripe) error {
+			if pieces := slices.Collect(s.Block(index)); s.Number == entry.Layout().Stripes()-1 {
+				last := pieces[len(pieces)-1]
+				last[len(last)-1] ^= 1
 			}
-			return visit(i, blocks)
+			return visit(s)
 		})
 	}
 }
 
 func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
 	wrongPadding := func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
-		code := entry.Code
-		coder, _ := erasure.For(code)
-		return slot.EncodeWide(entry, r, width, func(i int64, blocks [][]byte) error {
-			stripe := make([]byte, len(blocks[0])/code.Symbols()*code.DataSymbols())
-			err := coder.Decode(stripe, blocks)
-			if len(blocks[0]) < code.Block() {
-				stripe[len(stripe)-1] ^= 1
+		return slot.EncodeWide(entry, r, width, func(s *slot.EncodedStripe) (err error) {
+			if padded := s.Stripe(); s.Number == entry.Layout().Stripes()-1 {
+				padded[len(padded)-1] ^= 1
+				s.Codeword, err = entry.Code.EncodeInPlace(padded[:cap(padded)], len(padded))
 			}
-			return errors.Join(err, coder.Encode(blocks, stripe), visit(i, blocks))
+			return errors.Join(err, visit(s))
 		})
 	}
 	wrongID := func(entry slot.Entry, r io.Reader, width int, visit slot.Visitor) (slot.Head, error) {
@@ -40,7 +39,7 @@ func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
 		head.CID[0] ^= 1
 		return head, err
 	}
-	for _, shape := range []erasure.Code{{Kind: erasure.Regenerating, K: 8, N: 24, D: 16}, {Kind: erasure.ReedSolomon, K: 4, N: 11, D: 4}, {Kind: erasure.ReedSolomon, K: 4, N: 6, D: 4}} {
+	for _, shape := range []erasure.Code{{Kind: erasure.Lanes, K: 8, N: 24, D: 16}, {Kind: erasure.Regenerating, K: 8, N: 24, D: 16}, {Kind: erasure.ReedSolomon, K: 4, N: 11, D: 4}, {Kind: erasure.ReedSolomon, K: 4, N: 6, D: 4}} {
 		code, _ := shape.WithHelpers(shape.D)
 		faults := []encoder{wrongPadding, wrongID}
 		for index := range code.N {

@@ -3,24 +3,34 @@ package client
 import (
 	"bytes"
 	"io"
-	"slices"
 	"testing"
 	"testing/iotest"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 func TestAFeedReusesNoPieceThatIsStillBeingRead(t *testing.T) {
-	for _, blockSize := range []int{4 << 10, 33_152, 2 * feedPiece} {
-		head, body := []byte("head"), randomFile(3*(feedDepth+2)*feedPiece+5)
-		f := newFeed(t.Context(), []*encodedFile{&encodedFile{head: head}}, 0, nil)
+	for _, shape := range []erasure.Code{{Kind: erasure.Lanes, K: 8, N: 24}, {Kind: erasure.ReedSolomon, K: 1, N: 2}} {
+		code, _ := erasure.NewCode(shape.Kind, shape.K, shape.N)
+		data := randomFile(3*(feedDepth+2)*feedPiece*code.K + 5)
+		file, err := encodeFile(t.Context(), slot.EncodeWide, slot.Entry{Code: code, Size: int64(len(data))}, bytes.NewReader(data), new(spareStripes))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file.bodies = nil
+		f, want := newFeed(t.Context(), []*encodedFile{file}, 1, nil), bytes.Clone(file.head)
 		go func() {
-			for block := range slices.Chunk(body, blockSize) {
-				f.push(block)
-			}
-			f.flush()
-			close(f.queue)
+			defer close(f.queue)
+			defer f.flush()
+			err = file.encodeAgain(t.Context(), func(stripe *slot.EncodedStripe) error {
+				want = stripe.AppendBlock(want, 1)
+				f.push(stripe)
+				return nil
+			})
 		}()
-		if got, err := io.ReadAll(iotest.OneByteReader(f)); err != nil || !bytes.Equal(got, slices.Concat(head, body)) {
-			t.Errorf("in blocks of %d: %d bytes, or wrong ones: %v", blockSize, len(got), err)
+		if got, _ := io.ReadAll(iotest.OneByteReader(f)); err != nil || int64(len(got)) != file.slotSize() || !bytes.Equal(got, want) {
+			t.Errorf("under %v: %d bytes, or wrong ones: %v", code, len(got), err)
 		}
 	}
 }

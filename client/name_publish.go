@@ -111,11 +111,7 @@ func (s *store) encode(ctx context.Context, entry slot.Entry, file io.ReaderAt) 
 		return encodeFile(ctx, slot.EncodeWide, entry, file, &s.client.spareStripes)
 	}
 	sign := func(entry slot.Entry, r io.Reader, _ int, visit slot.Visitor) (slot.Head, error) {
-		var stripe int64
-		head, err := slot.EncodeVersion(s.client.rpc.Self(), v.statement, entry.Code, r, entry.Size, func(blocks [][]byte) error {
-			stripe++
-			return visit(stripe-1, blocks)
-		})
+		head, err := slot.EncodeVersion(s.client.rpc.Self(), v.statement, entry.Code, r, entry.Size, visit)
 		v.ref = head.Ref()
 		return head, err
 	}

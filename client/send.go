@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 var (
@@ -71,12 +72,12 @@ func (v *attempt) encode(ctx context.Context) error {
 	}
 	v.reading.Store(true)
 	defer v.reading.Store(false)
-	err := v.files[0].replay(ctx, func(blocks [][]byte) error {
+	err := v.files[0].encodeAgain(ctx, func(stripe *slot.EncodedStripe) error {
 		v.reading.Store(false)
 		defer v.reading.Store(true)
 		wanted := false
-		for i, f := range v.feeds {
-			wanted = f.push(blocks[i]) || wanted
+		for _, f := range v.feeds {
+			wanted = f.push(stripe) || wanted
 		}
 		if !wanted {
 			return errCutShort

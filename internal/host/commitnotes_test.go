@@ -21,10 +21,10 @@ import (
 func (r *rig) addVersion(s *shelftest.Shelf) api.NoteToSave {
 	var body []byte
 	statement := slot.Name{Owner: r.operator.ID(), Label: "n"}.Version(uint32(len(s.Slots)))
-	head := must(slot.EncodeVersion(r.operator, statement, s.Code, strings.NewReader("x"), 1, func(blocks [][]byte) error {
+	head := must(slot.EncodeVersion(r.operator, statement, s.Code, strings.NewReader("x"), 1, slot.AsBlocks(s.Code, func(blocks [][]byte) error {
 		body = slices.Clone(blocks[shelftest.Index])
 		return nil
-	}))
+	})))
 	place := group.Place{Offset: s.Slots[len(s.Slots)-1].End(), Entry: head.Entry}
 	s.Slots = append(s.Slots, shelftest.Slot{Place: place, Head: head, Body: body})
 	r.want("", r.put(s, s.Slots[len(s.Slots)-1]))

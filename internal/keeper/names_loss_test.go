@@ -37,12 +37,12 @@ func (s *swarm) signVersion(signer *identity.Self, number uint32, parent slot.Ve
 	statement, data := slot.Name{Owner: s.operator.ID(), Label: "n"}.Version(number), listing.EncodeVersion(record, nil)
 	statement.Parent = parent
 	slots := make([][]byte, s.code.N)
-	head, err := slot.EncodeVersion(signer, statement, s.code, bytes.NewReader(data), int64(len(data)), func(blocks [][]byte) error {
+	head, err := slot.EncodeVersion(signer, statement, s.code, bytes.NewReader(data), int64(len(data)), slot.AsBlocks(s.code, func(blocks [][]byte) error {
 		for i, block := range blocks {
 			slots[i] = slices.Clone(block)
 		}
 		return nil
-	})
+	}))
 	s.must(err)
 	for i := range slots {
 		slots[i] = append(head.Encode(), slots[i]...)

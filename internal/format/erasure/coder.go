@@ -26,6 +26,7 @@ type Coder interface {
 	IsCodeword(blocks [][]byte) bool
 
 	Repairer
+	codewordCoder
 }
 
 // Repairer is the part of a [Coder] that makes one block from others.
@@ -55,7 +56,7 @@ func For(c Code) (Coder, error) {
 	return coders.get(c, func() Coder {
 		switch c.Kind {
 		case Lanes:
-			return lanes{c}
+			return newLanes(c)
 		case Regenerating:
 			return systematic{regenerating{c, newProductMatrix(c)}, c}
 		}

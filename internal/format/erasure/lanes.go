@@ -89,7 +89,10 @@ type Patcher interface {
 
 // lanes is the coder of the lane code. It finds the program for the symbols at hand, and runs it.
 // A program's blocks are the N that were passed, and then whatever else it reads or writes.
-type lanes struct{ code Code }
+type lanes struct {
+	code     Code
+	codeword *laneCodeword
+}
 
 func (l lanes) run(j job, plan func() *program, size int, blocks [][]byte, more ...[]byte) error {
 	j.code = l.code

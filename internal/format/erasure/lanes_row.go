@@ -77,7 +77,7 @@ func (l lanes) fromBlock(m matrix) *program {
 // ShareByLanes is [Repairer.Share] for a helper of the lane code that has no lane for its target, and reads
 // one lane at a time. Starting from zeros, it must add every symbol of its block to the share.
 func (c Code) ShareByLanes(helper, target int) (add func(share []byte, lane int, symbol []byte)) {
-	weights := lanes{c}.shareWeights(helper, target)
+	weights := lanes{code: c}.shareWeights(helper, target)
 	return func(share []byte, lane int, symbol []byte) {
 		var lib reedsolomon.LowLevel
 		for i, row := range weights {

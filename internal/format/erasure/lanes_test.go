@@ -120,7 +120,7 @@ func TestWrongRowsThatDifferByALowDegreeAreFound(t *testing.T) {
 		s, order := newStripe(c, 1), rand.New(rand.NewPCG(try, 0)).Perm(c.N)
 		wrong, deceived := order[:(c.N-c.K)/2], order[c.N-(c.K-2):]
 		for _, a := range wrong {
-			for lane, b := range (lanes{c}).partners(a) {
+			for lane, b := range (lanes{code: c}).partners(a) {
 				s.blocks[a][lane*symbolAlign] ^= vanishingAt(append(lanePoints(deceived), byte(a))).at(byte(b))
 			}
 		}

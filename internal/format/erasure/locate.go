@@ -39,7 +39,7 @@ func (c Code) Choices(blocks [][]byte) iter.Seq[[]int] {
 func (c Code) suspects(blocks [][]byte, have []int) [][]int {
 	switch c.Kind {
 	case Lanes:
-		return lanes{c}.suspects(blocks, have)
+		return lanes{code: c}.suspects(blocks, have)
 	case Regenerating:
 		return newProductMatrix(c).suspects(blocks, have)
 	}

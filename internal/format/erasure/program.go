@@ -39,6 +39,8 @@ const (
 	reencode
 	trimming
 	untrimming
+	fillingCodeword
+	checkingCodeword
 )
 
 // programs lets the stripes of a file, or the files of a shelf, share the work

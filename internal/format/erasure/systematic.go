@@ -69,3 +69,16 @@ func (s systematic) IsCodeword(blocks [][]byte) bool {
 	}
 	return true
 }
+
+// A [Codeword] is the blocks, end to end.
+
+func (s systematic) symbolsOfBlock(index int) []span {
+	return []span{{index * s.code.Symbols(), (index + 1) * s.code.Symbols()}}
+}
+
+func (s systematic) blocksIn(word []byte) [][]byte {
+	return slices.Collect(slices.Chunk(word, len(word)/s.code.N))
+}
+
+func (s systematic) fillCodeword(word []byte, _ int) error { return s.makeParity(s.blocksIn(word)) }
+func (s systematic) checkCodeword(word []byte, _ int) bool { return s.IsCodeword(s.blocksIn(word)) }

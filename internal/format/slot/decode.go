@@ -2,30 +2,10 @@ package slot
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
-
-// ErrMiscoded means that some blocks are not the encoding of their stripe.
-var ErrMiscoded = errors.New("the blocks are not the encoding of the file")
-
-// CheckBlocks returns [ErrMiscoded] unless the n blocks of stripe i are the encoding of a stripe that has
-// zeros for padding.
-func (l Layout) CheckBlocks(i int64, blocks [][]byte) error {
-	if !l.code.IsCodeword(blocks) {
-		return fmt.Errorf("stripe %d: %w", i, ErrMiscoded)
-	}
-	room := borrow(&checkBuffers, l.code.Padded(erasure.StripeSize))
-	defer checkBuffers.Put(room)
-	stripe, err := l.Decode(*room, i, blocks)
-	if err == nil && !stripe.HasZeroPadding() {
-		return fmt.Errorf("padding of stripe %d: %w", i, ErrMiscoded)
-	}
-	return err
-}
 
 // Decoded is a stripe as some blocks give it. Nothing in it has been checked.
 type Decoded struct {

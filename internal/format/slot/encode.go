@@ -21,18 +21,7 @@ func Encode(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byt
 
 // EncodeAs is [Encode] for a file, a part or a list of parts. It takes all but the ID and the root from entry.
 func EncodeAs(entry Entry, r io.Reader, emit func(blocks [][]byte) error) (Head, error) {
-	return EncodeWide(entry, r, 1, inOrder(emit))
-}
-
-// A Visitor is given the n blocks of a stripe, which it must neither change nor keep.
-type Visitor func(stripe int64, blocks [][]byte) error
-
-// inOrder returns a visitor for a width of one, at which stripes come in their order. Emit may be nil.
-func inOrder(emit func(blocks [][]byte) error) Visitor {
-	if emit == nil {
-		return func(int64, [][]byte) error { return nil }
-	}
-	return func(_ int64, blocks [][]byte) error { return emit(blocks) }
+	return EncodeWide(entry, r, 1, AsBlocks(entry.Code, emit))
 }
 
 // EncodeWide is [EncodeAs] on up to width stripes at once, each of which holds [Layout.StripeMemory].
@@ -49,9 +38,9 @@ func encodeEntry(entry Entry, r io.Reader, width int, visit Visitor) (Head, erro
 	if err != nil {
 		return Head{}, err
 	}
-	each := func(s *encodedStripe) error {
+	each := func(s *EncodedStripe) error {
 		e.hashData(s)
-		return visit(s.number, s.blocks)
+		return visit(s)
 	}
 	if err := (pipeline{entry, each, e.hashBlocks}).run(r, width); err != nil {
 		return Head{}, err
@@ -62,23 +51,21 @@ func encodeEntry(entry Entry, r io.Reader, width int, visit Visitor) (Head, erro
 // Replay emits again what [Encode] emitted for the file with that entry and tree, in order, and works on up to
 // width stripes at once. It hashes only the file's own bytes, a quarter of the work, since the blocks
 // follow from them. A stripe that has changed is [ErrNotContent], and is not emitted.
-func Replay(entry Entry, tree []byte, r io.Reader, width int, emit func(blocks [][]byte) error) error {
+func Replay(entry Entry, tree []byte, r io.Reader, width int, emit Visitor) error {
 	verifier, err := NewVerifier(entry, tree)
 	if err != nil {
 		return err
 	}
-	check := func(s *encodedStripe) error { return verifier.Check(s.number, s.data) }
-	return pipeline{entry, check, func(run []*encodedStripe) error {
+	check := func(s *EncodedStripe) error { return verifier.Check(s.Number, s.data) }
+	return pipeline{entry, check, func(run []*EncodedStripe) error {
 		for _, s := range run {
-			if err := emit(s.blocks); err != nil {
+			if err := emit(s); err != nil {
 				return err
 			}
 		}
 		return nil
 	}}.run(r, width)
 }
-
-var stripeBuffers, checkBuffers sync.Pool
 
 // borrow returns a buffer of at least size bytes, to be put back in pool.
 func borrow(pool *sync.Pool, size int) *[]byte {
@@ -110,23 +97,25 @@ func newEncoder(entry Entry) (*encoder, error) {
 }
 
 // hashData may be called for several stripes at once.
-func (e *encoder) hashData(s *encodedStripe) {
+func (e *encoder) hashData(s *EncodedStripe) {
 	if !e.head.Layout().HasTree() {
 		e.head.CID = e.head.idOfBytes(s.data)
 		return
 	}
-	node := e.head.stripeNode(s.number, s.data)
-	copy(e.head.Tree[s.number*merkle.HashSize:], node[:])
+	node := e.head.stripeNode(s.Number, s.data)
+	copy(e.head.Tree[s.Number*merkle.HashSize:], node[:])
 }
 
 // hashBlocks takes the next stripes. A slot is hashed in order, so it is the slots that are shared out, among
 // a goroutine for each stripe.
-func (e *encoder) hashBlocks(run []*encodedStripe) error {
+func (e *encoder) hashBlocks(run []*EncodedStripe) error {
 	hashShare := func(first int) error {
 		for j := first; j < len(e.bodies); j += len(run) {
 			for _, s := range run {
-				if _, err := e.bodies[j].Write(s.blocks[j]); err != nil {
-					return err
+				for piece := range s.Block(j) {
+					if _, err := e.bodies[j].Write(piece); err != nil {
+						return err
+					}
 				}
 			}
 		}

@@ -20,13 +20,13 @@ func TestEveryWidthEncodesAlike(t *testing.T) {
 			for i := range visited {
 				visited[i] = make([]byte, want.Layout().Body())
 			}
-			head := must(EncodeWide(Entry{Size: want.Size, Code: code}, bytes.NewReader(want.data), width, func(stripe int64, blocks [][]byte) error {
-				for i, block := range blocks {
-					copy(visited[i][stripe*int64(code.Block()):], block)
+			head := must(EncodeWide(Entry{Size: want.Size, Code: code}, bytes.NewReader(want.data), width, func(s *EncodedStripe) error {
+				for i, body := range visited {
+					copy(body[s.Number*int64(code.Block()):], s.AppendBlock(nil, i))
 				}
-				return nil
+				return s.Check()
 			}))
-			err := Replay(want.Entry, want.Tree, bytes.NewReader(want.data), width, replayed.collect)
+			err := Replay(want.Entry, want.Tree, bytes.NewReader(want.data), width, AsBlocks(code, replayed.collect))
 			if err != nil || !reflect.DeepEqual(head, want.Head) || !reflect.DeepEqual(visited, want.bodies) || !reflect.DeepEqual(replayed.bodies, want.bodies) {
 				t.Errorf("%v, width %d: the head or the blocks differ: %v", code, width, err)
 			}
@@ -42,7 +42,7 @@ func TestAWideReplayEmitsNothingFromAFaultOn(t *testing.T) {
 	for _, width := range widths {
 		for want, data := range map[error][]byte{ErrNotContent: changed, io.ErrUnexpectedEOF: f.data[:faulty*erasure.StripeSize], io.ErrClosedPipe: f.data} {
 			emitted := 0
-			err := Replay(f.Entry, f.Tree, bytes.NewReader(data), width, func([][]byte) error {
+			err := Replay(f.Entry, f.Tree, bytes.NewReader(data), width, func(*EncodedStripe) error {
 				if emitted == faulty && want == io.ErrClosedPipe {
 					return want
 				}
@@ -60,7 +60,7 @@ func TestAWideEncodingEndsWhereverItsFileDoes(t *testing.T) {
 	data := randomBytes(5 * erasure.StripeSize)
 	for _, width := range widths {
 		for size := 0; size < len(data); size += erasure.StripeSize {
-			_, err := EncodeWide(Entry{Size: int64(len(data)), Code: rs(4, 6)}, bytes.NewReader(data[:size]), width, inOrder(nil))
+			_, err := EncodeWide(Entry{Size: int64(len(data)), Code: rs(4, 6)}, bytes.NewReader(data[:size]), width, (*EncodedStripe).Check)
 			if !errors.Is(err, io.ErrUnexpectedEOF) {
 				t.Errorf("width %d, %d bytes: %v", width, size, err)
 			}

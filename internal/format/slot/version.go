@@ -77,11 +77,11 @@ func (encodedStatement) Purpose() string                { return "holdfast versi
 func (s encodedStatement) MarshalCBOR() ([]byte, error) { return s, nil }
 
 // EncodeVersion is [Encode] for the version with v's name and number. It sets v's other fields, and signs it.
-func EncodeVersion(signer *identity.Self, v VersionStatement, code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byte) error) (Head, error) {
+func EncodeVersion(signer *identity.Self, v VersionStatement, code erasure.Code, r io.Reader, size int64, visit Visitor) (Head, error) {
 	if len(v.Label) > MaxLabel {
 		return Head{}, fmt.Errorf("a label has at most %d bytes", MaxLabel)
 	}
-	h, err := encodeEntry(Entry{Kind: Version, Param: v.Number, CID: v.ID(), Code: code, Size: size}, r, 1, inOrder(emit))
+	h, err := encodeEntry(Entry{Kind: Version, Param: v.Number, CID: v.ID(), Code: code, Size: size}, r, 1, visit)
 	if err != nil {
 		return Head{}, err
 	}

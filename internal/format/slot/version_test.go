@@ -18,7 +18,7 @@ import (
 func encodeVersion(signer *identity.Self, label string, number uint32, data []byte) (f file, err error) {
 	f = file{data: data, bodies: make([][]byte, 4)}
 	v := VersionStatement{Owner: signer.ID(), Label: label, Number: number}
-	f.Head, err = EncodeVersion(signer, v, rs(2, 4), bytes.NewReader(data), int64(len(data)), f.collect)
+	f.Head, err = EncodeVersion(signer, v, rs(2, 4), bytes.NewReader(data), int64(len(data)), AsBlocks(rs(2, 4), f.collect))
 	return f, err
 }
 
@@ -116,7 +116,7 @@ func TestTheLongestStatementFitsItsBlock(t *testing.T) {
 	v := Name{Owner: identity.ID{1}, Label: strings.Repeat("a", MaxLabel)}.Version(math.MaxUint32)
 	v.Parent, v.Nonce = VersionRef{math.MaxUint32 - 1, Hash{1}}, math.MaxUint64
 	v.Succession = identity.PassNames(admin, v.Owner, successor.ID()).Signature
-	h := must(EncodeVersion(successor, v, must(erasure.NewCode(erasure.ReedSolomon, 2, 4)), strings.NewReader("x"), 1, nil))
+	h := must(EncodeVersion(successor, v, must(erasure.NewCode(erasure.ReedSolomon, 2, 4)), strings.NewReader("x"), 1, (*EncodedStripe).Check))
 	if got, err := h.OpenOwnedVersion(admin.Network()); err != nil || got.Parent != v.Parent {
 		t.Errorf("got %+v, %v", got, err)
 	}
