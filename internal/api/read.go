@@ -68,7 +68,7 @@ type ReadRequest struct {
 	Strict bool `cbor:"5,keyasint,omitempty"`
 	// Trim is by how many symbols to trim each of the [Blocks], at most [erasure.Code.MaxTrim].
 	Trim int `cbor:"30,keyasint,omitempty"`
-	// Data asks for only the [erasure.Code.DataLanes] of each of the [Blocks].
+	// Data asks for only the [erasure.Code.DataLanes] of the [Blocks], in the pieces of [slot.Stored.Data].
 	Data bool `cbor:"32,keyasint,omitempty"`
 	// Permit is needed for [Shares] under the lane code, except by one who copies.
 	Permit *SignedPermit `cbor:"31,keyasint,omitempty"`

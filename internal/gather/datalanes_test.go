@@ -64,13 +64,12 @@ func TestAFastReaderGetsPastABadHostAndReportsIt(t *testing.T) {
 }
 
 func TestOnlyTheFirstKHostsHaveDataLanes(t *testing.T) {
-	simulateUnder(t, slices.Concat(flatShapes[:1], laneShapes), []int{5 * mib}, func(t *testing.T, s *swarm) {
+	simulateUnder(t, slices.Concat(flatShapes[:1], laneShapes), []int{9 * mib}, func(t *testing.T, s *swarm) {
 		r, err := s.newRun([16]byte{}, s.code, s.sources)
 		must(t, err)
-		stripes := slices.Collect(newFile(s.places[0]).stripes(0, 20))
-		for _, load := range []int{0, fewReads} { // with a wide window, and without
+		all := slices.Collect(newFile(s.places[0]).stripes(0, 36))
+		for _, stripes := range [][]stripe{all, all[3:], slices.Concat(all[:2], all[4:5], all[7:10])} { // in windows of 32 and 4; 32 and 1; 2, 1 and 3
 			for _, h := range s.hosts[s.code.K-1 : s.code.K+1] {
-				h.load = load
 				q := dataLanes(s.code)
 				q.need, q.admits = 1, func(source api.Source) bool { return source == h.Source }
 				for _, w := range r.race(t.Context(), q, stripes) {

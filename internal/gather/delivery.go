@@ -88,8 +88,9 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	if provesShares(q, index, stripes) {
 		proved = &unchecked{stripes: stripes}
 	}
+	nextPiece := r.pieceReader(reply, q, index, stripes)
 	for i, s := range stripes {
-		piece, err := readPiece(reply, r.pieceSize(q, s, index)+s.file.layout.MaxBlockProof())
+		piece, err := nextPiece(i)
 		if proved != nil {
 			proved.shares = append(proved.shares, piece)
 		}

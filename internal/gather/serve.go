@@ -35,9 +35,6 @@ type Reply struct {
 // maxPieces bounds the work of one request. Our own ask for at most a batch.
 const maxPieces = 4096
 
-// fewReads is how many other reads leave a host memory to spare: those of one fast fetch, and some more.
-const fewReads = 2 * fastLookahead
-
 // Send writes the reply to req. Whatever is missing or damaged is left out
 // piece by piece, so the rest of a slot still serves.
 func (r *Reply) Send(w io.Writer, req api.ReadRequest) error {
@@ -145,7 +142,7 @@ func (r *Reply) pieces(req api.ReadRequest, span api.Span, stored *slot.Stored) 
 		if from, to := stored.Entry.Code.DataLanes(stored.Index); from == to {
 			return noPieces(span)
 		}
-		return stored.Data(span.From, span.To, r.Load.Reads() < fewReads)
+		return stored.Data(span.From, span.To)
 	case req.Form == api.Blocks && req.Trim > 0:
 		return trimmedBlocks(stored, span.From, span.To, req.Trim)
 	case req.Form == api.Blocks || req.Target == stored.Index:

@@ -67,7 +67,7 @@ func (r *run) batchSize() int {
 	if r.narrow {
 		return 0
 	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
-		return 4 * batchBytes
+		return slot.DataWindow * erasure.StripeSize
 	}
 	return batchBytes
 }
@@ -179,9 +179,9 @@ func (w *row) take(from *delivery) {
 	}
 }
 
-// Pieces of about a block's length are reused, as a fetch would otherwise make as much garbage as it reads.
+// Pieces of about a block's length, or a window's lane, are reused, as a fetch would otherwise make as much garbage as it reads.
 // Each multiple of pieceStep has a pool of its own.
-const pieceStep, minPooledPiece, maxPooledPiece = 2 << 10, 8 << 10, 64 << 10
+const pieceStep, minPooledPiece, maxPooledPiece = 2 << 10, 8 << 10, 96 << 10
 
 var piecePools [maxPooledPiece/pieceStep + 1]sync.Pool
 
@@ -196,12 +196,16 @@ func newPiece(size int) []byte {
 	return make([]byte, size, steps*pieceStep)
 }
 
+func recyclePiece(piece []byte) {
+	if room := cap(piece); room >= minPooledPiece && room <= maxPooledPiece && room%pieceStep == 0 {
+		piecePools[room/pieceStep].Put(new(piece))
+	}
+}
+
 // recycle gives up the row's pieces.
 func (w *row) recycle() {
 	for _, piece := range w.pieces {
-		if room := cap(piece); room >= minPooledPiece && room <= maxPooledPiece && room%pieceStep == 0 {
-			piecePools[room/pieceStep].Put(new(piece))
-		}
+		recyclePiece(piece)
 	}
 	w.pieces = nil
 }

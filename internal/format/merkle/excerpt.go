@@ -38,6 +38,18 @@ func (e *Excerpt) pool() *sync.Pool { return &excerptBuffers[bits.Len(uint(len(e
 // lie together take one read. The caller must release the excerpt.
 func (t Tree) Excerpt(root [HashSize]byte, ranges []Range) *Excerpt {
 	e := &Excerpt{tree: t, root: root, pages: map[pageID]readPage{}}
+	e.load(ranges)
+	return e
+}
+
+// Move makes it an excerpt of other ranges. The pages that it has checked are not read again.
+func (e *Excerpt) Move(ranges []Range) {
+	e.Release()
+	e.load(ranges)
+}
+
+func (e *Excerpt) load(ranges []Range) {
+	e.leaves = e.leaves[:0]
 	for _, r := range ranges {
 		for leaf := r.From / leafSize; leaf*leafSize < r.To; leaf++ {
 			e.leaves = append(e.leaves, leaf)
@@ -56,10 +68,9 @@ func (t Tree) Excerpt(root [HashSize]byte, ranges []Range) *Excerpt {
 	}
 	for i, leaf := range e.leaves {
 		if e.errs[i] == nil {
-			e.errs[i] = e.check(leaf, 0, shape(t.Size).hashLeaf(leaf, e.bytesOf(i, i+1)))
+			e.errs[i] = e.check(leaf, 0, shape(e.tree.Size).hashLeaf(leaf, e.bytesOf(i, i+1)))
 		}
 	}
-	return e
 }
 
 // Release gives the excerpt's memory back. What [Excerpt.Bytes] has returned is then invalid.

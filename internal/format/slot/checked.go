@@ -16,9 +16,6 @@ const (
 	// tileWindow is how many stripes of a tile are read together, in one read for each lane. Their blocks
 	// are held until they have been sent, and take 328 KiB at 8 of 24.
 	tileWindow = 8
-	// wideWindow takes four times the memory, and less processor. Whole leaves are checked,
-	// which is 1.8 times the bytes of a window of 8, and 1.2 times those of this one.
-	wideWindow = 32
 	// provedWindow is shorter, since proofs need the whole leaves that the blocks lie in: 420 KiB for this many.
 	provedWindow = 4
 )
@@ -26,35 +23,19 @@ const (
 // Blocks yields the slot's block, or an error, for each stripe in [from, to). It checks them as a reader
 // would, so that an honest host never passes on its rot. Each is valid until the next.
 func (s *Stored) Blocks(from, to int64) iter.Seq2[[]byte, error] {
-	return s.lanes(from, to, tileWindow, s.Entry.Layout().allLanes())
-}
-
-// Data is [Stored.Blocks] for only the [erasure.Code.DataLanes] of each block, of which there must be some.
-// A caller with memory to spare may ask for a wide window, which reads less.
-func (s *Stored) Data(from, to int64, wide bool) iter.Seq2[[]byte, error] {
-	first, end := s.Entry.Code.DataLanes(s.Index)
-	if wide {
-		return s.lanes(from, to, wideWindow, laneSpan{first, end})
+	l := s.Entry.Layout()
+	if !l.tiled() {
+		return s.pieces(from, to, func(int64) int64 { return to }, s.flatBlocks)
 	}
-	return s.lanes(from, to, tileWindow, laneSpan{first, end})
+	return s.pieces(from, to, l.windowEnd(tileWindow), func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
+		return s.tiledBlocks(root, from, to, l.allLanes(), yield)
+	})
 }
 
 // laneSpan is some neighbouring symbols of a block.
 type laneSpan struct{ from, to int }
 
 func (l Layout) allLanes() laneSpan { return laneSpan{0, l.code.Symbols()} }
-
-func (s *Stored) lanes(from, to, window int64, lanes laneSpan) iter.Seq2[[]byte, error] {
-	end, read := func(int64) int64 { return to }, s.flatBlocks
-	if l := s.Entry.Layout(); l.tiled() {
-		end, read = l.windowEnd(window), s.tiledBlocks
-	} else if l.Stripes() == 1 {
-		read = s.onlyBlock
-	}
-	return s.pieces(from, to, end, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
-		return read(root, from, to, lanes, yield)
-	})
-}
 
 // ProvedBlocks is [Stored.Blocks] with what ties each block to the slot's root. Each
 // is what a [ProvedReader] reads for that one stripe.
@@ -86,19 +67,19 @@ func (s *Stored) pieces(from, to int64, end func(stripe int64) int64, read stret
 
 var blockBuffers sync.Pool
 
-// onlyBlock serves a file of one stripe, as most are, with one read and no copy.
-func (s *Stored) onlyBlock(root Hash, _, _ int64, lanes laneSpan, yield func([]byte, error) bool) bool {
-	l := s.Entry.Layout()
-	wanted := merkle.Range{From: l.laneRange(lanes.from, 0, 1).From, To: l.laneRange(lanes.to-1, 0, 1).To}
+// yieldRange checks and yields a range of the body that belongs to one stripe, with one read and no copy.
+func (s *Stored) yieldRange(root Hash, stripe int64, wanted merkle.Range, yield func([]byte, error) bool) bool {
 	leaves := s.bodyTree(prefetched{s}).Excerpt(root, []merkle.Range{wanted})
 	defer leaves.Release()
 	piece, err := leaves.Bytes(wanted)
-	return yield(piece, blockError(0, err))
+	return yield(piece, blockError(stripe, err))
 }
 
-// flatBlocks takes all the lanes.
-func (s *Stored) flatBlocks(root Hash, from, to int64, _ laneSpan, yield func([]byte, error) bool) bool {
+func (s *Stored) flatBlocks(root Hash, from, to int64, yield func([]byte, error) bool) bool {
 	l := s.Entry.Layout()
+	if l.Stripes() == 1 {
+		return s.yieldRange(root, from, merkle.Range{To: l.Body()}, yield)
+	}
 	buf := borrow(&blockBuffers, l.code.Block())
 	defer blockBuffers.Put(buf)
 	var body *merkle.RangeReader
@@ -157,14 +138,12 @@ func (s *Stored) readSymbols(root Hash, from, to int64, lanes laneSpan, use func
 	return errs
 }
 
-var windowBuffers, wideWindowBuffers sync.Pool
+var windowBuffers sync.Pool
 
 func (s *Stored) tiledBlocks(root Hash, from, to int64, lanes laneSpan, yield func([]byte, error) bool) bool {
 	l, pool, stripes := s.Entry.Layout(), &windowBuffers, tileWindow
 	if to-from == 1 {
 		pool, stripes = &blockBuffers, 1
-	} else if to-from > tileWindow {
-		pool, stripes = &wideWindowBuffers, wideWindow
 	}
 	buf := borrow(pool, stripes*l.code.Block())
 	defer pool.Put(buf)
