@@ -63,6 +63,8 @@
 //     quorum and k slots were sound throughout.
 //   - A slot is sound if some host that has it, seated or not, runs, tells no lies, and has had it since the
 //     store or for a grace.
+//   - A fetch that asks only keepers may fail if the catalog was lost, and has since refused writes whenever
+//     the file had k slots in reach. Any other fetch must then find the hosts.
 //
 // # Rule: repaired
 //
@@ -226,7 +228,8 @@
 //   - What was acknowledged is never not_found. Its number is not in doubt, and once the swarm has settled the name can be read, after
 //     a resume if it asks for one, unless over n-k hosts are out of reach or have lost data.
 //   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
-//   - A resume may end in busy if fewer than n hosts were fit throughout it.
+//   - A resume may end in busy if no store could have been taken throughout it.
+//   - A write is owed nothing once the catalog and every host have gone back together to before it (B55).
 //
 // # Rule: settled
 //
@@ -245,4 +248,5 @@
 //   - If so many stores fall wholly within stops of the repair clock, for which a slow host here counts as
 //     absent, that the others are too few, nine in ten of those others are acknowledged.
 //   - So are nine in ten of the last deadline's stores.
+//   - A closed network owes none while too few invited hosts are fit to fill their seats.
 package verdict

@@ -30,7 +30,7 @@ type history struct {
 	unwatched record.Spans // that, or every keeper was blind
 	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
 	stopped   record.Spans // that, or fewer than n hosts were fit: no group could be made whole
-	storeless record.Spans // that, or fewer than n were fit and prompt: no store could be taken
+	storeless record.Spans // that, or fewer than n were fit and prompt, or too few of them invited: no store could be taken
 
 	placings map[string][]*placing // by root
 	made     map[shelf][]making    // earliest first
@@ -160,7 +160,7 @@ func (h *history) setClock() {
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
 	h.unordered = h.unwatched.Plus(noWrites.Prolong(h.grace))
 	h.stopped = h.unordered.Plus(record.AtLeast(tooMany, unfit...).Prolong(h.grace))
-	h.storeless = h.unordered.Plus(record.AtLeast(tooMany, unfitOrSlow...).Prolong(h.grace))
+	h.storeless = h.unordered.Plus(record.AtLeast(tooMany, unfitOrSlow...).Prolong(h.grace)).Plus(h.tooFewInvited())
 }
 
 // unfit returns when a host could not have been given a shelf.

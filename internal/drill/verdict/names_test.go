@@ -28,6 +28,14 @@ func (s *story) nameLostWith(hosts ...string) {
 	r.Code, r.Last = record.Unavailable, true
 }
 
+// nameDeniedAfterRollback has some nodes go back at 25 seconds to copies of their disks, and a name then not be found.
+func (s *story) nameDeniedAfterRollback(copied float64, nodes ...string) {
+	s.Faults = append(s.Faults,
+		record.Fault{Span: span(copied, copied), Kind: "rollback", Nodes: nodes},
+		record.Fault{Span: span(25, 26), Kind: "rollback", Nodes: nodes, Effects: []record.Effect{record.Forgets}})
+	s.nameRead(0, nil).Code = record.NotFound
+}
+
 // resumeRefusedWith has a name's last resume end in busy, while some hosts cannot write.
 func (s *story) resumeRefusedWith(full ...string) *record.NameRead {
 	for _, host := range full {

@@ -38,11 +38,15 @@ func checkRemembered(h *history, f *Finding) {
 // leftNoTrace reports whether the whole swarm has gone back to before a file was stored: the catalog, every slot, and
 // every host that has run since. Nothing can then tell that from a restart, which is the limit that B55 states.
 func (h *history) leftNoTrace(acks []ack, fetch record.Span) bool {
-	since := record.Span{From: acks[len(acks)-1].From, To: fetch.To}
+	return h.allWentBack(record.Span{From: acks[len(acks)-1].From, To: fetch.To}) && h.soundSlots(acks, fetch) == 0
+}
+
+// allWentBack reports whether the catalog, and every host that ran, went back to an old disk at some time.
+func (h *history) allWentBack(since record.Span) bool {
 	remembers := func(host string) bool {
 		return !h.under(host, record.Forgets).Touches(since) && since.Minus(h.under(host, record.Down)).Length() > 0
 	}
-	return h.catalogLost(since) && !slices.ContainsFunc(h.hosts, remembers) && h.soundSlots(acks, fetch) == 0
+	return h.catalogLost(since) && !slices.ContainsFunc(h.hosts, remembers)
 }
 
 // erasedUnseen reports whether the drill had destroyed every slot of a store by t, and before
@@ -53,7 +57,22 @@ func (h *history) erasedUnseen(a ack, t record.Time) bool {
 	})
 }
 
-func checkReadable(h *history, f *Finding) { h.wantRead(f, h.hadQuorum) }
+func checkReadable(h *history, f *Finding) {
+	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
+		return h.hadQuorum(acks, r) && (r.Via != record.ViaKeepersOnly || h.eachNeeded(acks, r, func(acks []ack) bool { return !h.unlearnable(acks, r.Span) }))
+	})
+}
+
+// unlearnable reports whether the catalog has lost a file, and has refused writes whenever k of its slots were in reach since.
+func (h *history) unlearnable(acks []ack, fetch record.Span) bool {
+	return !slices.ContainsFunc(acks, func(a ack) bool {
+		return a.placing == nil || !slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
+			unable := h.under(h.members[0], record.NoWrites).Plus(h.tooFewSlots(a.placing))
+			return a.To < loss.To && loss.To < fetch.From && record.Span{From: loss.To, To: fetch.To}.Minus(unable).Length() == 0
+		})
+	})
+}
+
 func checkNoQuorum(h *history, f *Finding) { h.wantRead(f, h.hadLoneKeeper) }
 
 func checkNoKeeper(h *history, f *Finding) {

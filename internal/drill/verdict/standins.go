@@ -24,6 +24,19 @@ func (h *history) invitations() (of map[string]string, inUse map[string]bool) {
 	return of, inUse
 }
 
+// invitedSeats returns how many of a group's seats a closed network keeps for invited hosts.
+func (h *history) invitedSeats() int { return h.run.N - (h.run.N-h.run.K)/2 }
+
+// tooFewInvited returns when a closed network's fit hosts could not fill those seats. A guest stands in only for a repair.
+func (h *history) tooFewInvited() record.Spans {
+	invitationOf, _ := h.invitations()
+	var unfit []record.Spans
+	for host := range invitationOf {
+		unfit = append(unfit, h.unfit(host))
+	}
+	return record.AtLeast(max(len(unfit)-h.invitedSeats()+1, 1), unfit...).Prolong(h.grace)
+}
+
 // stoodIn reports whether a closed network's rules denied a host its seat, so that keepers had to move a good shelf:
 // it is a guest and the seat is an invited one, or three invitations are in use and its own had over n−k seats.
 // For a guest, the guests' seats count together with those of any one invitation.
@@ -31,7 +44,7 @@ func (h *history) invitations() (of map[string]string, inUse map[string]bool) {
 func (h *history) stoodIn(host string, index int, before, after record.Seats) bool {
 	invitationOf, inUse := h.invitations()
 	own, spare := invitationOf[host], h.run.N-h.run.K
-	if own == "" && len(inUse) > 0 && index < h.run.N-spare/2 {
+	if own == "" && len(inUse) > 0 && index < h.invitedSeats() {
 		return true
 	}
 	for invitation := range inUse {

@@ -26,6 +26,9 @@ var cases = []struct {
 	{"as an older version may", "", func(s *story) { s.nameRead(1, nil).Pinned = true }},
 	{"a name has a key that nobody wrote", "names", func(s *story) { s.readName(30, 1, withKey) }},
 	{"a name is not found", "names", func(s *story) { s.nameRead(0, nil).Code = record.NotFound }},
+	{"unless every node has gone back to before it", "", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
+	{"and not to after it", "names", func(s *story) { s.nameDeniedAfterRollback(22, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
+	{"nor all but one host", "names", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y") }},
 	{"a name is unavailable", "", func(s *story) { s.nameRead(0, nil).Code = record.Unavailable }},
 	{"even at the end", "names", func(s *story) {
 		r := s.nameRead(0, nil)
@@ -209,6 +212,9 @@ var cases = []struct {
 		s.fault("k", 19, 22, down)
 		s.fetch(20, failed(record.Unavailable)).Via = record.ViaKeepersOnly
 	}},
+	{"a lost catalog that is full knows no file", "", func(s *story) { s.unreadAfterLoss(21).Via = record.ViaKeepersOnly }},
+	{"but the hosts do", "readable", func(s *story) { s.unreadAfterLoss(21) }},
+	{"and so does one that filled up later", "readable", func(s *story) { s.unreadAfterLoss(35).Via = record.ViaKeepersOnly }},
 	{"not found with no keeper", "remembered no-keeper", func(s *story) {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
@@ -1046,6 +1052,8 @@ var cases = []struct {
 	{"or for want of a prompt one", "", func(s *story) { s.refusedWhileSlow(60, "c") }},
 	{"but not once it has been prompt for a grace", "progress", func(s *story) { s.refusedWhileSlow(75.5, "c") }},
 	{"nor if the others are enough", "progress", func(s *story) { s.refusedWhileSlow(60, "d") }},
+	{"a closed network refuses stores with too few invited hosts", "", func(s *story) { s.refusedAtTheEndWith("c", "d") }},
+	{"but not with just enough", "progress", func(s *story) { s.refusedAtTheEndWith("d") }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
@@ -1087,6 +1095,21 @@ func (s *story) deniedWhileAway(hosts ...string) {
 	}
 	s.fault("k", 21, 22, down, record.Forgets)
 	s.fetch(40, failed(record.NotFound))
+}
+
+// unreadAfterLoss has the catalog lost at 20 s, refuse writes from some time on, and a fetch fail at 40 s.
+func (s *story) unreadAfterLoss(full float64) *record.Fetch {
+	s.loseCatalog(20).fault("k", full, 50, record.NoWrites)
+	return s.fetch(40, failed(record.Unavailable))
+}
+
+// refusedAtTheEndWith has a closed network, in which four hosts are invited, refuse its last stores while some hosts are full.
+func (s *story) refusedAtTheEndWith(full ...string) {
+	for _, host := range full {
+		s.fault(host, 100, forGood, record.Full)
+	}
+	s.invited("1", "1", "1", "1").store("new", "", 141, failed(record.Busy))
+	s.store("new", "", 142, failed(record.Busy))
 }
 
 func (s *story) deniedAfterRollback(nodes ...string) {

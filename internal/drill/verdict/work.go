@@ -97,7 +97,7 @@ func checkProgress(h *history, f *Finding) {
 	}
 
 	last := record.Span{From: h.run.To.Add(-h.run.Deadline), To: h.run.To}
-	if h.stopped.Touches(last) {
+	if h.stopped.Plus(h.tooFewInvited()).Touches(last) {
 		return
 	}
 	var tried, acked int
