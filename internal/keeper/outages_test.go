@@ -167,6 +167,27 @@ func (s *swarm) keepersOf(h *node) []identity.ID {
 	return identity.Rank(id[:], []identity.ID{s.keeper.self.ID(), s.addKeeper().self.ID()})
 }
 
+// The two graces of the unreached hosts end before the dead one is given up. They have only a third of all seats.
+func TestHostsThatAreDownDoNotHideThatAKeeperIsCutOffFromOthers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 6, 10, settings.DefaultDeadline, false)
+		holders := s.awaitWhole(s.put(1000))
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		unreached, dead := holders[:2], holders[2]
+		for _, h := range unreached {
+			s.putFrontOn(h).refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() })
+		}
+		time.Sleep(s.deadline.Grace() * 3 / 2)
+		dead.stop()
+		time.Sleep(2 * s.deadline.Grace())
+		for i, h := range holders {
+			if got, want := s.standing(h) == api.Gone, h == dead; got != want {
+				t.Errorf("host %d is gone: %v, want %v", i, got, want)
+			}
+		}
+	})
+}
+
 func TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking(t *testing.T) {
 	t.Parallel()
 	const down, up = 2 * time.Minute, 20 * time.Second

@@ -62,6 +62,7 @@ type Reach struct {
 	silent      int // seats on hosts that the keeper misses
 	unconfirmed int // and on those of them whose silence no prober has confirmed
 	doubtful    int // the number of those hosts
+	down        int // seats on hosts that probers miss too
 }
 
 // Count adds a host, with the result of its latest ping probe.
@@ -71,6 +72,8 @@ func (r *Reach) Count(seats int, silent bool, t ProbeResult) {
 	}
 	if seats > 0 && (t == Reached || t == NoProber) {
 		r.unconfirmed, r.doubtful = r.unconfirmed+seats, r.doubtful+1
+	} else if t == Missed {
+		r.down += seats
 	}
 }
 
@@ -82,3 +85,6 @@ func (r *Reach) Wide() bool { return 4*r.silent > r.seats }
 // Blind reports whether the keeper should suspect its own network: hosts with over a third of
 // the seats are silent, and probers have not confirmed that.
 func (r *Reach) Blind() bool { return r.doubtful >= 2 && 3*r.unconfirmed > r.seats }
+
+// NearlyBlind reports whether the keeper will be [Reach.Blind] once the hosts that are really down have been given up.
+func (r *Reach) NearlyBlind() bool { return r.doubtful >= 2 && 3*r.unconfirmed > r.seats-r.down }

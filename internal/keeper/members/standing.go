@@ -28,7 +28,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
 		if to := w.betterKeeper(now); to != (identity.ID{}) && s.mayPassOn(w, record) {
 			s.passToKeeper(record, to, w.history)
-		} else if w.history.Gone(now) {
+		} else if w.history.Gone(now) && !s.doubtsItself(h) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
@@ -62,6 +62,12 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			}
 		}
 	}
+}
+
+// doubtsItself reports whether a host's silence is probably the keepers' fault: it is one of many that only other hosts reach.
+// Hosts that are really down can keep those under the share that stops the clock, and must themselves still be given up.
+func (s *Service) doubtsItself(h *host) bool {
+	return h.status.OnlyByHosts && s.View().Reach.NearlyBlind()
 }
 
 // owesRead reports whether a host that was gone has yet to serve a read. Its proofs do not show that readers can use its seats.
