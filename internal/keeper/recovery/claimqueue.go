@@ -3,7 +3,9 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -20,14 +22,23 @@ var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 64}
 // maxQueuedClaims take about 200 MB. One of the target's 32 keepers gets 750,000 in all.
 const maxQueuedClaims = 1 << 20
 
+// Claims are a flood while they come faster than one in each claimCost, which is twice a keeper's share of what etcd can write.
+// It takes floodAfter of such costs to begin one, and it ends at most maxCost after the last claim.
+const (
+	claimCost  = 2 * time.Millisecond
+	floodAfter = 2 * time.Second
+	maxCost    = 6 * time.Second
+)
+
 // claimQueue holds the groups that have claims to be written, first come first served. A claim joins those that its
-// group has waiting. So a write is never delayed, and the further etcd falls behind, the more seats each one carries.
-// After the last claim, each group needs at most one more write.
+// group has waiting, and after the last claim each group needs at most one more write. Any earlier write only adds to that. So during a
+// flood there is one writer, which shows that seats are coming back, and leaves etcd free to enrol the hosts that have the rest.
 type claimQueue struct {
 	mu      sync.Mutex
 	order   []group.ID
 	byGroup map[group.ID][]queuedClaim
 	claims  int
+	paidAt  time.Time // when the costs of the claims so far will have run out
 }
 
 type queuedClaim struct {
@@ -53,6 +64,8 @@ func (q *claimQueue) add(claims hostClaims) bool {
 		q.byGroup[id] = append(q.byGroup[id], queuedClaim{c, claims.Generation, claims.Host})
 	}
 	q.claims += len(claims.Seats)
+	cost := max(0, time.Until(q.paidAt)) + time.Duration(len(claims.Seats))*claimCost
+	q.paidAt = time.Now().Add(min(cost, maxCost))
 	return true
 }
 
@@ -87,6 +100,16 @@ func (q *claimQueue) done(id group.ID) {
 	}
 }
 
+// writers returns how many may be at work.
+func (q *claimQueue) writers() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Until(q.paidAt) > floodAfter && q.claims < maxQueuedClaims*3/4 {
+		return 1
+	}
+	return writeClaimsTask.Limit
+}
+
 func (q *claimQueue) groups() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -103,15 +126,19 @@ func (s *Service) acceptClaims(_ context.Context, _ rpc.Caller, claims hostClaim
 
 // startWritingClaims keeps enough writers running for the groups in the queue.
 func (s *Service) startWritingClaims() {
-	for writer := range min(s.claims.groups()+s.Tasks.Count(writeClaimsTask), writeClaimsTask.Limit) {
-		s.Tasks.Start(writeClaimsTask, writer, s.writeQueuedClaims)
+	for writer := range min(s.claims.groups()+s.Tasks.Count(writeClaimsTask), s.claims.writers()) {
+		s.Tasks.Start(writeClaimsTask, writer, func(ctx context.Context) error { return s.writeQueuedClaims(ctx, writer) })
 	}
 }
 
 // writeQueuedClaims stops at the first failure. If etcd was only slow, the claims go back into the queue: they
 // may be all of a group's, and second inventories would write them one by one.
-func (s *Service) writeQueuedClaims(ctx context.Context) error {
-	for claims := s.claims.next(); claims != nil; claims = s.claims.next() {
+func (s *Service) writeQueuedClaims(ctx context.Context, writer int) error {
+	for writer < s.claims.writers() {
+		claims := s.claims.next()
+		if claims == nil {
+			break
+		}
 		err := guard.Do(func() error { return s.writeClaims(ctx, claims) })
 		if errors.Is(err, catalog.ErrNoQuorum) {
 			s.claims.putBack(claims)
@@ -125,6 +152,12 @@ func (s *Service) writeQueuedClaims(ctx context.Context) error {
 
 // writeClaims gives one group's seats to those claims that still hold. It is a [catalog.ErrConflict] if none does.
 func (s *Service) writeClaims(ctx context.Context, claims []queuedClaim) error {
+	// A claim that is dropped keeps its seat vacant until all others are written, and its host may have joined only a moment ago.
+	if slices.ContainsFunc(claims, s.isAheadOfMirror) {
+		if err := s.Catalog.Sync(ctx); err != nil {
+			return err
+		}
+	}
 	_, err := s.Catalog.UpdateGroup(ctx, claims[0].Shelf.Group, func(rec *group.Record) error {
 		next := rec
 		for _, c := range claims {
@@ -137,6 +170,11 @@ func (s *Service) writeClaims(ctx context.Context, claims []queuedClaim) error {
 		return nil
 	})
 	return err
+}
+
+func (s *Service) isAheadOfMirror(c queuedClaim) bool {
+	_, known := s.Catalog.HostByID(c.host)
+	return !known
 }
 
 // withClaim returns rec itself if the seat, the packing list or the catalog has changed since the claim was checked.

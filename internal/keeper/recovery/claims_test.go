@@ -5,9 +5,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -43,10 +46,10 @@ func TestClaimsThatEtcdWasTooSlowForAreWrittenLater(t *testing.T) {
 		k.claims.add(hostClaims{k.Catalog.Generation().Number, h.Peer.ID, []seatClaim{{group.ShelfID{Group: k.Rec.ID, Index: 1}, 1, k.Rec.Contents.List}}})
 		late, cancel := context.WithTimeout(t.Context(), 0)
 		defer cancel()
-		if err := k.writeQueuedClaims(late); !errors.Is(err, catalog.ErrNoQuorum) {
+		if err := k.writeQueuedClaims(late, 0); !errors.Is(err, catalog.ErrNoQuorum) {
 			t.Fatalf("a write with no time left: %v", err)
 		}
-		check(t, k.writeQueuedClaims(t.Context()))
+		check(t, k.writeQueuedClaims(t.Context(), 0))
 		if rec, _ := k.Catalog.Group(k.Rec.ID); rec.Seats[1].Host != h.Num || k.claims.claims != 0 {
 			t.Errorf("the seats are %v, and %d claims wait", rec.Seats, k.claims.claims)
 		}
@@ -69,4 +72,45 @@ func TestAnInventoryWaitsForClaimsOnlyWhileTheyAreBeingWritten(t *testing.T) {
 	if w.extend(36, timeout); w.holds(1, 36, timeout) || w.holds(2, 37, timeout) {
 		t.Error("it waits for claims that were lost")
 	}
+}
+
+func TestAFloodOfClaimsHasOneWriterUntilItEndsOrFillsTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q claimQueue
+		want := func(writers int, when string) {
+			if q.writers() != writers {
+				t.Errorf("%s there are %d writers", when, q.writers())
+			}
+		}
+		send := func(perSecond, seconds int) {
+			for range seconds {
+				q.add(hostClaims{Seats: make([]seatClaim, perSecond)})
+				time.Sleep(time.Second)
+			}
+		}
+		send(400, 30)
+		want(writeClaimsTask.Limit, "in a trickle")
+		send(3000, 10)
+		want(1, "in a flood")
+		time.Sleep(maxCost)
+		want(writeClaimsTask.Limit, "after it")
+		q.claims = maxQueuedClaims * 3 / 4
+		send(3000, 2)
+		want(writeClaimsTask.Limit, "with little room left")
+	})
+}
+
+func TestAClaimIsWrittenThoughItsHostHasYetToReachTheMirror(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k, behind := newRig(t), nodetest.New(t)
+		behind.Etcd = k.Etcd
+		behind.Open(func(catalog.Host) { time.Sleep(time.Second) }, nil)
+		k.AddHost() // holds that mirror up
+		h, _ := k.AddHost()
+		claim := queuedClaim{seatClaim{group.ShelfID{Group: k.Rec.ID, Index: 1}, 1, k.Rec.Contents.List}, behind.Catalog.Generation().Number, h.Peer.ID}
+		check(t, New(behind.Node, Deps{}).writeClaims(t.Context(), []queuedClaim{claim}))
+		if rec, _ := behind.Catalog.Group(k.Rec.ID); rec.Seats[1].Host != h.Num {
+			t.Errorf("the seats are %v", rec.Seats)
+		}
+	})
 }
