@@ -117,6 +117,7 @@ func (s *Service) renewOverview() (made <-chan struct{}) {
 
 func (s *Service) makeOverview(v *view.View, now time.Time) api.SwarmOverview {
 	o := api.SwarmOverview{Report: s.reportOn(v), Settings: s.CurrentSettings(), Keepers: s.keeperReports(v)}
+	s.report.offer(o.Report, now)
 	r, totals := &o.Report, s.Catalog.Totals()
 	r.Hosts, r.Complete, r.Files, r.Bytes, r.Groups = nil, v.Phase == view.Complete && v.Session != 0, totals.Files, totals.Bytes, totals.Groups
 

@@ -35,7 +35,7 @@ type Service struct {
 	names    *names.Service
 
 	overviews overviewCache
-	report    cachedReport
+	report    reportCache
 	growth    growth
 	misplaced misplacedGroups
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -17,14 +16,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
-
-// cachedReport lets any number of callers share one report for each view.
-type cachedReport struct {
-	mu     sync.Mutex
-	view   *view.View
-	report api.SwarmReport
-	keep   time.Time // in a great storm a report is slow to make, and outlives its view
-}
 
 // status refuses without a quorum, so that the caller tries a keeper that knows more.
 func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
@@ -47,18 +38,15 @@ func (s *Service) lastStatus(ctx context.Context, _ rpc.Caller, _ rpc.None) (api
 }
 
 func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
-	v, c := s.View(), &s.report
+	v := s.View()
 	if v.Counted == 0 {
 		return api.SwarmReport{}, rpc.Errorf(rpc.Unavailable, "it has had no session yet: %s", s.fitness.WhyNoSession())
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// A view that is never replaced means that the keeper is stuck, and the ages must show that.
-	if began := time.Now(); began.After(c.keep) && (c.view != v || began.Sub(c.keep) > s.Deadline.Beat()) {
-		c.view, c.report = v, s.reportOn(v)
-		c.keep = time.Now().Add(s.ReuseTime(time.Since(began)))
+	r, err := s.report.get(s.Node, v, s.reportOn)
+	if err != nil {
+		return r, err
 	}
-	r, totals := c.report, s.Catalog.Totals()
+	totals := s.Catalog.Totals()
 	r.Complete, r.Files, r.Bytes, r.Groups = complete, totals.Files, totals.Bytes, totals.Groups
 	return r, nil
 }
