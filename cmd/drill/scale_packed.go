@@ -107,7 +107,10 @@ func newScaleSeats(c *common) *cobra.Command {
 	return withObserver(cmd, c, func(o *scale.Observer) error {
 		seats, err := o.Seats(cmd.Context(), max(1, *keepers))
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%d kept, %d healed, %d robbed, %d missing\n", seats.Kept, seats.Healed, seats.Robbed, seats.Missing)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d kept, %d healed, %d robbed, %d missing; %d still in region-0\n", seats.Kept, seats.Healed, seats.Robbed, seats.Missing, seats.Waiting)
+			for _, example := range seats.Examples {
+				fmt.Fprintln(cmd.OutOrStdout(), example)
+			}
 		}
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -118,6 +119,17 @@ type SeatCounts struct {
 	Healed  int // were in the lost region, and have another host
 	Robbed  int // were outside it, and have another host
 	Missing int // have no host, or belong to a group that a look-up does not find
+	Waiting int // are in the lost region still. They count as kept too
+	// Examples names the first few seats that are robbed, missing or waiting, to be looked for in the keepers' logs.
+	Examples []string
+}
+
+// add counts a seat that is not as it should be after a storm.
+func (c *SeatCounts) add(count *int, what string, shelf group.ShelfID, firstHost int32) {
+	const examples = 10
+	if *count++; *count <= examples {
+		c.Examples = append(c.Examples, fmt.Sprintf("%s: seat %d of group %v, which host %d had", what, shelf.Index, shelf.Group, firstHost))
+	}
 }
 
 // Seats looks up the file of every group, asking the first few keepers in turn.
@@ -134,15 +146,20 @@ func (o *Observer) Seats(ctx context.Context, keepers int) (sum SeatCounts, _ er
 		mu.Lock()
 		defer mu.Unlock()
 		for i, holder := range holders {
+			add := func(count *int, what string) {
+				sum.add(count, what, group.ShelfID{Group: l.groupID(batch*api.MaxLookup + i/n), Index: i % n}, hosts[i])
+			}
 			switch {
 			case holder == int(hosts[i]):
-				sum.Kept++
+				if sum.Kept++; holder < l.Hosts/regions {
+					add(&sum.Waiting, "waiting")
+				}
 			case holder < 0:
-				sum.Missing++
+				add(&sum.Missing, "missing")
 			case l.region(int(hosts[i])) == lostRegion:
 				sum.Healed++
 			default:
-				sum.Robbed++
+				add(&sum.Robbed, "robbed")
 			}
 		}
 		return err
