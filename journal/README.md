@@ -154,6 +154,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |
 | [Costs that show only at the target's counts](costs-at-the-target.md) | Six faults that small swarms hid. |
 | [The target's counts on many machines](the-target-on-many-machines.md) | What 40,000 real hosts, a million groups and 32 keepers showed that one machine could not. |
+| [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files need cells, and fewer proofs. |
 
 ## Testing, and the shape of the code

@@ -28,6 +28,9 @@ func NewBudget(calls int, bytes int64, minAge time.Duration) *Budget {
 	return b
 }
 
+// Unused returns for how many more calls there is room.
+func (b *Budget) Unused() int { return int(b.calls.size - b.calls.taken.Load()) }
+
 // HalfFull reports whether half of the room for calls is taken, in the budget that a call to a peer would draw on.
 func (c *Client) HalfFull(to Peer) bool {
 	b := c.payer(to).Budget

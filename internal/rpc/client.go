@@ -27,6 +27,8 @@ type ClientOptions struct {
 	Source  netip.Addr // the address that connections of its family come from
 	Pacer   Pacer
 	MaxIdle int // connections kept between calls
+	// IdleRoom lowers MaxIdle for as long as calls need the descriptors.
+	IdleRoom func() int
 	// MaxConns bounds the connections in all. A call that needs one more waits for another call to end.
 	MaxConns int
 	// Dial stands in for TCP. Source, Proxy and Prepare then have no effect.
@@ -64,6 +66,7 @@ type Client struct {
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, relays: opts.Relays, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	c.idle.roomNow = opts.IdleRoom
 	c.open, c.setClosed = context.WithCancel(context.Background())
 	if c.connect = opts.Dial; c.connect == nil {
 		if c.connect = dialTCP(opts); opts.Proxy != nil {
@@ -201,6 +204,7 @@ func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response
 // dial returns a new connection, or one that has come free while it waited to
 // shake hands. Heartbeats, proofs and orders do not wait.
 func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (*conn, error) {
+	c.idle.shrink()
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

@@ -30,7 +30,8 @@ const (
 // pool holds the connections that are between calls. When it is full, it
 // closes the one that has waited longest.
 type pool struct {
-	room int
+	room    int
+	roomNow func() int // see [ClientOptions.IdleRoom]; may be nil
 
 	mu     sync.Mutex
 	byPeer map[Peer][]*conn // oldest first
@@ -112,6 +113,15 @@ func (p *pool) closeUnused(to Peer, idle time.Duration) {
 	defer p.mu.Unlock()
 	for len(p.byPeer[to]) > 0 && time.Since(p.byPeer[to][0].idleSince) >= idle {
 		p.remove(p.byPeer[to][0]).close()
+	}
+}
+
+// shrink closes the connections that there is no room for just now, the oldest first.
+func (p *pool) shrink() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.roomNow != nil && p.byAge.Len() > max(0, p.roomNow()) {
+		p.remove(p.oldest()).close()
 	}
 }
 

@@ -104,3 +104,20 @@ func TestAClientCallsMorePeersThanItHasDescriptors(t *testing.T) {
 	}
 	calls.Wait()
 }
+
+func TestANewConnectionTakesThePlaceOfIdleOnesThatHaveLostTheirRoom(t *testing.T) {
+	t.Parallel()
+	first := newFixture(t, rpc.ServerOptions{})
+	var room, closed atomic.Int32
+	client := rpc.NewClient(first.network.Anyone(), rpc.ClientOptions{
+		IdleRoom: func() int { return int(room.Load()) },
+		Watch:    func(c net.Conn) net.Conn { return slowToClose{c, sync.OnceFunc(func() { closed.Add(1) })} },
+	})
+	defer client.Close()
+	for _, step := range []struct{ room, closed int32 }{{2, 0}, {2, 0}, {2, 0}, {1, 2}} {
+		room.Store(step.room)
+		if _, err := whoami.Do(t.Context(), client, newFixture(t, rpc.ServerOptions{}).Peer, rpc.None{}); err != nil || closed.Load() != step.closed {
+			t.Errorf("%+v: %d are closed: %v", step, closed.Load(), err)
+		}
+	}
+}

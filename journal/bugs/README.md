@@ -368,7 +368,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1016](b1016-a-keeper-behind-never-enrolled.md) | a keeper whose member of etcd was behind could enrol no host | fixed |
 | [B1017](b1017-claims-were-dropped-when-etcd-was-slow.md) | claims to seats were dropped when etcd was slow | fixed |
 | [B1018](b1018-long-polls-kept-their-half.md) | long polls kept their half of a budget that was full | fixed |
-| [B1019](b1019-slow-hosts-robbed-in-the-targets-storm.md) | slow hosts lost shelves in a storm of 40,000 hosts | **open** |
+| [B1019](b1019-slow-hosts-robbed-in-the-targets-storm.md) | slow hosts lost shelves in a storm of 40,000 hosts | fixed |
 | [B1040](b1040-a-mapping-was-missed-on-an-overlay.md) | on an overlay, `put --remove` could miss a program that writes through a mapping | fixed |
 | [B1041](b1041-a-removed-key-took-an-unheard-hosts-seat.md) | a removed key's label took the seat of a host that a keeper had not heard yet | fixed |
 | [B1042](b1042-trash-was-emptied-before-an-inventory.md) | a host that had just started could free a file's last slots from its trash | fixed |
@@ -379,6 +379,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1054](b1054-slow-joins-lengthened-the-wait-for-a-ping.md) | slow joins made stores wait half a minute for a silent host | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |
+| [B1140](b1140-a-claim-came-before-its-host.md) | a claim that came before its host's record was dropped | fixed |
 | [B1160](b1160-a-mostly-silent-host-voided-every-check.md) | a host that went silent at each read could void every check | fixed |
 | [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
 | [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |

@@ -23,8 +23,7 @@ var (
 // An open bug has a test that is expected to fail, and a fixed one has none. A limit may have one.
 func TestTheTestsAndTheJournalAgreeOnWhatIsOpen(t *testing.T) {
 	tests := expectedFailures(t)
-	tests["4"] = true    // What is left of B4 is tests that time out on a starved machine, which no test can show every time.
-	tests["1019"] = true // It has shown only among 40,000 hosts on many machines, and its cause is not known.
+	tests["4"] = true // What is left of B4 is tests that time out on a starved machine, which no test can show every time.
 	unexplained := maps.Clone(tests)
 	for _, b := range readBugs(t) {
 		if b.status != "fixed" {

@@ -1,35 +1,62 @@
 package node
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // The most calls that a keeper has open to hosts, and the most bytes of large replies
-// that it reads from them at once. With maxIdle and maxCallers, the calls fit a limit
+// that it reads from them at once. With minIdle and maxCallers, the calls fit a limit
 // of 20,000 open files.
 const (
-	holderCalls, holderBytes     = 3072, 384 << 20
+	ownCalls, ownBytes           = 2560, 320 << 20
+	holderCalls, holderBytes     = 3072, 128 << 20
 	strangerCalls, strangerBytes = 768, 64 << 20
+	readProbes                   = 192 // as many as the checks that package audit runs at once
 )
 
-// callBudget bounds all of a keeper's calls to hosts. Keys are free and seats are
-// not, so hosts with seats have a part of it that no other key can use.
-type callBudget struct{ holders, strangers *rpc.Budget }
+// Idle connections must outnumber a keeper's hosts and moves. It calls those in turn, so with fewer, each would
+// be closed just before it was needed. Beyond minIdle, they borrow the descriptors that calls are not using.
+const minIdle, maxIdle = 7_200, 12_000
+
+func (n *Node) idleRoom() int {
+	return n.Connections(minIdle) + n.budget.own.Unused() + n.budget.holders.Unused() + n.budget.strangers.Unused()
+}
+
+// callBudget bounds all of a keeper's calls to hosts. It is in parts, so that no work can crowd out the calls
+// by which hosts are judged. Keys are free and seats are not, so hosts with seats share no part with other keys.
+type callBudget struct {
+	own       *rpc.Budget         // this keeper's hosts with seats: mostly pings, challenges and inventories
+	holders   *rpc.Budget         // other keepers' hosts with seats: mostly moves and stores
+	strangers *rpc.Budget         // any other key
+	reads     *semaphore.Weighted // see [Node.BeginReadProbe]
+}
 
 func newCallBudget(cfg *Config) callBudget {
-	minAge := cfg.Settings.Deadline.BudgetWait()
+	d := cfg.Settings.Deadline
 	return callBudget{
-		rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, minAge),
-		rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, minAge),
+		own: rpc.NewBudget(cfg.Connections(ownCalls), ownBytes, d.BudgetWait()),
+		// To end one of a move's calls throws its rebuild away, so a host that is only slow gets time to answer.
+		holders:   rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, 2*d.BudgetWait()),
+		strangers: rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, d.BudgetWait()),
+		reads:     semaphore.NewWeighted(int64(cfg.Connections(readProbes))),
 	}
 }
 
-// MaxLongPolls returns how many calls may be waiting for rebuilds to end. The rest of the budget is left for pings, challenges and orders.
+// BeginReadProbe waits for room for a read probe, and then end must be called. The probe's calls need no [Node.PayerOf]:
+// a budget that is full ends slow calls, and a read that the keeper ended would count as one that its host had failed.
+func (n *Node) BeginReadProbe(ctx context.Context) (end func(), _ error) {
+	return func() { n.budget.reads.Release(1) }, n.budget.reads.Acquire(ctx, 1)
+}
+
+// MaxLongPolls returns how many calls may be waiting for rebuilds to end. The rest of their budget is left for orders, proofs and stores.
 func (c *Config) MaxLongPolls() int { return c.Connections(holderCalls) / 2 }
 
 // MaxNewOrders returns how many orders to rebuild may be waiting for their answers.
@@ -48,10 +75,14 @@ func (c *Config) Connections(usual int) int {
 // PayerOf charges a call to a host with seats to that host, and one to any other
 // key to the machine that is called. Calls to keepers are not limited.
 func (n *Node) PayerOf(to rpc.Peer) rpc.Payer {
-	if slices.ContainsFunc(n.View().Keepers, func(keeper catalog.Keeper) bool { return keeper.Peer == to }) {
+	v := n.View()
+	if slices.ContainsFunc(v.Keepers, func(keeper catalog.Keeper) bool { return keeper.Peer == to }) {
 		return rpc.Payer{}
 	}
 	if h, ok := n.Catalog.HostByID(to.ID); ok && h.Peer == to && n.Catalog.ShelfCount(h.Num) > 0 {
+		if v.Host(h.Num).Keeper == n.ID() {
+			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:])}
+		}
 		return rpc.Payer{Budget: n.budget.holders, Name: string(to.ID[:])}
 	}
 	machine, _, _ := net.SplitHostPort(to.Addr)

@@ -4,6 +4,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-func (n *Node) Budgets() (holders, strangers *rpc.Budget) {
-	return n.budget.holders, n.budget.strangers
+func (n *Node) Budgets() (own, holders, strangers *rpc.Budget) {
+	return n.budget.own, n.budget.holders, n.budget.strangers
 }

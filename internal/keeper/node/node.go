@@ -73,11 +73,6 @@ type Node struct {
 	dates  knownDates
 }
 
-// maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
-// with fewer, each would be closed just before it was needed. With its server's,
-// and its budget of calls, they still fit a limit of 20,000 open files.
-const maxIdle = 10_000
-
 // New returns a node with an empty view. Its owner must close its client.
 func New(cfg Config) *Node {
 	d := cfg.Settings.Deadline
@@ -86,7 +81,9 @@ func New(cfg Config) *Node {
 		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg), dates: knownDates{asked: Ages{}},
 	}
 	n.Relays = rpc.NewRelays(d.CallOverdue())
-	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf, Relays: n.Relays})
+	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{
+		MaxIdle: cfg.Connections(maxIdle), IdleRoom: n.idleRoom, Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf, Relays: n.Relays,
+	})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
 	n.Health.init(d)
 	n.SetView(&view.View{})

@@ -3,7 +3,9 @@ package node_test
 import (
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -12,9 +14,9 @@ func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := keepertest.OneGroup(t)
 		seatless, _ := s.AddHost()
-		holders, strangers := s.Base.Budgets()
+		own, holders, strangers := s.Base.Budgets()
 		for peer, want := range map[rpc.Peer]*rpc.Budget{
-			s.Host.Peer:   holders,
+			s.Host.Peer:   own,
 			seatless.Peer: strangers,
 			{ID: s.Host.Peer.ID, Addr: "192.0.2.1:7500"}: strangers,
 			s.Base.Peer(): nil,
@@ -22,6 +24,10 @@ func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
 			if s.Base.PayerOf(peer).Budget != want {
 				t.Errorf("a call to %v is charged to the wrong budget", peer)
 			}
+		}
+		s.EditView(func(v *view.View) { v.Working = []identity.ID{{1}} })
+		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != holders {
+			t.Error("a call to another keeper's host takes room from the pings of this one's")
 		}
 	})
 }

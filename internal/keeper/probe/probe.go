@@ -98,7 +98,12 @@ func ReadByAnyPath(ctx context.Context, n *node.Node, req api.ReadProbeRequest) 
 
 // readOver uses a key that has never been seen, since a liar may serve keepers' keys alone.
 func readOver(ctx context.Context, n *node.Node, dial rpc.Dial, req api.ReadProbeRequest) api.Finding {
-	client := rpc.NewClient(identity.NewAnyone(n.Self.Trust().Network()), rpc.ClientOptions{Dial: dial, Source: n.Source, Payer: n.PayerOf})
+	end, err := n.BeginReadProbe(ctx)
+	if err != nil {
+		return api.Unreachable
+	}
+	defer end()
+	client := rpc.NewClient(identity.NewAnyone(n.Self.Trust().Network()), rpc.ClientOptions{Dial: dial, Source: n.Source})
 	defer client.Close()
 	return gather.New(client, gather.Options{}).Probe(ctx, withPermit(n, client.Self().ID(), req))
 }

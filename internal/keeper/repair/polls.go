@@ -12,7 +12,7 @@ import (
 )
 
 // longPolls bounds the calls that wait at a host for a rebuild to end. A storm has two moves on every host, and
-// their polls would fill the budget of calls, which then ends the pings of hosts that are slow but honest.
+// their polls would fill the budget of calls, which then ends the orders and proofs of hosts that are slow but honest.
 // A move that gets no place asks once a beat instead, and so may learn of its end a beat late.
 type longPolls struct {
 	limit int64
@@ -32,7 +32,7 @@ func (p *longPolls) begin(endsSoon bool) bool {
 func (p *longPolls) end() { p.open.Add(-1) }
 
 // newOrders bounds the orders that hosts have yet to answer. When a storm begins every keeper sees every host idle. If each
-// sent them all an order, nearly all would be refused, and pings would wait a minute for the budget of calls.
+// sent them all an order, nearly all would be refused, and stores would wait a minute for the budget of calls.
 type newOrders struct {
 	limit int64
 	open  atomic.Int64
