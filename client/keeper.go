@@ -24,7 +24,7 @@ func callKeeper[Req, Reply any](ctx context.Context, s *store, keeper rpc.Peer, 
 	held, giveUp := context.WithCancelCause(held)
 	defer giveUp(nil)
 	watch := &s.client.keeperWatch
-	checker := time.AfterFunc(watch.patience(keeper), func() { giveUp(watch.await(held, keeper, resending)) })
+	checker := time.AfterFunc(watch.checkAfter(keeper), func() { giveUp(watch.await(held, keeper, resending)) })
 	defer checker.Stop()
 
 	reply, err := call.Do(held, s.client.rpc, keeper, req)

@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// minPatience is the least time that a keeper has for a Hello. A keeper is left after three times that.
+// minPatience is the least time that a keeper has for a Hello. A keeper is left once it has missed two.
 const minPatience = 400 * time.Millisecond
 
 var (
@@ -48,6 +48,9 @@ func (w *keeperWatch) patience(keeper rpc.Peer) time.Duration {
 	return min(max(4*w.client.rpc.Latency().RoundTripTo(keeper.ID), minPatience), w.client.timing().silence/4)
 }
 
+// checkAfter is for how long a keeper that holds a call may say nothing, before it is sent a Hello.
+func (w *keeperWatch) checkAfter(keeper rpc.Peer) time.Duration { return w.patience(keeper) / 3 }
+
 // await returns once ctx has ended, or a call to the keeper is not worth waiting for. A call
 // that would take some time to do over outlasts a silence of that length, up to [timing.silence].
 func (w *keeperWatch) await(ctx context.Context, keeper rpc.Peer, redoing time.Duration) error {
@@ -55,12 +58,12 @@ func (w *keeperWatch) await(ctx context.Context, keeper rpc.Peer, redoing time.D
 		return w.client.rpc.Latency().AnsweredSince(keeper.ID, time.Now().Add(-d))
 	}
 	for began := time.Now(); ctx.Err() == nil; {
-		if !heardWithin(w.patience(keeper)) {
+		if !heardWithin(w.checkAfter(keeper)) {
 			if err := w.sharedCheck(ctx, keeper); err == errDropped || err != nil && !heardWithin(min(redoing, w.client.timing().silence)) {
 				return err
 			}
 		}
-		pause.For(ctx, min(max(w.patience(keeper), time.Since(began)/4), w.client.timing().silence/2))
+		pause.For(ctx, min(max(w.checkAfter(keeper), time.Since(began)/4), w.client.timing().silence/2))
 	}
 	return ctx.Err()
 }

@@ -37,7 +37,7 @@
 //
 //   - silent-hosts: 5% of the hosts are unplugged, and all that another 5% send is 400 ms late.
 //   - silent-keeper, paused-keeper: during a long put, whose link the fresh commands share. Three seeds in a row
-//     strike all three keepers.
+//     strike the leader of etcd, and then each of the others.
 //   - unreachable: one host is cut off from a long put, and from nobody else.
 //   - flood: hosts have a 25th of --link, and other operators offer five times what those links can take. Their
 //     stores may be refused as busy.

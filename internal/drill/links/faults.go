@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,11 +62,17 @@ func (s *stage) pausedKeeper(ctx context.Context) error {
 	return s.loseKeeper(ctx, "paused-keeper", (*swarm.Node).Pause)
 }
 
-// loseKeeper strikes each keeper in turn for seeds that follow each other.
+// loseKeeper strikes etcd's leader if the seed is a multiple of three, and otherwise one of the followers.
 func (s *stage) loseKeeper(ctx context.Context, name string, strike func(*swarm.Node) error) error {
 	keepers := s.swarm.Keepers()
-	victim := keepers[s.Seed%uint64(len(keepers))]
-	calls, err := s.measure(ctx, workload{stores: true, longPut: true}, func(context.Context) error { return strike(victim) })
+	afterLeader := int(s.Seed % uint64(len(keepers)))
+	calls, err := s.measure(ctx, workload{stores: true, longPut: true}, func(context.Context) error {
+		winners := s.swarm.ElectionWinners()
+		if len(winners) == 0 {
+			return errors.New("no keeper has logged that it leads etcd")
+		}
+		return strike(keepers[(slices.Index(keepers, winners[len(winners)-1])+afterLeader)%len(keepers)])
+	})
 	if err != nil {
 		return err
 	}
@@ -76,6 +83,7 @@ func (s *stage) loseKeeper(ctx context.Context, name string, strike func(*swarm.
 			c.name, p99.Milliseconds(), bar.Milliseconds(), verdict(p99 <= bar), c.calm.Percentile(99).Milliseconds(), c.spread())
 	}
 	s.reportPace(name, calls.put)
+	s.report(name, "it led etcd: %v; elections after the first: %d", afterLeader == 0, len(s.swarm.ElectionWinners())-1)
 	return nil
 }
 

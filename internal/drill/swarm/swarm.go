@@ -154,7 +154,9 @@ func (s *Swarm) Close() error {
 	}
 	errs = append(errs, panicIn(filepath.Join(s.Dir, "dev.log")))
 	for _, n := range s.all() {
-		errs = append(errs, panicIn(n.LogFile()), panicIn(filepath.Join(n.Dir, "log"))) // The second is for a node that dev started.
+		for _, log := range n.logFiles() {
+			errs = append(errs, panicIn(log))
+		}
 	}
 	if s.temporary {
 		errs = append(errs, os.RemoveAll(s.Dir))

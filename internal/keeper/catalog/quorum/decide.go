@@ -19,6 +19,8 @@ type status struct {
 	// Otherwise:
 	Cluster uint64   `cbor:"6,keyasint"`
 	Invited []uint64 `cbor:"7,keyasint"` // the nonces of those who may follow this founder
+	// MissedLeader is the raft ID of its leader, while that is late for a ping.
+	MissedLeader uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 type phase uint8

@@ -11,11 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -35,11 +37,13 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	}
 	l := &clientConn{cfg: cfg, node: node}
 	l.next.Store(rand.Uint32())
+	l.ledAt.Store(new(time.Time))
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{"http://" + identity.KeeperDNSName}, // Only a name: the line dials, and does the TLS.
 		Logger:    zap.NewNop(),
 		DialOptions: []grpc.DialOption{
 			grpc.WithContextDialer(l.dial),
+			grpc.WithChainUnaryInterceptor(l.call),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: cfg.Deadline.Election() / 4},
 				MinConnectTimeout: time.Duration(len(cfg.Members)+1) * handshakeTimeout,
@@ -49,8 +53,12 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a client for etcd: %w", err)
 	}
-	go l.watch(client.Ctx(), client.KV) // Until the client is closed.
-	go l.watchProgress(client.Ctx(), client.KV)
+	probing := context.WithValue(client.Ctx(), probeKey{}, true)
+	go l.watch(probing, client.KV) // Until the client is closed.
+	go l.watchProgress(probing, client.KV)
+	if node != nil {
+		go l.returnHome(client.Ctx(), client.ActiveConnection())
+	}
 	return client, nil
 }
 
@@ -60,6 +68,9 @@ type clientConn struct {
 	node *Node
 	next atomic.Uint32 // counts tries, to go round the members
 	conn atomic.Pointer[watchedConn]
+
+	calls sync.RWMutex              // held for reading by each call, so that [clientConn.returnHome] fails none
+	ledAt atomic.Pointer[time.Time] // when a transaction, if only a probe, last succeeded
 
 	warnOfVersion sync.Once
 }
@@ -121,6 +132,42 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 	c := &watchedConn{Conn: conn.(*tls.Conn), home: m.Peer.ID == l.cfg.Self.ID()}
 	l.conn.Store(c)
 	return c, nil
+}
+
+// probeKey marks the context of a call that asks whether the member has a leader, and so waits for none.
+type probeKey struct{}
+
+// call makes a transaction again if an election has kept etcd from beginning it. A client that was refused would
+// only go on to the keeper that has failed. Once the time of an election has passed there is no quorum, and calls fail at once.
+func (l *clientConn) call(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	l.calls.RLock()
+	defer l.calls.RUnlock()
+	for {
+		err := invoke(ctx, method, req, reply, cc, opts...)
+		if _, ok := req.(*etcdserverpb.TxnRequest); !ok {
+			return err
+		} else if err == nil {
+			l.ledAt.Store(new(time.Now()))
+		}
+		electing := rpctypes.Error(err) == rpctypes.ErrNoLeader || rpctypes.Error(err) == rpctypes.ErrLeaderChanged
+		if !electing || ctx.Value(probeKey{}) != nil || time.Since(*l.ledAt.Load()) > l.cfg.Deadline.Election() || !pause.For(ctx, l.cfg.tick()/8) {
+			return err
+		}
+	}
+}
+
+// returnHome leaves another keeper's member once our own has a leader, at a moment when no call is
+// under way. Keepers that started together could otherwise all hang on the member that was first.
+func (l *clientConn) returnHome(ctx context.Context, cc *grpc.ClientConn) {
+	for pause.For(ctx, l.cfg.tick()) {
+		if c := l.conn.Load(); c != nil && !c.home && l.homeIsLed() && l.calls.TryLock() {
+			l.hangUp(c)
+			noticed, cancel := context.WithTimeout(ctx, l.cfg.tick())
+			cc.WaitForStateChange(noticed, connectivity.Ready)
+			cancel()
+			l.calls.Unlock()
+		}
+	}
 }
 
 // watch hangs up on a member that has been no use for the time of an election.

@@ -85,3 +85,6 @@ func (stuck Stuck) Register(cfg Config, s *rpc.Server) {
 		return ctx.Err()
 	})
 }
+
+// RaftID is a member's number in etcd's replies.
+func (m Member) RaftID() uint64 { return m.raftID() }

@@ -31,6 +31,17 @@ func (s *server) watchLeadership() {
 	}
 }
 
+// logElections says so whenever this member has been elected.
+func (s *server) logElections() {
+	for led := false; pause.For(s.running, s.cfg.tick()); {
+		leads := s.leads()
+		if leads && !led {
+			s.cfg.logger().Info("this member now leads etcd")
+		}
+		led = leads
+	}
+}
+
 func (s *server) leads() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
 // commitsWithin deletes a key that does not exist, which etcd allows even at its quota. The key is

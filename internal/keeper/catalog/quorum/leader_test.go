@@ -162,3 +162,52 @@ func TestAWriteThatWasPassedOnToASilentLeaderEndsOnceThereIsANewOne(t *testing.T
 		t.Error("the write is still waiting")
 	}
 }
+
+// Heartbeats still pass, so raft's own timer would never end this leader's term.
+func TestALeaderThatLeavesAMajoritysPingsUnansweredIsReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a loopback address for each member")
+	}
+	t.Parallel()
+	var paths narrowPaths // which lets no packet pass
+	c := quorumtest.New(t, 3)
+	c.WaitLonger()
+	direct := c.Configs[0].Members
+	fronted := slices.Clone(direct)
+	for i := range fronted {
+		fronted[i].Peer.Addr = paths.front(t, direct[i].Peer.Addr)
+	}
+	for i := range c.Configs {
+		c.Configs[i].Members = slices.Clone(fronted)
+		c.Configs[i].Members[i] = direct[i]
+	}
+	c.Start(c.All()...)
+	writes := newLedger(t, c)
+	writes.write(1)
+	old := leaderOf(t, c)
+	paths.member.Store(c.Configs[old].Listen)
+	retry(t, "replace the leader", func(context.Context) error {
+		if c.Nodes[old].Leads() {
+			return errors.New("it still leads")
+		}
+		return nil
+	})
+	writes.write(1)
+}
+
+// A keeper that stayed with another's member would stall whenever that one went silent.
+func TestAKeeperGoesBackToItsOwnMember(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	c.Start(0, 1)
+	newLedger(t, c).write(1)
+	c.Start(2)
+	client := dialEarly(t, c, 2)
+	retry(t, "read from its own member", func(ctx context.Context) error {
+		reply, err := client.Get(ctx, "key")
+		if err == nil && reply.Header.MemberId != c.Configs[2].Members[2].RaftID() {
+			return errors.New("another has answered")
+		}
+		return err
+	})
+}

@@ -206,6 +206,9 @@ func (n *Node) enterCluster(cluster uint64, inv *invitation) error {
 		inv = inv.openFor(n.cfg.Deadline.FoundingWait())
 	}
 	n.publish(status{Phase: leaderless, Cluster: cluster}, server, inv)
+	if len(n.cfg.Members) > 1 && n.cfg.Deadline.Election() > leastPingWait {
+		go n.watchLeader(server) // until the server stops
+	}
 	return nil
 }
 
@@ -237,7 +240,10 @@ func (n *Node) report() status {
 	defer n.mu.Unlock()
 	s := n.status
 	s.MembersHash, s.Process, s.Invited = n.cfg.membersHash(), n.process, n.invitation.nonces()
-	if n.server != nil && n.server.isLed() {
+	if n.server == nil {
+		return s
+	}
+	if s.MissedLeader = n.server.missedLeader.Load(); n.server.isLed() {
 		s.Phase = led
 	}
 	return s

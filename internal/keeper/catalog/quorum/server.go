@@ -65,6 +65,7 @@ type server struct {
 	inUse   sync.RWMutex // held for reading while the database is being copied, and for writing while it is packed
 
 	steppingDown atomic.Bool
+	missedLeader atomic.Uint64 // see [status]
 }
 
 // openEtcd has etcd load its files. That gets a goroutine of its own, which a fatal error stops for good.
@@ -110,12 +111,17 @@ func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_
 	go s.watchSpace()
 	if len(cfg.Members) > 1 {
 		go s.watchLeadership()
+		go s.logElections()
 	}
 	return s, nil
 }
 
+const electionTicks = 10
+
+// tick is the time between a leader's heartbeats.
+func (c Config) tick() time.Duration { return c.Deadline.Election() / electionTicks }
+
 func etcdConfig(cfg Config, d disk, last *fatalErrors) config.ServerConfig {
-	const electionTicks = 10
 	me, log := cfg.Members[cfg.memberIndex()], etcdLogger(cfg.logger(), last)
 	return config.ServerConfig{
 		Name:       me.Peer.ID.Short(),
@@ -131,7 +137,7 @@ func etcdConfig(cfg Config, d disk, last *fatalErrors) config.ServerConfig {
 			LocalAddr:     hostOf(cfg.Listen),
 		},
 
-		TickMs:                     uint(cfg.Deadline.Election().Milliseconds() / electionTicks),
+		TickMs:                     uint(cfg.tick().Milliseconds()),
 		ElectionTicks:              electionTicks,
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,

@@ -45,14 +45,14 @@ func (n *Node) Register(s *rpc.Server) {
 	askCopy.Handle(s, n.serveCopy)
 }
 
-// poll asks every member for its status.
-func (n *Node) poll(ctx context.Context) view {
+// poll asks the members for their status.
+func (n *Node) poll(ctx context.Context, except ...int) view {
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.Election())
 	defer cancel()
 	v := make(view, len(n.cfg.Members))
 	var wg sync.WaitGroup
 	for i, m := range n.cfg.Members {
-		if i != n.index {
+		if i != n.index && !slices.Contains(except, i) {
 			wg.Go(func() { v[i] = n.ask(ctx, m) })
 		}
 	}
