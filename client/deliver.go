@@ -24,6 +24,7 @@ type delivery struct {
 	files  []*encodedFile // those of the store's that are on the ticket
 	keeper rpc.Peer
 	offer  api.OfferReply
+	began  time.Time
 	watch  *stallWatch
 	tried  []rpc.Peer // the hosts of the latest attempt, some of which may since have been replaced in the offer
 
@@ -36,7 +37,7 @@ type delivery struct {
 // Any other outcome gives the ticket back.
 func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferReply, files []*encodedFile) error {
 	n := s.files[0].entry.Code.N
-	d := &delivery{store: s, files: files, keeper: keeper, offer: offer, watch: newStallWatch(n, s.timing.slowHost, s.stalls)}
+	d := &delivery{store: s, files: files, keeper: keeper, offer: offer, began: time.Now(), watch: newStallWatch(n, s.timing.slowHost, s.stalls)}
 	failed, err := d.run(ctx)
 	if err == nil && len(failed) == 0 {
 		return nil
@@ -46,6 +47,7 @@ func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferRep
 		s.copiesLeft++
 	}
 	blamed := s.hostsAtFault(failed)
+	d.discard(ctx, failed)
 	d.abandon(ctx, err, blamed)
 	if err != nil {
 		return err
@@ -130,6 +132,9 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := d.checkStillWanted(ctx); err != nil {
+		return nil, err
+	}
 	d.challenged = true
 	suspects, others := d.splitBySuspicion(sent)
 	if failed := d.confirmSent(ctx, sent, suspects); len(failed) > 0 {
@@ -172,6 +177,18 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		return nil, rpc.Errorf(rpc.Conflict, "keeper %s did not commit the file", d.keeper.Addr)
 	}
 	return failed, nil
+}
+
+// checkStillWanted fails if another client has stored the file meanwhile. It costs a round
+// trip, so it asks only if there was another sender, or the keeper may have let one in since.
+func (d *delivery) checkStillWanted(ctx context.Context) error {
+	if d.challenged || len(d.files) > 1 || !d.offer.Contested && time.Since(d.began) < d.timing.brief {
+		return nil
+	}
+	if _, err := callKeeper(ctx, d.store, d.keeper, api.BeginCommit, d.offer.ID); rpc.CodeOf(err) == rpc.Conflict {
+		return err
+	}
+	return nil // The commit will show any other trouble.
 }
 
 // mayRetry reports whether a slot that failed so may yet be stored under this ticket.

@@ -35,8 +35,8 @@ type silentHosts struct {
 	heldUp     atomic.Int64
 }
 
-// toAvoid returns the hosts that are silent now, and whether keepers will avoid them only if the client insists. That
-// also has files that lie on such a host stored again, so it waits until the silence has lasted for some time.
+// toAvoid returns the hosts that are silent now, and whether keepers will avoid them only if the client insists. Other
+// operators cannot share the copies that it then makes, so it waits until the silence has lasted for some time.
 func (h *silentHosts) toAvoid(lasting time.Duration) (hosts []identity.ID, insist bool) {
 	last := h.insistedOn.Load()
 	return h.SilentHosts(), last != nil && h.SilentFor(*last, lasting)

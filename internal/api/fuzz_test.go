@@ -28,11 +28,11 @@ func typesOf(call any) []reflect.Type {
 }
 
 var calls = []any{
-	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
+	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, DiscardSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
 	ListSeeds, SaveRoster, ShowRoster, Locate,
-	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
+	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,

@@ -40,6 +40,8 @@ var (
 	// the body, on an open shelf. One that is missing, sealed or being rebuilt is a Conflict. The caller
 	// is the one whom the ticket names: an operator, or a keeper that tests the host.
 	PutSlot = rpc.Upload[SlotUpload, rpc.None]{Path: "/v1/put", Class: rpc.Store}
+	// DiscardSlot frees what [PutSlot] has stored under a ticket that is given up. A slot that has been challenged or listed stays.
+	DiscardSlot = rpc.Call[SlotUpload, rpc.None]{Path: "/v1/discard", From: identity.Operator, Class: rpc.Store}
 	// SealShelf puts the packing list on a shelf and frees what it omits. An
 	// empty list removes the shelf. A missing shelf is NotFound.
 	SealShelf = rpc.Call[SealOrder, rpc.None]{Path: "/v1/seal", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}

@@ -35,6 +35,9 @@ var (
 	// Replace swaps one host of a file that has a group of its own. It is
 	// [ErrHostSound] unless the keeper too finds fault with it, or the client insists.
 	Replace = rpc.Call[ReplaceRequest, rpc.Peer]{Path: "/v1/replace", From: identity.Operator, Class: rpc.Control}
+	// BeginCommit is for a sender of one file that may not be the only one, before it has any slot proved. It is a Conflict if
+	// another has stored the file meanwhile. Hosts keep what they prove, so to find that out later would leave a second copy.
+	BeginCommit = rpc.Call[TicketID, rpc.None]{Path: "/v1/begin-commit", From: identity.Operator, Class: rpc.Control}
 	// Commit has all n slots proved, their encoding checked, and the entry committed.
 	Commit = rpc.Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: rpc.Control}
 	// Witness succeeds if this keeper's catalog has those files at those places, on those hosts. Otherwise it
@@ -154,6 +157,8 @@ type OfferReply struct {
 	Hosts  []rpc.Peer              `cbor:"7,keyasint"` // by index
 	Lease  time.Duration           `cbor:"8,keyasint"` // the ticket lapses unless it is renewed this often
 	Alone  bool                    `cbor:"9,keyasint"` // the file has a group of its own, so Replace works
+	// Contested means that another sender of the file has used up its turn, and is still at work.
+	Contested bool `cbor:"115,keyasint,omitempty"`
 }
 
 // Stored reports whether the swarm has every file that was offered.

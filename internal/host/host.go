@@ -204,6 +204,7 @@ func (h *Host) route() {
 	api.ShowCommitNotes.Handle(h.server, h.showCommitNotes)
 	api.OpenShelf.Handle(h.server, h.openShelf)
 	api.PutSlot.Handle(h.server, h.putSlot)
+	api.DiscardSlot.Handle(h.server, h.discardSlot)
 	api.SealShelf.Handle(h.server, h.sealShelf)
 	api.DropShelf.Handle(h.server, h.dropShelf)
 	api.RestoreTrash.Handle(h.server, h.restoreTrash)

@@ -56,6 +56,12 @@ func TestNoOrderOrUploadHarmsAProvedSlot(t *testing.T) {
 			req := api.SlotUpload{Ticket: identity.Sign(r.keeper, r.ticket(s, wide)), Index: shelftest.Index}
 			r.want(rpc.Conflict, errOf(api.PutSlot.Do(r.t.Context(), r.asOperator, r.peer, req, bytes.NewReader(nil), 0)))
 		},
+		"a discard": func(r *rig, s *shelftest.Shelf) { r.want("", r.discard(s, s.Slots[1])) },
+		"the same upload again, and a discard": func(r *rig, s *shelftest.Shelf) {
+			r.restart()
+			r.put(s, s.Slots[1])
+			r.want("", r.discard(s, s.Slots[1]))
+		},
 		"a whole upload inside a slot": func(r *rig, s *shelftest.Shelf) {
 			inner := otherFiles(s, 10).Slots[0]
 			inner.Offset = 2 * slot.Align
@@ -87,6 +93,24 @@ func TestNoOrderOrUploadHarmsAProvedSlot(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (r *rig) discard(s *shelftest.Shelf, sl shelftest.Slot) error {
+	req := api.SlotUpload{Ticket: identity.Sign(r.keeper, r.ticket(s, sl)), Index: shelftest.Index}
+	return errOf(api.DiscardSlot.Do(r.t.Context(), r.asOperator, r.peer, req))
+}
+
+func TestOnlyItsOwnOperatorDiscardsAnUpload(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000)
+	r.want("", r.put(s, s.Slots[0]))
+	r.want("", r.put(s, s.Slots[1]))
+	r.want("", r.discard(s, s.Slots[0]))
+	anothers := r.ticket(s, s.Slots[1])
+	anothers.Operator = identity.ID{1}
+	r.want(rpc.Denied, errOf(api.DiscardSlot.Do(t.Context(), r.asOperator, r.peer, api.SlotUpload{Ticket: identity.Sign(r.keeper, anothers), Index: shelftest.Index})))
+	r.restart()
+	r.wantProofs(s, "-+-")
 }
 
 // The failure is what sends the seat to another host. A hole would be waited for.

@@ -43,6 +43,19 @@ func (h *Host) putSlot(ctx context.Context, from rpc.Caller, req api.SlotUpload,
 	return rpc.None{}, uploadRefusal(h.receive(id, ticket.Places, body))
 }
 
+func (h *Host) discardSlot(_ context.Context, from rpc.Caller, req api.SlotUpload) (rpc.None, error) {
+	ticket, err := h.openTicket(req, from)
+	if err != nil {
+		return rpc.None{}, err
+	}
+	sh, err := h.store.Get(group.ShelfID{Group: ticket.Group, Index: req.Index})
+	if err != nil {
+		return rpc.None{}, refusal(err)
+	}
+	defer sh.Close()
+	return rpc.None{}, refusal(sh.Discard(ticket.Places))
+}
+
 func (h *Host) openTicket(req api.SlotUpload, from rpc.Caller) (api.Ticket, error) {
 	ticket, err := req.Ticket.Open(h.cfg.Self.Trust())
 	if err != nil {

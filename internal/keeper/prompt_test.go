@@ -1,8 +1,10 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"sync"
@@ -12,6 +14,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -224,5 +228,71 @@ func TestSlowJoinsDoNotLengthenAStoresWaitForASilentHost(t *testing.T) {
 		if took := s.timePut(data); took > 2*promptStore {
 			t.Errorf("the store took %v", took)
 		}
+	})
+}
+
+func TestAHostThatGoesSilentAfterItsPingDoesNotHoldUpANewGroup(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 13)
+		var unplugged atomic.Bool
+		asKeeper := rpctest.Client(t, s.keeper.self)
+		for _, h := range s.hosts[:4] { // so that every draw has one
+			front := s.putFrontOn(h)
+			api.OpenShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, label identity.Signed[group.Label]) (rpc.None, error) {
+				if unplugged.CompareAndSwap(false, true) {
+					s.unplug(h)
+				}
+				return api.OpenShelf.Do(ctx, asKeeper, front.real, label)
+			})
+		}
+		if took := s.timePut(random(1000)); took > promptStore || !unplugged.Load() {
+			t.Errorf("the store took %v; a host was unplugged: %v", took, unplugged.Load())
+		}
+	})
+}
+
+// Each client of a crowd comes to insist on avoiding a host that was out of reach. It may be back by the time that one has made a copy.
+func TestACopyIsPassedOverOnlyOnceTheClientsOwnChallengeHasFailed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSwarm(t), random(1000)
+		s.putData(data)
+		entry, _ := s.encode(data)
+		op, req := s.byHand(s.operator), api.OfferRequest{Files: []slot.Entry{entry}, SkipProof: true}
+		req.Avoid, req.Insist = []identity.ID{op.offer(req).Copies[0].Hosts[0].ID}, true
+		if !op.offer(req).Stored() {
+			t.Error("it was passed over before any challenge")
+		}
+		if req.SkipProof = false; op.offer(req).Stored() {
+			t.Error("it was offered again after one had failed")
+		}
+	})
+}
+
+// The second sender is let in once the first has had its turn, and the same host holds both up.
+func TestSendersThatFinishTogetherMakeOneCopy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSpreadSwarm(t, 10), random(1000)
+		front, asOperator := s.putFrontOn(s.hosts[0]), rpctest.Client(t, s.operator)
+		back := time.Now().Add(8 * time.Second)
+		var uploads atomic.Int64
+		api.PutSlot.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
+			sent, _ := io.ReadAll(body)
+			uploads.Add(1)
+			time.Sleep(time.Until(back))
+			return api.PutSlot.Do(ctx, asOperator, front.real, req, bytes.NewReader(sent), int64(len(sent)))
+		})
+		var crowd sync.WaitGroup
+		for range 2 {
+			c := s.clientOf(s.operator)
+			crowd.Go(func() {
+				if _, err := c.Put(t.Context(), bytes.NewReader(data), int64(len(data))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if crowd.Wait(); uploads.Load() != 2 {
+			t.Errorf("the file was sent %d times", uploads.Load())
+		}
+		s.wantOneCopyInTheEnd()
 	})
 }

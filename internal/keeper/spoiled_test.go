@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -134,31 +136,60 @@ func TestASpoiledStoreLeavesOneCopy(t *testing.T) {
 }
 
 func TestATryThatWasGivenUpUnprovedLeavesNoCopy(t *testing.T) {
-	for _, restarted := range []bool{false, true} {
-		simtest.RunNamed(t, fmt.Sprint("hosts restarted: ", restarted), func(t *testing.T) {
-			s, data := newSwarm(t), random(1000)
-			op := s.byHand(s.operator)
-			entry, slots := s.encode(data)
-			offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
-			op.send(offer, slots, 0, 1, 2)
-			op.abandon(offer)
-			for _, h := range s.hosts {
-				if restarted {
-					h.stop()
-					s.start(h)
-				}
-			}
-			s.putData(data)
-			time.Sleep(2 * time.Duration(s.deadline))
-			var broken error
-			if copies := s.anyStatus().Files; copies != 1 {
-				broken = fmt.Errorf("the file has %d copies", copies)
-			}
-			if restarted {
-				knownbug.Shows(t, "B1053", broken)
-			} else {
-				s.must(broken)
-			}
-		})
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSwarm(t), random(1000)
+		op := s.byHand(s.operator)
+		entry, slots := s.encode(data)
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		op.send(offer, slots, 0, 1, 2)
+		op.abandon(offer)
+		s.putData(data)
+		s.wantOneCopyInTheEnd()
+	})
+}
+
+func TestATryThatAClientGaveUpLeavesNoCopyThoughAllHostsRestart(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 13)
+		victim := s.hostAt(s.nextHosts(random(1000))[0])
+		simtest.Network(t).Cut([]netip.Addr{simtest.Loopback}, []netip.Addr{victim.source})
+		s.putData(random(1000))
+		for _, h := range s.hosts {
+			h.stop()
+			s.start(h)
+		}
+		s.wantOneCopyInTheEnd()
+	})
+}
+
+// wantOneCopyInTheEnd waits for the seal, after which copies that were never committed are listed too.
+func (s *swarm) wantOneCopyInTheEnd() {
+	s.Helper()
+	time.Sleep(2 * time.Duration(s.deadline))
+	if copies := s.anyStatus().Files; copies != 1 {
+		s.Fatalf("the file has %d copies", copies)
 	}
+}
+
+// Three regions may each have three of the ten seats. Of the other hosts one is hostile, and the rest are off.
+func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSpreadSwarm(t, 30), random(1000)
+		for i, h := range s.hosts[:12] {
+			h.stop()
+			h.region = fmt.Sprint("region-", i%3)
+			s.start(h)
+		}
+		for _, h := range s.hosts[13:] {
+			h.stop()
+		}
+		time.Sleep(time.Minute)
+		s.spoilStores(s.hosts[12:13])
+		s.putData(data)
+		entry, _ := s.encode(random(1000))
+		others := s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		if !slices.ContainsFunc(others.Hosts, func(h rpc.Peer) bool { return h.ID == s.hosts[12].self.ID() }) {
+			t.Error("the limit was loosened for another operator too")
+		}
+	})
 }

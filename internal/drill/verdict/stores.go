@@ -86,7 +86,7 @@ func checkOneCopy(h *history, f *Finding) {
 		for _, p := range h.placings[first.Root] {
 			// A later store of the file must find the crowd's copy too, unless a fault has come between.
 			untilMade := record.Span{From: crowd.From, To: max(crowd.To, p.began)}
-			if len(h.remains(p, h.run.To)) >= h.run.K && sufficed(untilMade.To) && !h.spoiledTry(p, untilMade) && !h.keptAtRestart(p, untilMade) && !(p.began > crowd.To && h.outran(p, first.placing)) {
+			if len(h.remains(p, h.run.To)) >= h.run.K && sufficed(untilMade.To) && !h.spoiledTry(p, untilMade) && !(p.began > crowd.To && h.outran(p, first.placing)) {
 				copies, stores.To = copies+1, max(stores.To, untilMade.To)
 			}
 		}
@@ -109,24 +109,6 @@ func (h *history) spoiledTry(p *placing, stores record.Span) bool {
 		}
 		return slices.ContainsFunc(h.faultsOf[holdings[0].host], func(f record.Fault) bool { return f.Covers(p.group) && f.Touches(stores) })
 	})
-}
-
-// keptAtRestart reports whether a placing is a try that was given up with a slot unsent, while some host was out of
-// reach, and k of its hosts were then restarted. Those cannot tell that they never proved it, as in space-back.
-func (h *history) keptAtRestart(p *placing, stores record.Span) bool {
-	unsent, kept := false, 0
-	for _, holdings := range p.holdings {
-		if len(holdings) == 0 || holdings[0].came.From > stores.To {
-			unsent = true
-			continue
-		}
-		// One that was freed may come back with an old disk.
-		if slices.ContainsFunc(holdings, func(c *holding) bool { return c.host == holdings[0].host && h.foundAtRestart(c, stores.To) }) {
-			kept++
-		}
-	}
-	outOfReach := func(host string) bool { return h.under(host, record.Down, record.Slow).Touches(stores) }
-	return p.acked == 0 && unsent && kept >= h.run.K && slices.ContainsFunc(h.hosts, outOfReach)
 }
 
 // wantNoVainTries allows a store one try at each keeper, which may learn only by that

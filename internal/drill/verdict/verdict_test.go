@@ -910,17 +910,9 @@ var cases = []struct {
 	}},
 	{"or if a slot was only never sent", "one-copy", func(s *story) { s.crowdTwice("c", "d", "") }},
 	{"or its host was only down", "one-copy", func(s *story) { s.crowdTwice("c", "d", ""); s.fault("e", 15, 25, down) }},
-	{"unless the others were then restarted", "", func(s *story) {
+	{"even if the others were then restarted", "one-copy", func(s *story) {
 		s.crowdTwice("c", "d", "")
 		s.restart("c", 30).restart("d", 30).fault("e", 15, 25, down)
-	}},
-	{"but a restart excuses no try that was given up for nothing", "one-copy", func(s *story) {
-		s.crowdTwice("c", "d", "")
-		s.restart("c", 30).restart("d", 30)
-	}},
-	{"nor one that was sent whole", "one-copy", func(s *story) {
-		s.crowdTwice("c", "d", "e")
-		s.restart("c", 30).restart("d", 30).fault("x", 15, 25, down)
 	}},
 	{"a later store of a crowd's file makes a second copy", "one-copy", func(s *story) { s.crowdAndLater() }},
 	{"as it may if a host of the first is slow", "", func(s *story) { s.crowdAndLater().fault("a", 30, 45, record.Slow) }},

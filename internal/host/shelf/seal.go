@@ -95,7 +95,12 @@ func (s *Shelf) freeUnlisted(listed group.List) error {
 	if err != nil {
 		return err
 	}
-	for _, p := range l.places().Without(listed) {
+	return s.freeUploads(l.places().Without(listed))
+}
+
+// freeUploads frees what it may of some places. The caller holds s.order, and has stopped the uploads to them.
+func (s *Shelf) freeUploads(places group.List) error {
+	for _, p := range places {
 		if s.isWritten(p) {
 			continue // by a rebuild, which frees it if it fails
 		}

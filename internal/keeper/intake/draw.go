@@ -196,6 +196,13 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 	if failing != nil {
 		return failing, failingHost
 	}
+	// The limits are as tight as all hosts allow, so hosts that fail one operator alone could stop its stores for good. Its own
+	// copy is spread as widely as the other hosts allow, if that leaves no region over half of the seats that a file can spare.
+	for seats := v.Limits.PerRegion + 1; w.insist && len(w.avoid) > 0 && seats <= placement.OneOwner(code); seats++ {
+		if hosts := fill(slowHost, v.Limits.WithRegionsOf(seats).StrictFirst(code)...); hosts != nil {
+			return hosts, slowHost
+		}
+	}
 	return nil, unusableHost
 }
 

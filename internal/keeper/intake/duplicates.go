@@ -43,7 +43,8 @@ func (s *Service) findDuplicates(ctx context.Context, req api.OfferRequest, file
 // checkCopies returns those of some files' nth copies that are whole. Files that one operator
 // stored together are pushed together by the next, so they share groups, and each group takes
 // one challenge. It passes over a copy on a host that the client insists on avoiding, or a
-// host that answers keepers alone could keep a file from ever being acknowledged.
+// host that answers keepers alone could keep a file from ever being acknowledged. But the client's own challenge
+// must have failed first: a host that it could not reach a moment ago may be back.
 func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files []*offeredFile, nth int) []api.Copy {
 	places := map[group.ID]group.List{}
 	for _, f := range files {
@@ -54,7 +55,7 @@ func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files [
 	ids := slices.SortedFunc(maps.Keys(places), func(a, b group.ID) int { return slices.Compare(a[:], b[:]) })
 	copies := make([]api.Copy, len(ids))
 	task.Each(len(ids), func(i int) { copies[i], _ = s.wholeCopy(ctx, ids[i], inOrder(places[ids[i]]), !req.SkipProof) })
-	avoided := func(host rpc.Peer) bool { return req.Insist && slices.Contains(req.Avoid, host.ID) }
+	avoided := func(host rpc.Peer) bool { return req.Insist && !req.SkipProof && slices.Contains(req.Avoid, host.ID) }
 	copies = slices.DeleteFunc(copies, func(c api.Copy) bool { return c.Hosts == nil || slices.ContainsFunc(c.Hosts, avoided) })
 	for _, f := range files {
 		if at := f.copies[nth]; slices.ContainsFunc(copies, func(c api.Copy) bool { return c.Group == at.Group && c.Places.Has(at.Place) }) {

@@ -199,6 +199,7 @@ func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, re
 	}
 	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator})
 	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
+	reply.Contested = s.table.contested(t)
 	s.ping(reply.Hosts...) // If one is silent, the keeper knows by the time that the client offers again.
 	return nil
 }

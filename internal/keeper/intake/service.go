@@ -79,6 +79,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Reserve.Handle(server, s.reserve)
 	api.Unreserve.Handle(server, s.unreserve)
 	api.Renew.Handle(server, s.renew)
+	api.BeginCommit.Handle(server, s.beginCommit)
 	api.Replace.Handle(server, s.replace)
 	api.Commit.Handle(server, s.commit)
 	api.Witness.Handle(server, s.witness)

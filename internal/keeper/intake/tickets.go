@@ -35,6 +35,7 @@ type ticketTable struct {
 	senders senders
 	sending sendQueue
 	waste   waste
+	sent    uint64 // how many tickets have come to their commit
 
 	reservations map[reservationKey]*ticket // which are among the senders, and in nothing else
 
@@ -59,10 +60,11 @@ type ticket struct {
 	claimed  time.Time
 	placed   time.Time // zero until it has a place
 	expires  time.Time
-	admitted int64 // the span of its files, once they count against what the swarm can take
-	yields   bool  // it has one file, of which the swarm had no copy, so it ends if another store makes one
-	swapping bool  // it has asked for a host to be replaced
-	proving  bool  // its commit has begun
+	admitted int64  // the span of its files, once they count against what the swarm can take
+	sentAs   uint64 // its number among those that have come to their commit
+	yields   bool   // it has one file, of which the swarm had no copy, so it ends if another store makes one
+	swapping bool   // it has asked for a host to be replaced
+	proving  bool   // its commit has begun
 	advance  advance
 	done     chan struct{}
 
@@ -205,7 +207,14 @@ func (tt *ticketTable) renew(operator identity.ID, id api.TicketID, lease time.D
 func (tt *ticketTable) beginCommit(t *ticket) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
-	t.proving = true
+	tt.beginCommitLocked(t)
+}
+
+func (tt *ticketTable) beginCommitLocked(t *ticket) {
+	if !t.proving {
+		tt.sent++
+		t.proving, t.sentAs = true, tt.sent
+	}
 	tt.sending.leave(t)
 }
 

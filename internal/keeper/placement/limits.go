@@ -188,6 +188,16 @@ func (l Limits) Loosen() Limits {
 	return l
 }
 
+// WithRegionsOf returns limits under which every region may have some number of seats. One that may have more gains none.
+func (l Limits) WithRegionsOf(seats int) Limits {
+	more, extra := max(0, seats-l.PerRegion), map[string]int{}
+	for region, beyond := range l.Extra {
+		extra[region] = max(0, beyond-more)
+	}
+	l.PerRegion, l.Extra = l.PerRegion+more, extra
+	return l
+}
+
 // Anywhere returns the limits without those on machines, regions and newcomers.
 func (l Limits) Anywhere(code erasure.Code) Limits {
 	l.PerMachine, l.PerRegion, l.Newcomers = code.N, code.N, code.N

@@ -1,0 +1,30 @@
+package shelf
+
+import "github.com/ferrowood/holdfast/internal/format/group"
+
+// Discard frees the uploads at some places that nobody has challenged or listed, as the seal would. It is for a store that has been
+// given up. After a restart the host could not tell that it never proved them, and would keep them for good.
+func (s *Shelf) Discard(places group.List) error {
+	found, err := s.discardUploads(places)
+	if found && err == nil {
+		err = s.sync() // or a power cut could bring them back
+	}
+	return explain(s.ID, err)
+}
+
+func (s *Shelf) discardUploads(places group.List) (found bool, _ error) {
+	s.order.Lock()
+	defer s.order.Unlock()
+	var unproved group.List
+	for _, p := range places {
+		if s.recent.isUnproved(p) {
+			unproved = append(unproved, p)
+		}
+	}
+	if unproved == nil {
+		return false, nil
+	}
+	defer s.measure()
+	s.stopWriters(func(w *writer) bool { return !w.rebuild && unproved.Has(w.place) })
+	return true, s.freeUploads(unproved)
+}
