@@ -18,7 +18,6 @@ type downtime struct {
 	readFailed bool          // the last host that was sent to read from it was not served
 	unsure     time.Duration // the last missedFor, if a late answer ended it
 	downSince  time.Duration // real; when the first silence in the balance began
-	heardAt    time.Duration // fair
 	metAt      time.Duration // real; of the first ping
 }
 
@@ -35,7 +34,7 @@ func (h *Host) DownSince() time.Duration {
 	if h.balance > 0 && h.downSince != 0 {
 		return h.downSince
 	}
-	return h.since.Real
+	return h.latest.since.Real
 }
 
 // capped leaves a host that is mostly down half a grace to answer for, before it is good again.
@@ -63,7 +62,7 @@ func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
 
 // PingFailed records that a ping that was sent at asked has been refused, or has run out of time.
 func (h *Host) PingFailed(asked Time) {
-	h.pingFailed = h.pingFailed || h.waiting && asked.Real >= h.since.Real
+	h.pingFailed = h.pingFailed || h.latest.includes(asked)
 }
 
 // NoteRead records whether the host has served another that was sent to read from it.
@@ -75,20 +74,18 @@ func (h *Host) StillGone(now Time) { h.countSilence(now) }
 
 // countSilence takes the present silence for downtime, as far as a time.
 func (h *Host) countSilence(until Time) {
-	from := max(h.since.Fair, h.excused, h.lateAnswer)
+	from := max(h.latest.since.Fair, h.excused, h.lateAnswer)
 	if !h.readFailed {
 		from = max(from, h.reachedAt)
 	}
 	h.missedFor = max(h.missedFor, min(until.Fair-from, h.deadline.Grace()))
 }
 
-// settleDowntime brings the balance up to date when an answer comes.
-func (h *Host) settleDowntime(now Time, prompt bool) {
-	if h.met && !h.Silent(now) {
-		h.balance = max(0, h.balance-(now.Fair-h.heardAt))
-	}
+// settleDowntime brings the balance up to date when an answer comes, after some time of answering.
+func (h *Host) settleDowntime(answering time.Duration, prompt bool) {
+	h.balance = max(0, h.balance-answering)
 	if h.balance == 0 && h.unsure == 0 {
-		h.downSince = h.since.Real
+		h.downSince = h.latest.since.Real
 	}
 	// A process that was paused answers its oldest ping first, and the latest a moment later.
 	if h.pingFailed || h.missedFor > h.deadline.Unobserved() {
@@ -97,5 +94,5 @@ func (h *Host) settleDowntime(now Time, prompt bool) {
 	if prompt {
 		h.balance, h.unsure = h.capped(h.balance+h.unsure), 0
 	}
-	h.missedFor, h.pingFailed, h.heardAt = 0, false, now.Fair
+	h.missedFor, h.pingFailed = 0, false
 }

@@ -16,6 +16,7 @@ type Host struct {
 	deadline settings.Deadline
 	period   time.Duration
 	presence
+	silences
 	downtime
 	schedule
 	conduct
@@ -33,15 +34,11 @@ func NewHost(num group.HostNum, network settings.Network) *Host {
 type presence struct {
 	met         bool          // the host has answered this keeper at least once
 	lastPing    time.Duration // real
-	waiting     bool          // a ping has gone out since its last answer
-	since       Time          // of the first such ping
 	probeResult ProbeResult   // the latest, in this silence
 	probedAt    time.Duration // fair time at which that probe began
 	reachedAt   time.Duration // and the last probe that reached the host
 	lateAnswer  time.Duration // fair time of the last late answer, to any keeper
 	answered    time.Duration // fair time at which the latest ping that it has answered was sent
-	absent      time.Duration // fair length of its past silences
-	silentLead  time.Duration // see [Host.MostlySilent]; without the present silence
 	excused     time.Duration // fair time before which nothing counts
 	lateUntil   time.Duration // real
 }
@@ -64,17 +61,17 @@ func (h *Host) Ping(now Time) bool {
 	pause := h.deadline.Beat()
 	// Inside the grace a short return must not be missed, or two silences would
 	// be taken for one.
-	if h.silence(now) > h.deadline.Grace()+2*pause {
+	if h.latest.length(now) > h.deadline.Grace()+2*pause {
 		pause = max(2*pause, h.deadline.GonePingInterval())
-	} else if h.waiting {
+	} else if h.latest.waiting {
 		pause *= 2
 	}
 	if h.lastPing != 0 && now.Real-h.lastPing < pause {
 		return false
 	}
 	h.lastPing, h.metAt = now.Real, cmp.Or(h.metAt, now.Real)
-	if !h.waiting {
-		h.waiting, h.since = true, now
+	if !h.latest.waiting {
+		h.latest = *NewSilence(now)
 	}
 	return true
 }
@@ -82,14 +79,8 @@ func (h *Host) Ping(now Time) bool {
 // Heard records the answer to a ping that was sent at asked.
 func (h *Host) Heard(now, asked Time) {
 	prompt := now.Fair-asked.Fair <= h.deadline.Prompt()
-	if h.Silent(now) {
-		h.silentLead = min(h.silentLead+h.silence(now), 2*h.deadline.Grace())
-	} else {
-		h.silentLead = max(h.silentLead-2*(now.Fair-h.heardAt), 0)
-	}
-	h.settleDowntime(now, prompt)
-	h.absent, h.answered = h.Absence(now), max(h.answered, asked.Fair)
-	h.met, h.waiting, h.probeResult = true, false, NotAsked
+	h.settleDowntime(h.endSilence(now), prompt)
+	h.met, h.answered, h.probeResult = true, max(h.answered, asked.Fair), NotAsked
 	if !prompt {
 		h.lateUntil = now.Real + h.deadline.SlowFor()
 		h.AnsweredLate(now)
@@ -108,10 +99,6 @@ func (h *Host) OnlySlow(now Time) bool {
 // Present reports whether the host is answering this keeper, even if late.
 func (h *Host) Present(now Time) bool { return h.met && (!h.Silent(now) || h.OnlySlow(now)) }
 
-// MostlySilent reports whether the host's silences, whatever their cause, have lately come to a grace more
-// than twice the time for which it has answered.
-func (h *Host) MostlySilent(now Time) bool { return h.silentLead+h.silence(now) > h.deadline.Grace() }
-
 // PingsLate reports whether the host has lately taken over two beats to answer a ping.
 func (h *Host) PingsLate(now Time) bool { return now.Real < h.lateUntil }
 
@@ -124,41 +111,9 @@ func (h *Host) NewToKeeper(now Time) bool {
 // Met reports whether the host has ever answered this keeper.
 func (h *Host) Met() bool { return h.met }
 
-// Silent reports whether the host has left a ping unanswered for two beats.
-func (h *Host) Silent(now Time) bool { return h.silence(now) > h.deadline.Prompt() }
-
-// NearlySilent reports whether it has done so for one beat. A ping probe takes two, and so begins then.
-func (h *Host) NearlySilent(now Time) bool { return h.silence(now) > h.deadline.Beat() }
-
-// LongSilent reports whether the host has been silent for so long that a probe's result could give it to another keeper.
-func (h *Host) LongSilent(now Time) bool { return h.silence(now) > h.deadline.PassOnAfter() }
-
-// SilentSince returns the real time at which the present silence began, perhaps under an earlier keeper.
-func (h *Host) SilentSince() time.Duration {
-	if !h.met {
-		return h.DownSince()
-	}
-	return h.since.Real
-}
-
-// Absence returns the fair length of all the host's silences so far.
-func (h *Host) Absence(now Time) time.Duration {
-	if h.Silent(now) {
-		return h.absent + h.silence(now)
-	}
-	return h.absent
-}
-
-func (h *Host) silence(now Time) time.Duration {
-	if !h.waiting {
-		return 0
-	}
-	return now.Fair - h.since.Fair
-}
-
 // NoteProbe records the result of a ping probe that began at asked, unless a later one has ended first.
 func (h *Host) NoteProbe(asked Time, t ProbeResult) {
-	if h.waiting && asked.Real >= h.since.Real && asked.Fair >= h.probedAt {
+	if h.latest.includes(asked) && asked.Fair >= h.probedAt {
 		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
 			h.reachedAt = max(h.reachedAt, asked.Fair)
 		}
@@ -182,7 +137,7 @@ func (h *Host) Gone(now Time) bool {
 	if h.stallsInARow >= maxStalls || h.Downtime() >= h.deadline.DowntimeLimit() {
 		return true
 	}
-	silentWhenAsked := h.probedAt - max(h.since.Fair, h.excused)
+	silentWhenAsked := h.probedAt - max(h.latest.since.Fair, h.excused)
 	grace := h.deadline.GoneAfter()
 	unreached := min(silentWhenAsked, h.probedAt-h.reachedAt)
 	return (h.probeResult == Missed || h.probeResult == Reached) && (unreached >= grace || silentWhenAsked >= 2*grace)
@@ -190,12 +145,12 @@ func (h *Host) Gone(now Time) bool {
 
 // GoneAgain reports whether a host that is gone, and that nobody probes, has been silent for so long or so often that a good one would go.
 func (h *Host) GoneAgain(now Time) bool {
-	return h.silence(now) > h.deadline.Grace() || h.Downtime() >= h.deadline.DowntimeLimit()
+	return h.latest.length(now) > h.deadline.Grace() || h.Downtime() >= h.deadline.DowntimeLimit()
 }
 
 // OutOfReach reports whether the host would be better off with a keeper that
 // has reached it. A slow host has the whole grace to answer this one.
 func (h *Host) OutOfReach(now Time) bool {
 	return h.probeResult == Reached && h.LongSilent(now) ||
-		h.OnlySlow(now) && h.silence(now) > h.deadline.Grace()
+		h.OnlySlow(now) && h.latest.length(now) > h.deadline.Grace()
 }
