@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -228,7 +229,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	err := s.Catalog.CreateGroup(ctx, rec, nil)
 	if err != nil {
 		err = s.Unavailable()
-	} else if failed := s.openShelves(ctx, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
+	} else if failed := s.openShelves(ctx, g, w, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
 		rec, err = s.replaceHosts(ctx, g, w, failed, nil)
 	}
 
@@ -255,7 +256,7 @@ func (s *Service) replaceHosts(ctx context.Context, g *openGroup, w constraints,
 		} else if err != nil {
 			return nil, s.Unavailable()
 		}
-		if seats = s.openShelves(ctx, rec, seats, s.Deadline.ShortCallTimeout()); seats == nil {
+		if seats = s.openShelves(ctx, g, w, rec, seats, s.Deadline.ShortCallTimeout()); seats == nil {
 			return rec, nil
 		}
 	}
@@ -290,10 +291,24 @@ func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraint
 
 // openShelves has the hosts in some seats make their shelves, and returns the
 // seats of those that did not.
-func (s *Service) openShelves(ctx context.Context, rec *group.Record, seats []int, timeout time.Duration) (failed []int) {
+func (s *Service) openShelves(ctx context.Context, g *openGroup, w constraints, rec *group.Record, seats []int, timeout time.Duration) (failed []int) {
 	errs := make([]error, len(seats))
+	var passingOver sync.Mutex
 	task.Each(len(seats), func(i int) {
 		h, _ := s.Catalog.Host(rec.Seats[seats[i]].Host)
+		ctx, giveUp := context.WithCancel(ctx)
+		var watch sync.WaitGroup
+		defer watch.Wait()
+		defer giveUp()
+		watch.Go(func() { // Other stores wait for this group, and the host may have gone silent since its ping.
+			if s.goesSilent(ctx, h.Peer) {
+				passingOver.Lock()
+				defer passingOver.Unlock()
+				if s.passOverIfSpare(g, w, h.Num) {
+					giveUp()
+				}
+			}
+		})
 		_, errs[i] = node.Ask(ctx, s.Node, timeout, api.OpenShelf, h.Peer, s.groups.Label(rec, seats[i], h))
 	})
 	for i, err := range errs {

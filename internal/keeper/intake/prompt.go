@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // A store waits for the slowest of its hosts, and a host's standing says that it is silent only after three beats.
@@ -51,7 +52,7 @@ func (s *Service) ping(hosts ...rpc.Peer) {
 // pingAndWait returns once each host has answered a recent ping, or missed one, or is known to be late.
 func (s *Service) pingAndWait(ctx context.Context, hosts ...rpc.Peer) {
 	s.ping(hosts...)
-	_, late := s.lagging(hosts)
+	_, late := s.lagging(hosts, s.Client.Latency().RoundTripTo)
 	for i, h := range hosts {
 		if !slices.Contains(late, i) {
 			s.pings.Await(ctx, h.ID)
@@ -60,10 +61,10 @@ func (s *Service) pingAndWait(ctx context.Context, hosts ...rpc.Peer) {
 }
 
 // lagging returns the indexes of those of a group's hosts that are silent to this keeper, and of those that are late.
-func (s *Service) lagging(hosts []rpc.Peer) (silent, late []int) {
+func (s *Service) lagging(hosts []rpc.Peer, roundTripTo func(identity.ID) time.Duration) (silent, late []int) {
 	trips := make([]time.Duration, len(hosts))
 	for i, h := range hosts {
-		trips[i] = s.Client.Latency().LeastRoundTripTo(h.ID)
+		trips[i] = roundTripTo(h.ID)
 	}
 	usual := slices.Sorted(slices.Values(trips))[(len(trips)-1)*3/4]
 	for i, h := range hosts {
@@ -76,9 +77,10 @@ func (s *Service) lagging(hosts []rpc.Peer) (silent, late []int) {
 	return silent, late
 }
 
-// promptness grades an open group by its hosts' pings.
+// promptness grades an open group by its hosts' pings. It takes two late answers in a row, or one lost packet would
+// cost a new group. A group that is being drawn anyway passes over a host for one.
 func (s *Service) promptness(rec *group.Record) grade {
-	switch silent, late := s.lagging(s.PeersOf(rec)); {
+	switch silent, late := s.lagging(s.PeersOf(rec), s.Client.Latency().LeastRoundTripTo); {
 	case silent != nil:
 		return failingHost
 	case late != nil:
@@ -103,7 +105,7 @@ func (s *Service) passOverLagging(ctx context.Context, v *view.View, g *openGrou
 			peers[i] = v.Host(h.Num).Record.Peer
 		}
 		s.pingAndWait(ctx, peers...)
-		silent, late := s.lagging(peers)
+		silent, late := s.lagging(peers, s.Client.Latency().RoundTripTo)
 		if g.alone {
 			late = nil
 		}
@@ -127,6 +129,28 @@ func (s *Service) passOverLagging(ctx context.Context, v *view.View, g *openGrou
 		hosts, worst, g.passedOver = others, othersWorst, except
 	}
 	return hosts, worst
+}
+
+// goesSilent pings a host that is slow to answer a call, and reports whether it misses a ping before ctx ends.
+func (s *Service) goesSilent(ctx context.Context, host rpc.Peer) bool {
+	for pause.For(ctx, lateBy) {
+		s.pings.Ping(host)
+		if s.pings.Await(ctx, host.ID); s.pings.Silent(host.ID) {
+			return ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+// passOverIfSpare has a new group pass over one more host, if it may, and can be filled without it.
+func (s *Service) passOverIfSpare(g *openGroup, w constraints, host group.HostNum) bool {
+	if len(g.passedOver) >= mostPassedOver(w.code) {
+		return false
+	} else if _, worst := s.choose(s.View(), g.key, w, nil, w.code.N, append(slices.Concat(g.passedOver, g.refused), host)); worst > slowHost {
+		return false
+	}
+	g.passedOver = append(g.passedOver, host)
+	return true
 }
 
 // passOverIfSilent reports whether a host of a group of one file has missed a ping, and may be replaced for that.
