@@ -43,7 +43,7 @@ and so they do for a large file that has been sent. The client then greets the s
 
 A command that stores one file checks all keepers as it starts, if there are at most five. I first had that check go by the 200 ms that are assumed before any round trip. It took 1.6 s, longer than the wait that it was meant to save.
 
-What is left is the store that is struck in mid-commit, which costs a try, 1.2 s and a second try, and the 1.5 to 3 s in which etcd elects a leader. A calm store is 15 to 30 round trips when the keepers are 60 ms apart too.
+What is left is the store that is struck in mid-commit, which costs a try, 1.2 s and a second try, and the 1.5 to 3 s in which etcd elects a leader. [Both waits were shortened later](a-silent-leader.md). A calm store is 15 to 30 round trips when the keepers are 60 ms apart too.
 
 ## Where readers' bytes go
 A restore asks for 1.01 bytes for each byte of file, and hosts send 1.25 to 1.30, before and after, under either code. The rest is headers, and what BBR sends again after overrunning the reader's queue

@@ -18,9 +18,9 @@
 
 ## What we built
 - **One pinger** (`api/pinger.go`) serves both sides. A ping is missed after ten usual round trips, and half a second at least. A host that has missed one is pinged until it answers, so no store is risked to find out.
-  It records in `rpc/latency`, which readers use too. The keeper's five measures of a silence decide on seats, and none was changed. This one decides nothing that lasts.
+  It records in `rpc/latency`, which readers use too. It decides nothing that lasts, unlike [the measures that decide on seats](#the-keepers-measures-of-a-silence).
 - **The keeper** (`intake/prompt.go`) pings a group's hosts before it opens the group, and whenever it gives out a place, once a second at most. It prefers an open group whose hosts are prompt, and else draws one.
-- **Late** is three times the round trip of three in four of the group, and 250 ms more, twice in a row. Only shared groups pass over late hosts. Most bytes are in large files, so distant hosts are still used.
+- **Late** is three times the round trip of three in four of the group, and 250 ms more: once for a group that is being drawn, and twice in a row for an open one. Only shared groups pass over late hosts. Most bytes are in large files, so distant hosts are still used.
 - **A group passes over four hosts at most,** a quarter of n−k. An operator can delay a host's pings by flooding it. [That entry's table](no-second-draw.md) has the cost: with a quarter of the weight,
   one file in 15,000 instead of 325,000. One who can flood hosts for ten seconds could already pass over any number.
 - **The client** (`client/silent.go`) pings a host that alone holds up its slots, and another that does not. If only the second answers, it gives the ticket back. All its offers then avoid the host until that answers.
@@ -40,19 +40,26 @@
   `put`'s window to fewer than ten, and it stood still. Then each of the ten was offered again, given the same copy, and waited 30 seconds more. Now they do not count in the window, and the next offer insists.
 - **A crowd made three copies of a large file** in two of 24 seeds of the new fault `host-unplugged`. Its first sender gave an unreachable host a second chance, and the others were let in after five seconds.
   A sender that is replacing a host now keeps its turn against its own operator's clients.
+- **Two pings were still too slow for a new group.** A store's second try was given hosts that had just become late, and the seven such stores of one run took 3.1 to 6.8 s. With one ping, those of the same seed took 2.5 to 3.3 s, but for the next case.
+- **A host can go silent between its ping and the making of its shelf.** That held up all of a keeper's stores for 7.5 s. The keeper now pings a host that is slow to make one, within the same four.
+
+## The keeper's measures of a silence
+A review counted five, and advised one list of intervals from which to derive them all. Three were one thing, and now share one type and one rule for where a silence ends (`judge/silence.go`):
+the present silence, which keepers that stand by time too; the sum of all silences; and their lead over the time for which the host has answered. No list is needed, as each is a running sum. Two stay apart:
+- *Downtime* takes its intervals from that record, but counts only what probers have confirmed. It moves seats, and the catalog saves it. To count the rest would blame a host for its keeper's link.
+- A *spell* goes by the wall clock, and grows even while the keeper is not listening. It only dates losses for `status`, which must never flatter. By the others' clock, a keeper's own trouble would hide a loss's age.
 
 ## A silent keeper, on the keepers' side
 Once clients left a silent keeper in a second, two more waits showed.
 - **If it had led etcd, every store waited 9 seconds.** A write that a follower had passed on to it had vanished, etcd waits eight seconds for one, and a keeper makes one commit at a time.
-  A member now fails such a write as soon as there is a new leader (`quorum/leader.go`), and a commit is made again. A store's p99 went from 12.3 to 3.7 s. The election itself takes 1.5 to 3 s.
-  We did not shorten that: a busy keeper would then cause elections.
+  A member now fails such a write as soon as there is a new leader (`quorum/leader.go`), and a commit is made again. A store's p99 went from 12.3 to 3.7 s. [The election was shortened later](a-silent-leader.md).
 - **A file that it had reserved for a batch waited 30 seconds,** since the batch had gone on to another keeper and so had not failed. The client now says that it has.
 
 ## What is left
-- A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99.
+- A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99, and in one of three it was.
+  To end it sooner would leave a spare copy of each such file, as the other hosts have proved theirs.
 - A client that has yet to meet a late host can take it for silent, which costs it one try.
-- Each client of a crowd finds out for itself that it cannot reach a host, and gives a ticket back. Hosts free those slots at the seal. But if k of them restart before that, they cannot tell what they have proved, and keep a spare copy.
-  The judge of one copy now allows that, as the judge of space always has.
+- Each client of a crowd finds out for itself that it cannot reach a host, and gives a ticket back. That [leaves no copy](bugs/b1053-restarted-hosts-keep-a-try-that-was-given-up.md).
 - A duplicate whose copy is on a silent host waits as long. Giving up sooner would store it again.
 
 ## Why stores were slower while hosts were being replaced

@@ -48,7 +48,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
-| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
+| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **limit** |
 | [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors, after a full disk, or when its old machine returned | fixed |
 | [B44](b44-free-keys-take-new-files.md) | in an open network with no older hosts, a stranger's keys can take new files | **limit** |
 | [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
@@ -375,7 +375,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1050](b1050-a-commit-note-on-one-keepers-word.md) | a version got its commit note on one keeper's word | fixed |
 | [B1051](b1051-offers-waited-behind-a-whole-queue.md) | an offer waited behind all of another operator's | fixed |
 | [B1052](b1052-a-note-was-saved-many-times.md) | a host saved a commit note once for each call that came at the same time | fixed |
-| [B1053](b1053-restarted-hosts-keep-a-try-that-was-given-up.md) | hosts that restart keep a try that was given up, as a spare copy | **open** |
+| [B1053](b1053-restarted-hosts-keep-a-try-that-was-given-up.md) | hosts that restart keep a try that was given up, as a spare copy | fixed |
 | [B1054](b1054-slow-joins-lengthened-the-wait-for-a-ping.md) | slow joins made stores wait half a minute for a silent host | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |

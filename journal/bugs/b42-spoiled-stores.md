@@ -1,6 +1,6 @@
 # B42: a store that hosts kept spoiling left dozens of copies
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 Found by readers of the code at f0f747d.
@@ -15,7 +15,10 @@ Hosts keep what they have proved, so a try that fails at its last step leaves a 
 - A client remembers for a deadline the hosts that have failed its challenge, and challenges those before the others (`client/spoilers.go`). If one fails again, no other host has proved anything, and the try leaves no copy.
   So each host costs a client one copy in a deadline, however many files it stores. Seed 358 ends with 136 copies, where it had 430.
 - A store gives up after n−k+2 spoiled tries, and at least eight (`client/retry.go`). Those do not count among the eight tries of a store with no timeout.
+- An operator that insists on avoiding some hosts gets its own copy even if the others cannot meet the limit on regions, as long as no region has over half of the seats that a file can spare (`intake/draw.go`).
+  That limit is as tight as all hosts allow, so a few that failed only clients could stop every store for good. Seed 358 went from 16 acknowledged stores to passing, under each of three schedules.
 
+## Why the rest stays
 A small file cannot be held to one copy while it shares a group. A hostile host can always be the last to answer, when the others have kept their slots. To replace it on the client's word would let an
 operator choose the hosts of other operators' files. And a group for every file that one host has spoiled would let that host multiply the swarm's shelves.
 
@@ -31,9 +34,8 @@ though a later try within its timeout might have succeeded. An offer has one mor
 ## Tests
 `TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy`, `TestAStoreThatHostsKeepSpoilingLeavesFewCopies`, `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` and
 `TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. So is `TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost`.
-`TestASpoiledStoreLeavesOneCopy` is an expected failure, and so is simulator seed 358, where such hosts keep nearly every store `busy`.
-There five of 18 hosts fail every client's challenge. The client names all five by its third try, but once two others have gone the keeper can draw no group without them within its limits.
-Loosening those for that operator would let hostile hosts decide how widely its files are spread, so `busy` was kept.
+`TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions` has the case of seed 358. `TestASpoiledStoreLeavesOneCopy` is an expected failure, and shows the limit.
+We first kept `busy` there, so that hostile hosts could not decide how widely a file is spread. But a late repair may exceed a region's share too, and the limits on machines, invitations and guests do not move.
 
 ## Attacked
 The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
@@ -44,7 +46,7 @@ A tester of the stores, who wrote none of the code, had three real hosts of ten 
 With hosts and keepers killed and paused at random, 455 stores of 455 were acknowledged, left 460 copies, and each had n sound slots on distinct hosts when the load ended. No host there told keepers and clients apart.
 Four parts of the fix were taken out in turn, and a test failed for three. That spoiled tries do not use up the eight had none, and now has `TestTriesThatLeftACopyDoNotUseUpThoseOfAStoreWithNoDeadline`.
 
-## Known issue
+## What users see
 Hosts that pass a keeper's first proof and fail the client's can make a store of a small file leave spare copies: one for each such host, in each run of `put`, and again every 30 minutes.
-If the swarm has so few other hosts, or so few older ones, that every group needs one of them, stores end as `busy`.
+If the swarm has so few other hosts, or so few older or invited ones, that every group needs one of them, stores end as `busy`.
 The copies take space and are repaired like any other; no data is at risk. If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.
