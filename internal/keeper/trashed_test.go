@@ -111,15 +111,20 @@ func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
 			s.ageTrash(old[0])
 			s.wantTrashNeeded(old[0], shelf) // as if the keeper could not call it back
 			s.start(old[0])
-			s.wantTrashNeeded(old[0], shelf) // before its inventory
+			if len(s.filesOn(old[0], ".trash")) > 0 { // or the lost catalog drew this host for the seat, which brought its shelf back
+				s.wantTrashNeeded(old[0], shelf) // before its inventory
+			}
 			s.awaitWarning(s.f.cid.String())
 			time.Sleep(time.Duration(s.deadline))
 			s.wantTrashNeeded(old[0], shelf)
 			s.start(old[1])
 			time.Sleep(time.Duration(s.deadline))
-			s.awaitWhole(s.f, dead...)
-			if need := s.needOfTrash(old[0], shelf); need != api.Unneeded {
-				t.Errorf("the file is whole again, but the old shelf still has need %d", need)
+			want := api.Unneeded
+			if s.awaitWhole(s.f, dead...)[0] == old[0] { // It was drawn for its old seat.
+				want = api.Needed
+			}
+			if need := s.needOfTrash(old[0], shelf); need != want {
+				t.Errorf("the file is whole again, and the old shelf has need %d, want %d", need, want)
 			}
 		})
 	}
