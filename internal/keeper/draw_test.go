@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -193,6 +194,21 @@ func TestAGroupIsOpenedThoughMostHostsRefuseToMakeAShelf(t *testing.T) {
 		op := s.byHand(s.operator)
 		for size := range int64(3) {
 			op.offerAndAbandon(api.OfferRequest{Files: []slot.Entry{{Size: ownGroup + size, Code: s.code}}})
+		}
+	})
+}
+
+// Three draws in eight give the refuser an invited seat, and leave only the guest to replace it.
+func TestAGroupIsOpenedThoughNoSpareHostMayTakeARefusersSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 4)
+		s.addGuest()
+		api.OpenShelf.Handle(s.putFrontOn(s.hosts[0]).Server, func(context.Context, rpc.Caller, identity.Signed[group.Label]) (rpc.None, error) {
+			return rpc.None{}, rpc.Errorf(rpc.Unavailable, "no")
+		})
+		time.Sleep(s.deadline.Grace())
+		for range 10 {
+			s.put(ownGroup)
 		}
 	})
 }

@@ -384,3 +384,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
 | [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |
 | [B1163](b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) | hosts that were down hid that a keeper was cut off from others | fixed |
+| [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | fixed |

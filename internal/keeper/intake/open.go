@@ -230,7 +230,9 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if err != nil {
 		err = s.Unavailable()
 	} else if failed := s.openShelves(ctx, g, w, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
-		rec, err = s.replaceHosts(ctx, g, w, failed, nil)
+		if rec, err = s.replaceHosts(ctx, g, w, failed, nil); err != nil {
+			s.drawLast(g.refused, w)
+		}
 	}
 
 	d.mu.Lock()
@@ -240,6 +242,17 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 		err = s.busy("hosts were slow to open a group")
 	}
 	return rec, err
+}
+
+// drawLast puts some hosts last in later draws, after they have refused their shelves and could not be replaced. Otherwise
+// the same draw would fail again if they sat in invited seats, and only guests were spare. If many refused, the fault may be this keeper's.
+func (s *Service) drawLast(refused []group.HostNum, w constraints) {
+	if 3*len(refused) > w.code.N {
+		return
+	}
+	for _, num := range refused {
+		s.hostChecks.failed.Set(num)
+	}
 }
 
 // replaceHosts gives some seats of a group that has no files yet to the next hosts in its
