@@ -214,7 +214,7 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
-		Extra: mv.Extra, Beside: mv.Stray != nil, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
+		Extra: mv.Yields, Beside: mv.Stray != nil, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)

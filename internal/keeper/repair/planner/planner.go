@@ -50,8 +50,10 @@ type Move struct {
 	Resumed bool
 	// Stray is another shelf of the group, which the host must hand over first.
 	Stray *group.ShelfID
-	// Extra means that a step of the seat's clock began the move, which yields to those that are not.
+	// Extra means that a step of the seat's clock began the move.
 	Extra bool
+	// Yields means that the move leaves the links to others that want them: it is extra, or may end after a storm's last lost shelves.
+	Yields bool
 	// Limit is how long the host may take, whatever progress it reports.
 	Limit time.Duration
 
@@ -184,7 +186,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		}
 		r.tick(h, rec)
 		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
-			rest = append(rest, need)
+			rest, r.lostWaiting = append(rest, need), r.lostWaiting || !need.Extant
 		}
 		if h.owed > 0 && !r.extrasWait(h, rec) {
 			overdue = append(overdue, h)

@@ -167,6 +167,26 @@ func TestExtantShelvesWaitWhileLostOnesFillTheSwarm(t *testing.T) {
 	}
 }
 
+func TestAnExtantShelfThatCannotWaitYieldsOnlyToLostOnesThatHaveAllBegun(t *testing.T) {
+	for _, allBegun := range []bool{true, false} {
+		w := newWorld(40, 20)
+		w.storm = true
+		lost := w.dispatch()
+		rec := seatstest.Sealed(99)
+		w.groups[rec.ID] = rec
+		var queue []seats.Need
+		if !allBegun {
+			w.End(w.now, lost[0], LeftHoles)
+			queue = append(queue, lost[0].Need)
+		}
+		since := w.now.Add(-w.deadline.ExtantWait()).UnixMilli()
+		queue = append(queue, seats.Need{Shelf: group.ShelfID{Group: rec.ID, Index: 1}, Holder: 2, Reason: seats.Lost, SinceMS: since, Extant: true})
+		if moves, _ := w.Dispatch(w.now, w.swarm(), queue); len(moves) != 1 || moves[0].Yields != allBegun || lost[1].Yields {
+			t.Errorf("all lost shelves have begun: %v; moves: %+v", allBegun, moves)
+		}
+	}
+}
+
 func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	w := newWorld(100, 1)
 	rec := w.groups[group.ID{}]

@@ -21,14 +21,15 @@ const (
 type round struct {
 	*Planner
 	Swarm
-	now        time.Time
-	idle       float64         // the weight of the hosts that would take a move
-	capacity   int             // how many moves they would take in all
-	candidates *placement.Pool // the idle hosts, and some others
-	searched   int             // the cost of failed searches; see maxSearch
-	regions    map[string]int  // answering hosts by region; counted only in a storm
-	extras     int             // extra moves that are not late
-	started    []*Move
+	now         time.Time
+	idle        float64         // the weight of the hosts that would take a move
+	capacity    int             // how many moves they would take in all
+	candidates  *placement.Pool // the idle hosts, and some others
+	searched    int             // the cost of failed searches; see maxSearch
+	regions     map[string]int  // answering hosts by region; counted only in a storm
+	extras      int             // extra moves that are not late
+	lostWaiting bool            // a shelf that is not extant has found no host
+	started     []*Move
 	// inherited holds the rebuilds that hosts are running on an earlier keeper's order.
 	inherited map[group.ShelfID]group.HostNum
 }
@@ -160,6 +161,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	}
 	turn := r.turn(need, rec)
 	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
+	mv.Yields = extra || r.followsLost(h)
 	mv.toGuest = mv.To != mv.Holder && !r.host(mv.To).MaySit(rec.Code, need.Shelf.Index)
 	mv.turn, mv.timed = turn, !extra && !lastSources && mv.To != begun && mv.To != mv.Holder
 	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)
@@ -194,6 +196,12 @@ func (r *round) yieldsToLost(h *history) bool {
 		manyLost = r.Pool.Len() / 8
 	}
 	return h.need.Extant && mayWait && !h.need.Endangered && r.lostMoves*max(r.Planners, 1) > manyLost
+}
+
+// followsLost reports whether an extant shelf that can wait no longer should still yield on the links. It does if a storm's
+// lost shelves have all begun. They then end sooner, and it ends no later, as the links have the same bytes to carry.
+func (r *round) followsLost(h *history) bool {
+	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && r.lostMoves > 0 && !r.lostWaiting
 }
 
 // awaitsHelpers reports whether a need should wait for others of its group. With
