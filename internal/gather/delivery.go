@@ -31,6 +31,7 @@ type delivery struct {
 	queued   atomic.Int64 // nanoseconds that it waited for its turn at the host; maxQueueWait while it still does
 	got      atomic.Int64
 	heard    atomic.Int64                 // nanoseconds from the start to the last signOfLife bytes
+	pause    atomic.Int64                 // the most nanoseconds that any signOfLife bytes have taken
 	evidence atomic.Pointer[api.Evidence] // once the host has signed for its shares
 
 	unchecked atomic.Pointer[unchecked] // from the end of a reply of proved shares, until they are checked
@@ -50,7 +51,8 @@ func (m metered) Read(p []byte) (int, error) {
 	m.watchdog.count(n)
 	got := m.got.Add(int64(n))
 	if got%signOfLife < int64(n) {
-		m.heard.Store(int64(time.Since(m.started)))
+		age := int64(time.Since(m.started))
+		m.pause.Store(max(m.pause.Load(), age-m.heard.Swap(age)))
 	}
 	if got%progressBytes < int64(n) { // Count each reply apart, or several trickles would pass for a busy link.
 		m.inflow.hear()

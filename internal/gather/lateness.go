@@ -18,6 +18,7 @@ import (
 //	straggler  fetches    silent, though most of its peers are done          a late or frozen host costs a second
 //	idle link  all        silent for a second, and so is every other         a new reader waits long for silent hosts
 //	dead copy  rebuilds   a copy, and unanswered for a second                rebuilds wait for the host that left
+//	cut off    rebuilds   silent, far beyond its longest pause so far        a helper that dies doubles a rebuild's time
 //	watchdog   rebuilds   what a stalled rebuild waits for; see [watchdog]   one dead helper has every other asked
 //	crawling   rebuilds   doubtful, and slower than k whole blocks           the last of d helpers sets the pace
 const (
@@ -61,10 +62,11 @@ func (c *race) lateness(q *request, now time.Time, link linkEstimate) float64 {
 	straggler := c.forReader() && p.straggling(peers, link)
 	idleLink := p.quiet > long && link.quiet > long
 	deadCopy := p.quiet > long && q.candidate.Index == c.target && !q.answered.Load()
+	cutOff := !c.reader && p.cutOff(long, due)
 	switch {
 	case c.hasFallback && q.candidate.Doubtful && p.crawling(peers):
 		return max(times, stalledBy)
-	case straggler, c.forReader() && c.unanswered(q, now, link), idleLink, deadCopy, c.watchdog.waitsFor(p, c.paused):
+	case straggler, c.forReader() && c.unanswered(q, now, link), idleLink, deadCopy, cutOff, c.watchdog.waitsFor(p, c.paused):
 		return max(times, lateBy)
 	}
 	return times
@@ -117,6 +119,7 @@ type progress struct {
 	size, got int64
 	age       time.Duration // up to its end, if it has ended
 	quiet     time.Duration // since its last signOfLife bytes
+	pause     time.Duration // the longest that it had been quiet before those
 	// wave is 0 for a race's first requests, 1 for their spares, and so on. If spares are
 	// late too then our own link is the likely cause, so each wave gets more time.
 	wave int
@@ -158,6 +161,12 @@ func (p progress) dueByPeers(peers []progress) float64 {
 func (p progress) straggling(peers []progress, link linkEstimate) bool {
 	queued := min(float64(min(p.size, burst))/link.rate, longSilence.Seconds())
 	return (p.quiet - jitter - link.latency).Seconds() > queued+timeOfMost(peers)/2
+}
+
+// cutOff reports whether a reply has stopped. A busy helper sends in turns, so the silence must be long beside its
+// earlier pauses, and beside the seconds that a spare would need.
+func (p progress) cutOff(long time.Duration, due float64) bool {
+	return p.pause > 0 && p.quiet > long+4*p.pause && p.quiet.Seconds() > due/3
 }
 
 // crawling reports whether a request that has outlasted most of its peers is worse than

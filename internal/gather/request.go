@@ -47,7 +47,7 @@ func (q *request) progress(now time.Time) progress {
 		return progress{size: max(got, 1), got: got, age: q.ended.Sub(q.started)}
 	}
 	age := now.Sub(q.started)
-	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), wave: q.wave}
+	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), pause: time.Duration(q.pause.Load()), wave: q.wave}
 }
 
 // ask starts a request. It may outlive ctx, but not by more than complaintDelay.
