@@ -123,7 +123,7 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 	}
 	d.begun = time.Now()
 	d.answered.Store(true)
-	r.inflow.answered(time.Since(d.started), load.Full())
+	r.inflow.answered(time.Since(d.started), load)
 	r.scores.noteLoad(d.source.Peer.ID, load, time.Now())
 	return nil
 }

@@ -403,10 +403,11 @@ func TestAShortReadHasSparesAtOnceOnlyWhileLinksAreFull(t *testing.T) {
 	simulate(t, []int{64 * kib}, func(t *testing.T, s *swarm) {
 		for _, c := range []struct {
 			full bool
+			up   int64
 			want int
-		}{{true, 2 * s.code.K}, {false, s.code.K}} {
+		}{{true, 0, 2 * s.code.K}, {false, 0, s.code.K}, {true, 2 * mbit, s.code.K * 3 / 2}} {
 			for _, h := range s.hosts {
-				h.full = c.full
+				h.full, h.saidUp = c.full, c.up
 			}
 			s.fetch(0) // which tells it
 			s.fetch(0)

@@ -59,7 +59,7 @@ func (c *race) finish(ctx context.Context) {
 		if !q.candidate.failed && (won || !c.data) {
 			c.score(q, now, link)
 		}
-		if won && !q.candidate.Silent && ctx.Err() == nil {
+		if won && !q.held && !q.candidate.Silent && ctx.Err() == nil {
 			c.complainOf(q)
 		} else {
 			q.cancel()
@@ -114,6 +114,10 @@ func (r *run) windDown(q *request, at stripe) {
 		case <-time.After(min(r.peers.RoundTrip()+jitter, complaintDelay-time.Since(began))):
 		}
 		if flowing && q.size-q.got.Load() > worthFinishing {
+			// That closes the connection. A host that must be dialled through full links would lose the next race too, and so on.
+			if q.cancel(); r.reader && q.lateness < lateBy && r.inflow.estimate().congested {
+				r.ping(q.candidate.Peer)
+			}
 			return
 		}
 	}
@@ -122,11 +126,16 @@ func (r *run) windDown(q *request, at stripe) {
 	}
 }
 
-// complainIfReachable complains of a request that has stalled. It spares an unreachable host, which keepers notice by themselves.
-func (r *run) complainIfReachable(q *request, at stripe) {
+// ping reports whether a host answers, and leaves a connection to it.
+func (r *run) ping(host rpc.Peer) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), complaintDelay)
 	defer cancel()
-	if r.network.answers(ctx, q.candidate.Peer) {
+	return r.network.answers(ctx, host)
+}
+
+// complainIfReachable complains of a request that has stalled. It spares an unreachable host, which keepers notice by themselves.
+func (r *run) complainIfReachable(q *request, at stripe) {
+	if r.ping(q.candidate.Peer) {
 		r.complain(q.candidate.Peer.ID, at, api.Withheld, nil)
 	} else {
 		r.peers.NoteMiss(q.candidate.Peer.ID, q.started)

@@ -74,6 +74,8 @@ func (canned) load(context.Context, rpc.Peer) (api.Load, error) { return api.Loa
 
 func (canned) name() identity.Network { return identity.Network{} }
 
+func (canned) awaitRoom(context.Context, int64) (func(), error) { return func() {}, nil }
+
 func (canned) answers(context.Context, rpc.Peer) bool { return true }
 
 // Whatever is answered, only the true block passes as proved.

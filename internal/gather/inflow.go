@@ -1,8 +1,11 @@
 package gather
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 // An inflow assumes a poor link until it has measured. The guess weighs as little as one short request.
@@ -34,6 +37,7 @@ type measures struct {
 	bytes, seconds float64 // decaying sums, whose ratio is the rate
 	latency        time.Duration
 	full           float64 // the part of recent replies that came from a full link
+	hostByteTime   float64 // as in [linkEstimate]
 	latest         *recentRequests
 }
 
@@ -61,12 +65,15 @@ func (f *inflow) update(change func(*measures)) {
 
 func (f *inflow) hear() { f.heard.Store(int64(time.Since(f.born))) }
 
-// answered records how long a request waited for its first byte, and whether
-// its host's link was full.
-func (f *inflow) answered(after time.Duration, full bool) {
+// answered records how long a request waited for its first byte, and what
+// its host said of its link.
+func (f *inflow) answered(after time.Duration, load api.Load) {
 	f.update(func(m *measures) {
-		if m.full *= decay; full {
+		if m.full *= decay; load.Full() {
 			m.full += 1 - decay
+		}
+		if m.hostByteTime *= decay; load.LogUp() > 0 {
+			m.hostByteTime += (1 - decay) / max(math.Exp2(load.LogUp()), minLinkRate)
 		}
 		sample := min(after, worstJump*m.latency+jitter)
 		m.latency = time.Duration(decay*float64(m.latency) + (1-decay)*float64(sample))
@@ -111,18 +118,20 @@ func (f *inflow) rate() float64 {
 
 // linkEstimate is what a request may expect of our link.
 type linkEstimate struct {
-	latency   time.Duration
-	rate      float64       // bytes a second, with the link shared evenly
-	quiet     time.Duration // since anyone sent us anything
-	congested bool          // many hosts have full links
+	latency      time.Duration
+	rate         float64       // bytes a second, with the link shared evenly
+	quiet        time.Duration // since anyone sent us anything
+	hostByteTime float64       // seconds that a byte takes of a typical host's upload; zero if they do not know
+	congested    bool          // many hosts have full links
 }
 
 func (f *inflow) estimate() linkEstimate {
 	m := f.measured.Load()
 	return linkEstimate{
-		latency:   m.latency,
-		congested: m.full > 0.3,
-		rate:      max(m.bytes/m.seconds, minLinkRate) / float64(max(f.requests.Load(), 1)),
-		quiet:     time.Since(f.born) - time.Duration(f.heard.Load()),
+		latency:      m.latency,
+		hostByteTime: m.hostByteTime,
+		congested:    m.full > 0.3,
+		rate:         max(m.bytes/m.seconds, minLinkRate) / float64(max(f.requests.Load(), 1)),
+		quiet:        time.Since(f.born) - time.Duration(f.heard.Load()),
 	}
 }

@@ -107,7 +107,7 @@ func (c *race) unanswered(q *request, now time.Time, link linkEstimate) bool {
 // peersOf returns the progress of the race's other requests that are on time.
 func (c *race) peersOf(q *request, now time.Time) (peers []progress) {
 	for _, other := range c.requests {
-		if other != q && !other.candidate.failed && other.lateness < lateBy {
+		if other != q && !other.held && !other.candidate.failed && other.lateness < lateBy {
 			peers = append(peers, other.progress(now))
 		}
 	}

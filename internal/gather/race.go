@@ -14,7 +14,7 @@ import (
 
 // Costs of a source that do not depend on its score. See costLacking for the scale.
 const (
-	costParity   = 1 // it must be decoded: outweighed by a queue of four reads
+	costParity   = 1 // it must be decoded: outweighed by a queue of four reads, or by full links
 	costDoubtful = 4
 	costDial     = 0.5 // a short read first spends two round trips on connecting
 	costChance   = 0.4 // at most, at random, so that readers spread over equals
@@ -36,7 +36,7 @@ type race struct {
 	askedEarlySpares bool // it has asked for its spares
 	wave             int  // of the next request; see [progress]
 	reviewed         time.Time
-	paused           time.Duration // total time in which our own process was not running
+	paused           time.Duration // total time in which our own process was not running, or our link had no room for a request
 }
 
 // candidate is a source in a race.
@@ -112,7 +112,7 @@ func (c *race) costOf(s api.Source, remembered float64) float64 {
 		return math.Inf(-1)
 	case s.Index == c.target:
 		return math.Inf(1) // A copy is first or last: asked in between, it would waste the requests before it.
-	case s.Index >= c.code.K && c.plainRead() && !spread:
+	case s.Index >= c.code.K && c.plainRead() && !spread && !c.inflow.estimate().congested:
 		return cost + costParity
 	case c.form == api.Shares && hasLane:
 		return cost - costChance*chance // All who have a lane are wanted, so there is nothing to spread.
@@ -160,13 +160,18 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 
 // earlySpares returns, once, how many sources to ask beyond the need from the start. When hosts' links are
 // full, one of any k replies is late, and a spare that is asked only then is as slow again. So a read of
-// one stripe asks 2k, unless so many reads are running that their bytes matter more.
+// one stripe asks 2k, unless so many reads are running that their bytes matter more. It asks half as many spares if a
+// block takes a host longer than half a round trip, as they then hold up the next read of those hosts.
 func (c *race) earlySpares() int {
 	const crowd = 96 // requests
-	if c.askedEarlySpares || !c.plainRead() || c.data || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.estimate().congested {
+	link := c.inflow.estimate()
+	if c.askedEarlySpares || !c.plainRead() || c.data || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !link.congested {
 		return 0
 	}
 	c.askedEarlySpares = true
+	if float64(c.rows[0].blockLen())*link.hostByteTime > c.peers.RoundTrip().Seconds()/2 {
+		return c.need / 2
+	}
 	return c.need
 }
 
@@ -211,6 +216,10 @@ func (c *race) apply(e event) bool {
 	if q.candidate.failed {
 		return false
 	}
+	if e.sent != nil {
+		q.delivery, q.held = e.sent, false
+		return false
+	}
 	if e.err != nil {
 		c.fail(q, e.err)
 		return true
@@ -253,10 +262,12 @@ func (c *race) review(now time.Time) {
 	if c.reviewed = now; gap > 2*reviewEvery {
 		c.paused += gap // The hosts are not to blame, and their bytes may be waiting.
 		return
+	} else if slices.ContainsFunc(c.requests, func(q *request) bool { return q.held && q.running() }) {
+		c.paused += gap
 	}
 	link := c.inflow.estimate()
 	for _, q := range c.requests {
-		if !q.running() {
+		if !q.running() || q.held {
 			continue
 		}
 		p := q.progress(now)

@@ -72,6 +72,7 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 		r.permit = job.Permit
 	}
 	r.limitWaits(job.Grace)
+	r.awaitsRoom = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.worthPolling(job.Places) {

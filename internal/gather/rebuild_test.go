@@ -572,3 +572,16 @@ func TestMiscodedFilesHoldUpNoOtherFile(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestsThatWaitForOurOwnLinkAreNotLate(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{mib}, func(t *testing.T, s *swarm) {
+		job := s.job(new(memShelf))
+		job.Grace, s.roomEvery = 8*time.Second, 5*time.Second
+		gaps, err := s.Rebuild(t.Context(), job)
+		must(t, err)
+		s.wantGaps(rebuilt{Gaps: gaps}, nil, nil)
+		if accused := s.accused(api.Withheld); len(s.requests) != s.code.D+1 || len(accused) > 0 {
+			t.Errorf("made %d requests for a head and %d shares, and complained of %v", len(s.requests), s.code.D, accused)
+		}
+	})
+}

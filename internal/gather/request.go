@@ -19,6 +19,7 @@ type request struct {
 	gone      chan struct{} // closed when its goroutine ends
 
 	// The rest belongs to the race.
+	held     bool     // it waits for room on our own link, which is no fault of its host
 	next     int      // of rows, the first not yet answered
 	unsigned [][]byte // shares so far, as in rows; they count once their host has signed
 	ended    time.Time
@@ -32,6 +33,7 @@ type event struct {
 	request *request
 	piece   []byte
 	err     error
+	sent    *delivery // if not nil, all that has happened is that a held request has been sent
 }
 
 func (q *request) running() bool { return q.next < len(q.rows) && !q.candidate.failed }
@@ -50,16 +52,21 @@ func (q *request) progress(now time.Time) progress {
 	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), pause: time.Duration(q.pause.Load()), wave: q.wave}
 }
 
-// ask starts a request. It may outlive ctx, but not by more than complaintDelay.
+// ask starts a request, which for a rebuild is held until our link has room. It may outlive ctx, but not by more than complaintDelay.
 func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 	asked := c.query
 	asked.trim = c.nextTrim()
-	q := &request{delivery: c.begin(candidate.Source, asked), candidate: candidate, rows: rows, wave: c.wave, gone: make(chan struct{})}
+	q := &request{held: c.awaitsRoom, candidate: candidate, rows: rows, wave: c.wave, gone: make(chan struct{})}
 	ctx, q.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stripes := make([]stripe, len(rows))
 	for i, row := range rows {
 		candidate.asked[row], stripes[i] = q, c.rows[row].stripe
 		q.size += c.pieceSize(asked, stripes[i], candidate.Index)
+	}
+	if q.held {
+		q.delivery = &delivery{source: candidate.Source, query: asked, started: time.Now()}
+	} else {
+		q.delivery = c.begin(candidate.Source, asked)
 	}
 	c.requests = append(c.requests, q)
 
@@ -77,10 +84,20 @@ func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 			return false
 		}
 	}
+	d := q.delivery
 	go func() {
 		defer close(q.gone)
 		err := guard.Do(func() error {
-			return r.read(ctx, q.delivery, stripes, func(piece []byte) bool {
+			if r.awaitsRoom {
+				done, err := r.network.awaitRoom(ctx, q.size)
+				if err != nil {
+					return err
+				}
+				defer done()
+				d = r.begin(d.source, d.query)
+				tell(event{request: q, sent: d})
+			}
+			return r.read(ctx, d, stripes, func(piece []byte) bool {
 				return tell(event{request: q, piece: piece})
 			})
 		})

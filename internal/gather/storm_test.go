@@ -55,6 +55,8 @@ const overhead = 400
 
 func (*peer) name() identity.Network { return identity.Network{} }
 
+func (*peer) awaitRoom(context.Context, int64) (func(), error) { return func() {}, nil }
+
 func (p *peer) answers(context.Context, rpc.Peer) bool { return true }
 
 func (p *peer) ownLoad() api.Load { return api.NewLoad(int(p.reads.Load()), p.saidUp) }

@@ -42,9 +42,12 @@ type swarm struct {
 	hosts  []*host
 	down   link          // our own
 	delay  time.Duration // a round trip
+	// roomEvery is how often our own link has room for one more of a rebuild's requests.
+	roomEvery time.Duration
 	*Gatherer
 
 	mu         sync.Mutex
+	roomAt     time.Time
 	requests   []api.ReadRequest
 	complaints []api.Complaint
 }
@@ -260,6 +263,14 @@ func (s *swarm) reach(ctx context.Context, h *host) error {
 }
 
 func (*swarm) name() identity.Network { return identity.Network{} }
+
+func (s *swarm) awaitRoom(ctx context.Context, _ int64) (func(), error) {
+	s.mu.Lock()
+	wait := max(time.Until(s.roomAt), 0) + s.roomEvery
+	s.roomAt = time.Now().Add(wait)
+	s.mu.Unlock()
+	return func() {}, sleep(ctx, wait)
+}
 
 func (s *swarm) answers(ctx context.Context, peer rpc.Peer) bool {
 	return s.reach(ctx, s.hosts[s.number(peer.ID)]) == nil

@@ -127,7 +127,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		reservation.close()
 		return nil, err
 	}
-	res, err := c.routePaced(ctx, req)
+	res, err := c.route(ctx, req)
 	if err != nil {
 		defer reservation.close()
 		return nil, req.failure(ctx, err)
@@ -141,21 +141,6 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		defer res.Close()
 		return nil, res.refusal()
 	}
-	return res, nil
-}
-
-// routePaced is [Client.route], once the link has room for the reply.
-func (c *Client) routePaced(ctx context.Context, req *request) (*response, error) {
-	end, err := req.meter.expect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	res, err := c.route(ctx, req)
-	if err != nil {
-		end()
-		return nil, err
-	}
-	res.ended = end
 	return res, nil
 }
 

@@ -62,6 +62,9 @@ func (c *conn) Write(p []byte) (n int, err error) {
 func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
 	c.began = time.Now()
 	c.socket.mostRead.Store(req.meter.mostRead())
+	if call, ok := req.meter.pacer.(CallPacer); ok {
+		call.Over(c.socket.Conn)
+	}
 	unwatch := context.AfterFunc(ctx, c.close)
 	head, err := c.sendAndReadHead(ctx, req)
 	if err != nil {

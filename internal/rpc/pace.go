@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"io"
+	"net"
 )
 
 // Class is the kind of traffic that a call is, for sharing out a host's link.
@@ -31,6 +32,9 @@ type Shaper interface {
 	Pacer
 	// Call returns the pacer for one call.
 	Call() CallPacer
+	// Admit returns when the link has room for a reply of some bytes, whose start will arrive before Receive can slow it.
+	// The caller calls done, once, when no more of the reply will come.
+	Admit(ctx context.Context, class Class, reply int64) (done func(), _ error)
 	// Pieces returns the most bytes to send, and to receive, at once.
 	Pieces() (send, receive int)
 }
@@ -38,9 +42,8 @@ type Shaper interface {
 // CallPacer is the [Pacer] of one call.
 type CallPacer interface {
 	Pacer
-	// Expect is called before a request is sent. It returns when the link has room for the start of the reply,
-	// which arrives before Receive can slow it. The caller calls end, once, when no more of the reply will come.
-	Expect(ctx context.Context, class Class) (end func(), _ error)
+	// Over names the connection that the reply will come on.
+	Over(net.Conn)
 }
 
 // MaxPiece is the most bytes that a [Pacer] is asked for at once.
@@ -69,6 +72,14 @@ func classOf(ctx context.Context, usual Class) Class {
 	return usual
 }
 
+// AwaitRoom is [Shaper.Admit] for a download in the class of ctx.
+func (c *Client) AwaitRoom(ctx context.Context, reply int64) (done func(), _ error) {
+	if shaper, ok := c.pacer.(Shaper); ok {
+		return shaper.Admit(ctx, classOf(ctx, Read), reply)
+	}
+	return func() {}, nil
+}
+
 // meter tells a pacer, if there is one, of the bytes of one call. The first
 // piece each way also pays for the head.
 type meter struct {
@@ -76,14 +87,6 @@ type meter struct {
 	shaper         Shaper // if the pacer came from one
 	class          Class
 	sent, received bool
-}
-
-// expect is [CallPacer.Expect].
-func (m *meter) expect(ctx context.Context) (end func(), _ error) {
-	if call, ok := m.pacer.(CallPacer); ok {
-		return call.Expect(ctx, m.class)
-	}
-	return func() {}, nil
 }
 
 func newMeter(pacer Pacer, class Class) meter {

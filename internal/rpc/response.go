@@ -22,7 +22,6 @@ type response struct {
 	reservation *reservation            // nil if the call has no budget
 	unwatch     func() bool             // stops the end of ctx from closing conn
 	cancel      context.CancelCauseFunc // of ctx, if that is the response's own
-	ended       func()                  // if not nil, tells the pacer that no more will come
 
 	status int
 	length int64 // -1 for a stream of unknown length
@@ -66,9 +65,6 @@ func (r *response) Close() error {
 func (r *response) release(reusable bool) {
 	if r.released.Swap(true) {
 		return
-	}
-	if r.ended != nil {
-		r.ended()
 	}
 	if r.unwatch() && reusable && r.conn.pool != nil {
 		r.conn.pool.put(r.conn)

@@ -12,15 +12,13 @@ const (
 	// handshake is about what each side sends to open a TLS connection: a key
 	// share, a certificate, and seven packets' headers.
 	handshake = 1300
-	// firstFlight is what a sender gets ahead of its reader on a slow link: the window, and what TLS reads ahead.
-	firstFlight = 9 * payload
+	// readAhead is what a sender gets ahead of its reader besides the window: what TLS and HTTP have buffered.
+	readAhead = 4 * payload
 	// tightWaste is what a window of a few packets costs. It is shut most of the
 	// time, so its sender probes it, and resends what seems to have been lost.
 	tightWaste = 0.03
-	// A repair has dozens of such windows, and fills the link for minutes. Its sender pays for the resends too, as its peers' links
-	// are likely to be like its own. Its receiver pays more than they cost, so that a burst of replies soon leaves
-	// the modem's queue, where readers' requests wait behind it. See journal/latency-in-a-storm.md.
-	tightRepairUp, tightRepairDown = 0.04, 0.11
+	// A repair fills the link for minutes, so its sender pays for the resends too. Its peers' links are likely to be like its own.
+	tightResends = 0.01
 )
 
 // framing returns what TLS and HTTP add to a piece.

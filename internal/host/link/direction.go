@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -22,8 +23,6 @@ const (
 	burst = 10 * time.Millisecond
 	// maxOwed bounds what traffic that cannot wait may take from the future.
 	maxOwed = time.Second
-	// maxRefunds may be saved up. More would be a burst of their own.
-	maxRefunds = 4
 	// busyMemory is the time over which use is averaged.
 	busyMemory = 2 * time.Second
 	// crowdedTurns is the wait, in pieces, at which a store counts as squeezed.
@@ -37,6 +36,7 @@ type direction struct {
 	limit    atomic.Int64 // paced under; zero for none
 	capacity atomic.Int64 // the limit, but for any passing cut or probe
 	moved    atomic.Int64 // bytes on the wire, ever
+	gates    [lanes]gate
 
 	mu        sync.Mutex
 	free      time.Time // when all that has been let through will have passed
@@ -44,21 +44,28 @@ type direction struct {
 	shares    shares
 	timer     *time.Timer
 	acks      time.Duration // owed to the other direction's traffic
-	refunds   time.Duration // paid for, and never used
 	waits     int           // pieces that have had to queue, ever
-	used      float64       // seconds of the link, fading
-	usedAt    time.Time
+	used      usage
+	justUsed  usage // for the gates
 	crowdedAt time.Time
+	rooms     [lanes]time.Duration // see [direction.room]
+	unread    time.Duration        // the link's time for the bytes in repairs' sockets
+	prepaid   time.Duration        // booked for those, and for others that have been read since
+	roomsAt   time.Time
 }
 
 type waiter struct {
-	bytes float64
-	since time.Time
-	turn  chan struct{}
+	bytes  float64
+	socket syscall.RawConn // that they came from, if that is known
+	since  time.Time
+	turn   chan struct{}
 }
 
 func newDirection(limit int64) *direction {
-	d := &direction{given: limit}
+	d := &direction{given: limit, roomsAt: time.Now(), used: usage{memory: busyMemory}, justUsed: usage{memory: gateMemory}}
+	for l := range d.gates {
+		d.gates[l].first = make(chan struct{}, 1)
+	}
 	d.limit.Store(limit)
 	d.capacity.Store(limit)
 	return d
@@ -86,12 +93,18 @@ func (d *direction) piece() int {
 
 // wait returns when it is the turn of some bytes.
 func (d *direction) wait(ctx context.Context, l lane, bytes float64) error {
+	return d.waitOn(ctx, l, bytes, nil)
+}
+
+// waitOn is [direction.wait] for bytes that have been read from a socket, which may be nil.
+func (d *direction) waitOn(ctx context.Context, l lane, bytes float64, socket syscall.RawConn) error {
 	if d.limit.Load() == 0 {
 		d.moved.Add(int64(bytes))
 		return nil
 	}
-	w := &waiter{bytes: bytes, since: time.Now(), turn: make(chan struct{})}
+	w := &waiter{bytes: bytes, socket: socket, since: time.Now(), turn: make(chan struct{})}
 	d.mu.Lock()
+	d.countRoom(time.Now())
 	d.queues[l] = append(d.queues[l], w)
 	if d.dispatch(); d.waiting(l) {
 		d.waits++
@@ -104,6 +117,7 @@ func (d *direction) wait(ctx context.Context, l lane, bytes float64) error {
 	case <-ctx.Done():
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		d.countRoom(time.Now())
 		d.queues[l] = slices.DeleteFunc(d.queues[l], func(o *waiter) bool { return o == w })
 		return ctx.Err()
 	}
@@ -118,10 +132,14 @@ func (d *direction) dispatch() {
 		l, ok := d.shares.next(d.waiting)
 		if !ok {
 			return
-		} else if d.free.After(now) {
+		} else if l.isRepair() && !d.free.After(now) {
+			d.payForArrivals(now)
+		}
+		if d.free.After(now) {
 			d.wakeIn(d.free.Sub(now))
 			return
 		}
+		d.countRoom(now)
 		w := d.queues[l][0]
 		d.queues[l] = d.queues[l][1:]
 		takes := d.takes(w.bytes)
@@ -131,10 +149,11 @@ func (d *direction) dispatch() {
 		// Acknowledgements get half at most, or on a lopsided link they could take all.
 		acks := min(d.acks, takes)
 		d.acks -= acks
-		refund := min(d.refunds, takes/2)
-		d.refunds -= refund
 		d.shares.serve(now, l, takes, d.waiting)
-		d.occupy(now, takes+acks-refund)
+		if l.isRepair() {
+			takes -= d.discount(takes)
+		}
+		d.occupy(now, takes+acks)
 		d.moved.Add(int64(w.bytes))
 		close(w.turn)
 	}
@@ -155,11 +174,23 @@ func (d *direction) wakeIn(wait time.Duration) {
 // occupy books the link for some time.
 func (d *direction) occupy(now time.Time, takes time.Duration) {
 	d.free = now.Add(max(d.free.Sub(now), -burst) + takes)
-	d.used, d.usedAt = d.usedBy(now)+takes.Seconds(), now
+	d.used.add(now, takes)
+	d.justUsed.add(now, takes)
 }
 
-func (d *direction) usedBy(now time.Time) float64 {
-	return d.used * math.Exp(-now.Sub(d.usedAt).Seconds()/busyMemory.Seconds())
+// usage is the part of the link that has lately been used.
+type usage struct {
+	memory time.Duration
+	part   float64
+	at     time.Time
+}
+
+func (u *usage) add(now time.Time, takes time.Duration) {
+	u.part, u.at = u.by(now)+takes.Seconds()/u.memory.Seconds(), now
+}
+
+func (u *usage) by(now time.Time) float64 {
+	return u.part * math.Exp(-now.Sub(u.at).Seconds()/u.memory.Seconds())
 }
 
 // charge pays for bytes that do not wait.
@@ -173,14 +204,6 @@ func (d *direction) charge(l lane, bytes float64) {
 			d.occupy(now, takes)
 		}
 	}
-}
-
-// refund gives back the time of bytes that have had their turn, and will not come. It goes to the next pieces.
-func (d *direction) refund(bytes float64) {
-	d.moved.Add(-int64(bytes))
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.refunds = min(d.refunds+d.takes(bytes), d.takes(maxRefunds*bytes))
 }
 
 // acknowledge pays for the other direction's acknowledgements: at once if the
@@ -203,10 +226,10 @@ func (d *direction) anyWaiting() bool {
 	return ok
 }
 
-func (d *direction) busy() float64 {
+func (d *direction) busy(u *usage) float64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return min(1, d.usedBy(time.Now())/busyMemory.Seconds())
+	return min(1, u.by(time.Now()))
 }
 
 func (d *direction) crowded() bool {

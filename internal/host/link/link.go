@@ -8,6 +8,8 @@ package link
 
 import (
 	"context"
+	"net"
+	"syscall"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -33,7 +35,7 @@ func (l *Link) Rates() (up, down int64) { return l.up.capacity.Load(), l.down.ca
 
 // Busy returns the part of each direction that was used in the last seconds,
 // from 0 to 1. A direction with no limit is never busy.
-func (l *Link) Busy() (up, down float64) { return l.up.busy(), l.down.busy() }
+func (l *Link) Busy() (up, down float64) { return l.up.busy(&l.up.used), l.down.busy(&l.down.used) }
 
 // Moved returns the bytes so far, with what cost.go allows for the wire.
 func (l *Link) Moved() (up, down int64) { return l.up.moved.Load(), l.down.moved.Load() }
@@ -49,9 +51,18 @@ func (l *Link) Pieces() (send, receive int) { return l.up.piece(), l.down.piece(
 func (l *Link) Call() rpc.CallPacer {
 	c := &call{up: flow{way: l.up}, down: flow{way: l.down}}
 	if l.window(dialWindow) == minWindow {
-		c.down.waste, c.down.repairWaste, c.up.repairWaste = tightWaste, tightRepairDown, tightRepairUp
+		c.down.waste, c.down.repairWaste, c.up.repairWaste = tightWaste, tightWaste, tightResends
 	}
 	return c
+}
+
+// Admit implements [rpc.Shaper]. Only repairs wait, and only on a link so slow that its windows are narrowed.
+func (l *Link) Admit(ctx context.Context, class rpc.Class, reply int64) (done func(), _ error) {
+	lane, window := laneOf(class, 0, 0), l.window(dialWindow)
+	if !lane.isRepair() || window == systemWindow {
+		return func() {}, nil
+	}
+	return l.down.admit(ctx, lane, float64(reply), float64(min(reply, int64(window+readAhead))))
 }
 
 // Send implements [rpc.Pacer], for a call of one piece.
@@ -66,15 +77,7 @@ func (l *Link) Receive(ctx context.Context, class rpc.Class, n int) error {
 
 type call struct{ up, down flow }
 
-// Expect has a rebuild's read pay for a window before it asks, and gives that back at its end. Receive pays for bytes
-// once they are here, so the sender is always a window ahead. Sixteen such windows at once are a queue of half a second on a slow link.
-func (c *call) Expect(ctx context.Context, class rpc.Class) (end func(), _ error) {
-	way, lane := c.down.way, laneOf(class, 0, 0)
-	if !lane.isRepair() {
-		return func() {}, nil
-	}
-	return func() { way.refund(firstFlight) }, way.wait(ctx, lane, firstFlight)
-}
+func (c *call) Over(conn net.Conn) { c.down.socket, _ = rawOf(conn) }
 
 func (c *call) Send(ctx context.Context, class rpc.Class, n int) error {
 	err := c.up.pass(ctx, class, n)
@@ -94,8 +97,9 @@ func (c *call) Receive(ctx context.Context, class rpc.Class, n int) error {
 // flow is one direction of one call.
 type flow struct {
 	way         *direction
-	waste       float64 // for each byte
-	repairWaste float64 // in its place, for each byte of a repair
+	socket      syscall.RawConn // that it reads a reply from, or nil
+	waste       float64         // for each byte
+	repairWaste float64         // in its place, for each byte of a repair
 	moved       int
 	unqueued    int // since its last turn
 }
@@ -112,5 +116,5 @@ func (f *flow) pass(ctx context.Context, class rpc.Class, n int) error {
 		return nil
 	}
 	f.unqueued = 0
-	return f.way.wait(ctx, lane, bytes)
+	return f.way.waitOn(ctx, lane, bytes, f.socket)
 }

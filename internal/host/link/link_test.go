@@ -205,39 +205,3 @@ func TestACallThatGivesUpTakesNothing(t *testing.T) {
 		}
 	})
 }
-
-// A sender fills its window before the pacer has a say, so windows that are opened together are a queue in the modem.
-func TestRebuildsOpenTheirWindowsAtTheLinksPace(t *testing.T) {
-	const limit, streams = 2 * mbit, 16
-	simulate(t, limit, limit, func(t *testing.T, tr *sender) {
-		began := time.Now()
-		for range streams {
-			if _, err := tr.Call().Expect(tr.ctx, rpc.Repair); err != nil {
-				t.Fatal(err)
-			}
-		}
-		within(t, "the share that the windows take", (streams-1)*firstFlight/time.Since(began).Seconds()/limit, 0.9, 1)
-		began = time.Now()
-		if _, err := tr.Call().Expect(tr.ctx, rpc.Read); err != nil || time.Since(began) > 0 {
-			t.Errorf("a read waited for %v (%v)", time.Since(began), err)
-		}
-	})
-}
-
-func TestAWindowThatHasClosedIsPaidBack(t *testing.T) {
-	const limit, pieces = 2 * mbit, 40
-	simulate(t, limit, limit, func(t *testing.T, tr *sender) {
-		began, piece := time.Now(), tr.Link.down.piece()
-		for range 100 {
-			call := tr.Call()
-			end, _ := call.Expect(tr.ctx, rpc.Repair) // The context outlives the story.
-			for range pieces {
-				_ = call.Receive(tr.ctx, rpc.Repair, piece)
-			}
-			end()
-		}
-		share := float64(100*pieces*piece) / time.Since(began).Seconds() / limit
-		tr.receive(rpc.Repair, 1)
-		within(t, "the share of short calls, against one long one", share/sharesOf(&tr.down, limit, 8*time.Second)[rpc.Repair], 0.99, 1.01)
-	})
-}

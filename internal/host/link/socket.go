@@ -25,6 +25,9 @@ const (
 	systemWindow = 64 << 10
 )
 
+// slowUpload is the rate below which a few packets are a queue that readers notice: 7 Mbit/s.
+const slowUpload = 875_000
+
 // window returns the receive window that is worth some of the link's time.
 func (l *Link) window(span time.Duration) int {
 	capacity := l.down.capacity.Load()
@@ -94,6 +97,10 @@ func (l *Link) tune(s socket, narrowed bool) {
 		}
 		if l.up.limit.Load() > 0 {
 			setMostUnsent(fd, l.up.piece())
+		}
+		// BBR would hold paced bytes back and then send them together, and it keeps so few in flight that a block takes many round trips.
+		if l.up.given > 0 && l.up.given < slowUpload {
+			useReno(fd)
 		}
 	})
 }

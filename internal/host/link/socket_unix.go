@@ -11,3 +11,8 @@ func setReceiveBuffer(fd uintptr, bytes int) {
 func setMostUnsent(fd uintptr, bytes int) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 }
+
+func unreadBytes(fd uintptr) int {
+	n, _ := unix.IoctlGetInt(int(fd), askUnread)
+	return n
+}

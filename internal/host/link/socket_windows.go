@@ -8,3 +8,9 @@ func setReceiveBuffer(fd uintptr, bytes int) {
 
 // setMostUnsent has no counterpart on Windows.
 func setMostUnsent(uintptr, int) {}
+
+// unreadBytes is not measured on Windows, where a queue therefore drains more slowly.
+func unreadBytes(uintptr) int { return 0 }
+
+// useReno is not needed on a system that does not use BBR.
+func useReno(uintptr) {}
