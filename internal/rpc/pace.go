@@ -36,7 +36,7 @@ type Shaper interface {
 	// The caller calls done, once, when no more of the reply will come.
 	Admit(ctx context.Context, class Class, reply int64) (done func(), _ error)
 	// Pieces returns the most bytes to send, and to receive, at once.
-	Pieces() (send, receive int)
+	Pieces(Class) (send, receive int)
 }
 
 // CallPacer is the [Pacer] of one call.
@@ -100,7 +100,7 @@ func (m *meter) pieces() (send, receive int) {
 	if m.shaper == nil {
 		return chunkSize, chunkSize
 	}
-	send, receive = m.shaper.Pieces()
+	send, receive = m.shaper.Pieces(m.class)
 	return min(send, chunkSize), min(receive, chunkSize)
 }
 

@@ -17,8 +17,8 @@ const (
 	// tightWaste is what a window of a few packets costs. It is shut most of the
 	// time, so its sender probes it, and resends what seems to have been lost.
 	tightWaste = 0.03
-	// A repair fills the link for minutes, so its sender pays for the resends too. Its peers' links are likely to be like its own.
-	tightResends = 0.01
+	// lonePacketWaste is the further framing and acknowledgements of a repair that sends one packet at a time, among peers that do so too.
+	lonePacketWaste = 0.02
 )
 
 // framing returns what TLS and HTTP add to a piece.

@@ -19,6 +19,8 @@ const (
 	// pieceTime is how long one piece holds the link, and so how long anything
 	// waits for its turn. No piece is under two packets.
 	pieceTime = 4 * time.Millisecond
+	// slowLink is the rate below which a few packets are a queue that readers notice: 7 Mbit/s.
+	slowLink = 875_000
 	// burst is how much idle time may be made up for, to cover late timers.
 	burst = 10 * time.Millisecond
 	// maxOwed bounds what traffic that cannot wait may take from the future.
@@ -78,6 +80,11 @@ func (d *direction) takes(bytes float64) time.Duration {
 		return 0
 	}
 	return time.Duration(bytes / (pacedShare * float64(limit)) * float64(time.Second))
+}
+
+func (d *direction) slow() bool {
+	capacity := d.capacity.Load()
+	return capacity > 0 && capacity < slowLink
 }
 
 // piece returns the bytes to move at once, such that they fill their packets.

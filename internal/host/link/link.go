@@ -44,14 +44,23 @@ func (l *Link) Moved() (up, down int64) { return l.up.moved.Load(), l.down.moved
 // host to want more of them.
 func (l *Link) Crowded() bool { return l.down.crowded() }
 
-// Pieces implements [rpc.Shaper].
-func (l *Link) Pieces() (send, receive int) { return l.up.piece(), l.down.piece() }
+// Pieces implements [rpc.Shaper]. On a slow link a repair sends one packet at a time. With two in flight, Linux
+// sends the last again as soon as a round trip takes twice its usual time. With one, it waits 200 ms longer.
+func (l *Link) Pieces(class rpc.Class) (send, receive int) {
+	if laneOf(class, 0, 0).isRepair() && l.up.slow() {
+		return payload - framing(payload), l.down.piece()
+	}
+	return l.up.piece(), l.down.piece()
+}
 
 // Call implements [rpc.Shaper].
 func (l *Link) Call() rpc.CallPacer {
 	c := &call{up: flow{way: l.up}, down: flow{way: l.down}}
 	if l.window(dialWindow) == minWindow {
-		c.down.waste, c.down.repairWaste, c.up.repairWaste = tightWaste, tightWaste, tightResends
+		c.down.waste, c.down.repairWaste = tightWaste, tightWaste
+	}
+	if l.up.slow() {
+		c.up.repairWaste = lonePacketWaste
 	}
 	return c
 }

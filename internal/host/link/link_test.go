@@ -68,7 +68,7 @@ func sharesOf(counts *[rpc.Store + 1]atomic.Int64, limit int64, span time.Durati
 // timeToSend returns how long one call takes to send some bytes.
 func (tr *sender) timeToSend(class rpc.Class, bytes int) time.Duration {
 	began, call := time.Now(), tr.Call()
-	for piece, _ := tr.Pieces(); bytes > 0; bytes -= piece {
+	for piece, _ := tr.Pieces(class); bytes > 0; bytes -= piece {
 		_ = call.Send(tr.ctx, class, min(bytes, piece)) // The context outlives the story.
 	}
 	return time.Since(began)

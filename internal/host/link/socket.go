@@ -25,9 +25,6 @@ const (
 	systemWindow = 64 << 10
 )
 
-// slowUpload is the rate below which a few packets are a queue that readers notice: 7 Mbit/s.
-const slowUpload = 875_000
-
 // window returns the receive window that is worth some of the link's time.
 func (l *Link) window(span time.Duration) int {
 	capacity := l.down.capacity.Load()
@@ -99,7 +96,7 @@ func (l *Link) tune(s socket, narrowed bool) {
 			setMostUnsent(fd, l.up.piece())
 		}
 		// BBR would hold paced bytes back and then send them together, and it keeps so few in flight that a block takes many round trips.
-		if l.up.given > 0 && l.up.given < slowUpload {
+		if l.up.given > 0 && l.up.given < slowLink {
 			useReno(fd)
 		}
 	})
