@@ -23,4 +23,8 @@ func limitGarbage(ctx context.Context) {
 
 // garbagePercent allows half as much again as is live, but only 600 MiB once that is over a gigabyte. That keeps a member under
 // 4 GiB in the target's storm. It never goes under a quarter, or collecting would take a larger keeper's processor.
-func garbagePercent(live uint64) int { return int(min(50, max(25, 100*(600<<20)/max(1, live)))) }
+// A small heap may have 64 MiB, up to four times itself: each collection also empties the pools of buffers.
+func garbagePercent(live uint64) int {
+	percentFor := func(garbage uint64) uint64 { return 100 * garbage / max(1, live) }
+	return int(max(25, min(50, percentFor(600<<20)), min(400, percentFor(64<<20))))
+}
