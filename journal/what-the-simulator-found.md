@@ -107,3 +107,33 @@ A seed replays only at its own commit. At 5854a59, seeds 1 to 500 passed, and so
 `progress` asks for fewer stores if too many were made while the repair clock stood still. `repaired` dates a loss anew if a lost catalog seats a mostly-down host whose successor is unfit.
 A tester who wrote neither read both. The old rules were wrong: one asked for stores that P1 forbids, and the other for knowledge that went with the catalog. Both exceptions rest on the planted faults, so the product cannot earn them by refusing.
 The first is a little wider than its reason, since it takes in the grace after such a fault, as the rule for the last deadline does. Of seven faults planted in the two, three passed the judge's own tests. Each of those now has a case.
+
+## The long tail
+The aim was that under 0.2% of fresh seeds fail. We expected a few causes to explain most failures, and meant to mend the commonest first. That guess was wrong: of the first fifteen failures that we traced, no two had the same cause.
+So a fix lowers the rate by too little to measure, and the rate falls only with the number of seeds that have been run and traced.
+
+| commit | fresh seeds | failed |
+|---|---|---|
+| 94cfec7 | 812, from 20001 | 6 |
+| just before d620e9f | 316, from 22001 | 2 |
+| d620e9f | 436, from 24001 | 4 |
+
+| seed | broke | cause | what was wrong |
+|---|---|---|---|
+| 1293 | `not-robbed` | [B744](bugs/b744-a-brief-silence-after-a-lost-catalog.md): a recovered group was sealed empty just before its files were listed | product |
+| 20026 | `warned` | [B1161](bugs/b1161-a-restart-gave-a-loss-a-later-date.md): a restart gave a loss a later date | product |
+| 20351 | `repaired` | [B1162](bugs/b1162-two-failing-seats-stopped-their-groups-repair.md): two failing seats held a group's last sources | product |
+| 22244 | `not-robbed` | [B1163](bugs/b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md): dead hosts hid that the keeper was cut off | product |
+| 24314 | `progress` | [B1164](bugs/b1164-one-refuser-stopped-stores-in-a-small-closed-network.md): the same refuser was drawn at every try | product |
+| 24019 | `space-back` | [B1165](bugs/b1165-a-stuck-stray-kept-unproved-uploads.md): a stuck stray kept unproved uploads | product |
+| 20664 | `one-copy` | Two clients of a crowd were each acknowledged on a copy of their own, while a host was unplugged | product |
+| 20199 | `repaired` | [B278](bugs/b278-the-only-free-host-is-slow.md): the only honest free host was very slow, and the keepers kept restarting | product, not mended |
+| 20694 | `warned` | A host erased a slot unseen, and vanished before its next challenge. The loss is dated from the silence, as in seed 200367 above | product, not mended |
+| 1208 | `no-keeper` | The liars' proxy did not pass on the calls of a sweep, so every liar also hid from readers | drill |
+| 1060 | `repaired` | A slot was whole on a successor for 20 minutes. When most hosts then went, it was rebuilt on its first host, and the judge dated that loss from the first | checker |
+| 20411 | `names` | A resume is a store, and fewer than n hosts were fit | checker |
+| 22049 | `progress` | A closed network had n fit hosts, but too few of them were invited | checker |
+| 24120 | `readable` | The catalog was lost, and then full from before the hosts came back. The client that may not ask hosts could not find the files | checker |
+| 24152 | `names` | Every keeper and every host went back to before a name's first write, and it was `not_found`. Files already had that excuse, which is [B55](bugs/b55-the-admins-word.md) | checker |
+
+Each change to the checker rests on the planted faults alone, so the product cannot earn its excuse. Each has cases on both sides of its edge in `verdict_test.go`.
