@@ -178,6 +178,7 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	}
 	if lacking, ok := errors.AsType[lackingError](err); ok {
 		h.handovers.noteLacking(ho)
+		_ = h.store.DiscardUnproved(id) // The next drop tries again.
 		shown := group.List(lacking[:min(len(lacking), group.MaxFiles)])
 		return api.DropReply{Lacking: shown, PurgeNonce: h.store.WaiverNonce(id, shown)}, nil
 	}

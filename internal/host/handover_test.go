@@ -302,3 +302,15 @@ func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
 		t.Errorf("%d shelves were stuck before the challenge, and %d after", stuck, r.host.Status().Stuck)
 	}
 }
+
+func TestAStrayThatMustStayFreesWhatNobodyChallenged(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000)
+	r.want("", r.put(s, s.Slots[0]))
+	r.wantProofs(s, "+--")
+	r.want("", r.put(s, s.Slots[1]))
+	if reply := must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: s.Label(1)}))); !slices.Equal(reply.Lacking, s.List(0)) {
+		t.Errorf("%d slots are lacking, want the one that was proved", len(reply.Lacking))
+	}
+	r.wantProofs(s, "+--")
+}

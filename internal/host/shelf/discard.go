@@ -1,6 +1,10 @@
 package shelf
 
-import "github.com/ferrowood/holdfast/internal/format/group"
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
 
 // Discard frees the uploads at some places that nobody has challenged or listed, as the seal would. It is for a store that has been
 // given up. After a restart the host could not tell that it never proved them, and would keep them for good.
@@ -10,6 +14,19 @@ func (s *Shelf) Discard(places group.List) error {
 		err = s.sync() // or a power cut could bring them back
 	}
 	return explain(s.ID, err)
+}
+
+// DiscardUnproved is [Shelf.Discard] for all of a shelf's uploads. It is for a stray, which gets no seal.
+func (s *Store) DiscardUnproved(id group.ShelfID) error {
+	sh, err := s.Get(id)
+	if err != nil {
+		return err
+	}
+	defer sh.Close()
+	sh.recent.mu.Lock()
+	places := slices.Clone(sh.recent.unproved)
+	sh.recent.mu.Unlock()
+	return sh.Discard(places)
 }
 
 func (s *Shelf) discardUploads(places group.List) (found bool, _ error) {
