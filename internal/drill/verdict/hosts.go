@@ -65,6 +65,10 @@ func checkNotRobbed(h *history, f *Finding) {
 				if 0 <= next && next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1]) || h.exchanged(holdings[holder], s)) {
 					holder = next
 				}
+				// A stand-in may also give way to a host that had begun its shelf first.
+				if 0 <= next && next < holder && h.stoodIn(holdings[holder].host, i, seats[at-1], s) && h.changesInvitation(holdings[holder], holdings[next:next+1]) {
+					holder = next
+				}
 				if next <= holder {
 					continue
 				}

@@ -690,6 +690,8 @@ var cases = []struct {
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
 	{"a guest gives an invited seat back", "", func(s *story) { s.invited("", "1", "1", "1").moved(24.5) }},
+	{"even to a host that had begun first", "", func(s *story) { s.invited("1", "1", "1", "", "1").outrunByAGuest() }},
+	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("1", "1", "1").outrunByAGuest() }},
 	{"so does one of three invitations with too many seats", "", func(s *story) { s.invited("1", "1", "2", "3").moved(24.5) }},
 	{"but not one within its limit", "not-robbed", func(s *story) { s.invited("1", "2", "3", "1").moved(24.5) }},
 	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("", "1", "1", "").moved(24.5) }},
@@ -1102,6 +1104,18 @@ func (s *story) refusedAtTheEndWith(full ...string) {
 	}
 	s.invited("1", "1", "1", "1").store("new", "", 141, failed(record.Busy))
 	s.store("new", "", 142, failed(record.Busy))
+}
+
+// outrunByAGuest has a's seat go to d, then to e, which lies and had rebuilt the slot sooner, and then to x.
+func (s *story) outrunByAGuest() {
+	s.fault("a", 20, forGood, down)
+	s.gain("e", 0, 26)
+	s.gain("d", 0, 27)
+	s.seats(28, "d", "b", "c")
+	s.seats(30, "e", "b", "c")
+	s.fault("e", 31, forGood, dishonest)
+	s.gain("x", 0, 33)
+	s.seats(34, "x", "b", "c")
 }
 
 func (s *story) deniedAfterRollback(nodes ...string) {
