@@ -91,3 +91,26 @@ func TestAReaderTriesItsHostsAgainWhileAKeeperWaitsForOthers(t *testing.T) {
 		wantCode(t, c.Get(ctx, loc.Place.Entry.CID, io.Discard), "")
 	})
 }
+
+// Turns that began at a second again would take four times as long as the host does.
+func TestAReaderThatWaitsForALateHostGivesEachCopyAWholeTurn(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := startSwarm(t, 1, testN).client(patient, WithDialer(rpctest.Dial(t)))
+		const late = 270 * time.Second
+		p := &pass{search: c.newSearch(ContentID{}), patience: &patience{client: c, lateHostWait: 5 * time.Minute}}
+		p.read = func(ctx context.Context, _ api.Location) (bool, error) { return false, sleep(ctx, late) }
+		began := time.Now()
+		if served := p.tryAll(t.Context(), make([]api.Location, 2)); !served || time.Since(began) > late {
+			t.Errorf("served: %v, after %v", served, time.Since(began))
+		}
+	})
+}
+
+func TestNewLocationsPutOffTheWaitForALateHostOnlyForAWhile(t *testing.T) {
+	for searched, want := range map[time.Duration]bool{maxImpatience / 2: true, 2 * maxImpatience: false} {
+		p := &pass{late: true, patience: &patience{began: time.Now().Add(-searched), mayWaitForLate: true}}
+		if got := p.allowsAnotherRound(t.Context(), roundResult{anyNew: true}, false, nil); got != want {
+			t.Errorf("another impatient round after %v: %v", searched, got)
+		}
+	}
+}

@@ -73,6 +73,8 @@ func (p *pass) tryFirst(ctx context.Context) (served bool) {
 // allowsAnotherRound may pause, by calling retry, before it reports true.
 func (p *pass) allowsAnotherRound(ctx context.Context, r roundResult, crowded bool, retry func(context.Context) bool) bool {
 	switch {
+	case p.late && p.patience.overdueForLate():
+		return false
 	case r.incomplete && p.miss == nil && !p.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
 		if !r.anyNew && p.tooFew { // This can last until the deadline, so the hosts that failed must get other tries.
 			p.tried, p.pooled = nil, 0
@@ -131,7 +133,7 @@ func (p *pass) takeTurns(ctx context.Context, queue []api.Location, doublings in
 	for i := 0; i < len(queue) && ctx.Err() == nil; i++ {
 		turn, cancel := ctx, func() {}
 		if more || len(again) > 0 || i+1 < len(queue) {
-			turn, cancel = context.WithTimeout(ctx, (firstTurn+p.client.roundTrips())<<min(doublings, 16))
+			turn, cancel = context.WithTimeout(ctx, p.turn(doublings, more))
 		}
 		advanced, err := p.readOrRelocate(turn, queue[i])
 		overtime := turn.Err() != nil
@@ -151,6 +153,16 @@ func (p *pass) takeTurns(ctx context.Context, queue []api.Location, doublings in
 		}
 	}
 	return again, false
+}
+
+// turn returns how long one of several locations is read for. A pass that waits for late hosts follows one in which short turns
+// have failed. Each turn begins the wait afresh, so it gives whole ones, unless more locations are on their way.
+func (p *pass) turn(doublings int, more bool) time.Duration {
+	turn := (firstTurn + p.client.roundTrips()) << min(doublings, 16)
+	if more {
+		return turn
+	}
+	return max(turn, p.patience.lateHostWait)
 }
 
 // readOrRelocate leaves a location with few sound sources as soon as a keeper

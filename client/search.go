@@ -20,6 +20,9 @@ const busyLinkBytes = 64 << 10
 // hosts. Each takes about as long as a handshake may, so they come to five minutes.
 const maxCrowdedOut = 10
 
+// maxImpatience is how long a search gives up on late hosts. That is time for a few rounds, and a sweep.
+const maxImpatience = 2 * time.Minute
+
 var (
 	errFalseSize  = errors.New("the entry has a false size")
 	errNoAnswer   = fmt.Errorf("%w in time", ErrNoKeeper)
@@ -110,6 +113,12 @@ func (w *patience) allowsAnother(ctx context.Context, failed *pass, crowded bool
 		return true
 	}
 	return w.pauseForHosts(ctx)
+}
+
+// overdueForLate reports whether the pass that waits for late hosts should begin now. While hosts come and go there are always
+// new locations to try first, and they could use up the caller's time.
+func (w *patience) overdueForLate() bool {
+	return w.mayWaitForLate && time.Since(w.began) > maxImpatience
 }
 
 // unlessHurried returns retry, or a function that always declines.

@@ -385,3 +385,5 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |
 | [B1163](b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) | hosts that were down hid that a keeper was cut off from others | fixed |
 | [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | fixed |
+| [B1165](b1165-a-stuck-stray-kept-unproved-uploads.md) | a stray that had to stay kept a vanished client's slots too | fixed |
+| [B1166](b1166-short-turns-kept-a-reader-from-slow-hosts.md) | short turns at two copies kept a reader from its slow hosts | fixed |
