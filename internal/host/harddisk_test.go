@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -154,13 +155,17 @@ func TestAScrubGivesWayAtTheDiskAndStillEnds(t *testing.T) {
 		r.restartOnHardDisk()
 		scrub := func() time.Duration {
 			began := time.Now()
-			r.host.scrubShelf(t.Context(), scrubbed.ID)
+			r.host.scrubNext(t.Context(), []group.ShelfID{scrubbed.ID})
 			return time.Since(began)
 		}
 		alone := scrub()
 		r.helpRebuilders(wanted)
 		if took := scrub(); alone > time.Second/2 || took < 2*time.Second || took > 3*time.Second {
 			t.Errorf("a scrub of 1 MiB took %v alone, and %v on a busy disk", alone, took)
+		}
+		began := time.Now()
+		if r.host.scrubShelf(t.Context(), scrubbed.ID); time.Since(began) > time.Second {
+			t.Errorf("the scrub of a shelf under suspicion took %v", time.Since(began))
 		}
 	})
 }

@@ -18,7 +18,7 @@ const (
 	// scrubRate is a tenth of what a hard disk reads, and 10 TB a week. A host
 	// that needs more to finish in time reads at twice what it needs.
 	scrubRate = 16 << 20
-	// yieldingRate takes its place while others are waiting for the disk. That is a seek every two seconds.
+	// yieldingRate takes its place in the routine scrub, while others are waiting for the disk. That is a seek every two seconds.
 	yieldingRate = 512 << 10
 	// steadyRate is the least that a host reads on average, in bytes a second, until a pass is as short as
 	// is useful. It is 150 GB a day, or the 55 TB a year that a desktop's hard disk is rated for.
@@ -138,18 +138,23 @@ func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
 		i++
 	}
 	id := ids[i%len(ids)]
-	if h.scrubShelf(ctx, id); ctx.Err() == nil {
+	if h.scrubWhileBusyAt(ctx, id, yieldingRate); ctx.Err() == nil {
 		h.state.update(func(r *state) { r.Scrubbed = id })
 	}
 }
 
+// scrubShelf is for a shelf that is under suspicion. It does not give way, since the deadline may be running.
 func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
+	h.scrubWhileBusyAt(ctx, id, scrubRate)
+}
+
+func (h *Host) scrubWhileBusyAt(ctx context.Context, id group.ShelfID, busyRate float64) {
 	needed := 2 * float64(h.store.Used()) / h.deadline().Scrub().Seconds()
 	due := time.Now()
 	pace := func(n int) error {
 		rate := max(scrubRate, needed)
 		if h.disk.busy() {
-			rate = max(yieldingRate, needed)
+			rate = max(busyRate, needed)
 		}
 		due = due.Add(time.Duration(float64(n) / rate * float64(time.Second)))
 		pause.For(ctx, time.Until(due))

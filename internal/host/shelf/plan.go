@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// shelfFront is both copies of the head, and the log of a shelf of up to 90 slots.
+	shelfFront = logAt + 2*logCopies*page
 	// slotFront is read when a slot is opened. Under the default code it is the whole slot of a file of one
 	// stripe, or all but the body for one of 100 MiB. It takes a hard disk a twentieth of the time of a seek.
 	slotFront = 48 << 10
@@ -13,10 +15,11 @@ const (
 	maxGap = disk.LongRead / 2
 )
 
-// Schedule has the shelf's reads wait for turns, and go by a plan, which begins with the fronts of the slots
+// Schedule has the shelf's reads wait for turns, and go by a plan, which begins with the fronts of the shelf and of the slots
 // at some offsets. Those need not be trusted. Call it before any other use of s.
 func (s *Shelf) Schedule(turns disk.Turns, offsets []int64) {
 	s.file = disk.NewPlanned(s.file, turns)
+	s.Plan(0, shelfFront)
 	for len(offsets) > 0 {
 		n := 1
 		for n < len(offsets) && offsets[n] >= offsets[n-1] && offsets[n]-offsets[n-1] <= slotFront+maxGap {

@@ -15,7 +15,10 @@ func startSync(*os.File, int64, int64) {}
 
 func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }
 
-func prefetch(*os.File, int64, int64) {}
+func prefetch(f *os.File, off, n int64) {
+	// struct radvisory is laid out like the start of struct flock.
+	_ = unix.FcntlFlock(f.Fd(), unix.F_RDADVISE, &unix.Flock_t{Start: off, Len: n})
+}
 
 func uncache(*os.File) {}
 
