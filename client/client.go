@@ -101,6 +101,7 @@ type Client struct {
 
 	keeperWatch  keeperWatch
 	spareStripes spareStripes
+	partsAhead   bool                // see [WithPartsAhead]
 	spareSpools  *semaphore.Weighted // see [spools]
 
 	searches atomic.Int64 // under way
@@ -116,10 +117,11 @@ type Client struct {
 type Option func(*options)
 
 type options struct {
-	source netip.Addr
-	rate   int64
-	dial   rpc.Dial
-	hosts  []string
+	partsAhead bool
+	source     netip.Addr
+	rate       int64
+	dial       rpc.Dial
+	hosts      []string
 
 	keepersOnly  bool
 	maxReadAhead int
@@ -204,7 +206,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		uplink:     newUplink(),
 		timingOf:   timingOf,
 	}
-	c.spareSpools = semaphore.NewWeighted(maxSpools - 1)
+	c.spareSpools, c.partsAhead = semaphore.NewWeighted(maxSpools-1), o.partsAhead
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})

@@ -101,10 +101,15 @@ func (l *partList) sizeOf(i int64) int64 {
 // search returns the search for part i. A run of reads within one part shares a look-up.
 func (l *partList) search(i int64) *search {
 	if l.latest == nil || l.latest.cid != l.id(i) {
-		l.latest = l.client.newSearch(l.id(i))
-		l.latest.isPart = func(e slot.Entry) bool { return l.entry.HasPart(i, e) }
+		l.latest = l.newSearch(i)
 	}
 	return l.latest
+}
+
+func (l *partList) newSearch(i int64) *search {
+	s := l.client.newSearch(l.id(i))
+	s.isPart = func(e slot.Entry) bool { return l.entry.HasPart(i, e) }
+	return s
 }
 
 // copy writes a range of the file to out, and returns how many bytes it wrote. The list must be proved.
@@ -114,10 +119,26 @@ func (l *partList) copy(ctx context.Context, out *sink, from, to int64) (written
 		return int64(n), err
 	}
 	defer l.expect(from, to)()
-	for i := from / l.entry.PartSize(); from+written < to; i++ {
+	first := from / l.entry.PartSize()
+	fetch := func(ctx context.Context, part *search, w io.Writer, i, skip int64) (int64, error) {
 		start, size := l.start(i), l.sizeOf(i)
-		n, err := l.search(i).copy(ctx, out, from+written-start, min(to-start, size), size)
-		if written += n; err != nil {
+		return part.copy(ctx, l.client.sink(ctx, w), max(from-start, 0)+skip, min(to-start, size), size)
+	}
+	ahead := partsAhead{reserve: l.client.spoolAhead, fetch: func(ctx context.Context, w io.Writer, i int64) {
+		_, _ = fetch(ctx, l.newSearch(i), w, i, 0) // Whatever it fails to bring is tried again below.
+	}}
+	if end := (to-1)/l.entry.PartSize() + 1; l.client.partsAhead && first+1 < end {
+		defer ahead.start(ctx, first+1, end)()
+	}
+	for i := first; from+written < to; i++ {
+		early := ahead.take(out, i)
+		err := out.err
+		if written += early; err == nil && from+written < min(to, l.start(i+1)) {
+			var n int64
+			n, err = fetch(ctx, l.search(i), out, i, early)
+			written += n
+		}
+		if err != nil {
 			return written, l.failure(i, err)
 		}
 	}

@@ -139,22 +139,33 @@ func (s *spools) take() (*os.File, error) {
 
 // create adds a file. For all but the first, the caller has acquired a spare.
 func (s *spools) create() (*os.File, error) {
-	f, err := os.CreateTemp("", "holdfast-spool-")
+	f, err := createSpool()
 	if err != nil {
 		s.spare.Release(int64(min(len(s.all), 1)))
 		return nil, err
 	}
-	_ = os.Remove(f.Name()) // A file without a name is gone even after a crash. Windows does not allow one.
 	s.all = append(s.all, f)
 	return f, nil
 }
 
 func (s *spools) close() {
 	for _, f := range s.all {
-		f.Close()
-		if runtime.GOOS == "windows" {
-			os.Remove(f.Name())
-		}
+		closeSpool(f)
 	}
 	s.spare.Release(int64(max(len(s.all)-1, 0)))
+}
+
+func createSpool() (*os.File, error) {
+	f, err := os.CreateTemp("", "holdfast-spool-")
+	if err == nil {
+		_ = os.Remove(f.Name()) // A file without a name is gone even after a crash. Windows does not allow one.
+	}
+	return f, err
+}
+
+func closeSpool(f *os.File) {
+	f.Close()
+	if runtime.GOOS == "windows" {
+		os.Remove(f.Name())
+	}
 }

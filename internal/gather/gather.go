@@ -88,8 +88,11 @@ const roomyRate = 4 << 20
 // GainsByMoreFetches reports whether one more long fetch is likely to bring more bytes: it is the hosts' links that are full, or
 // ours is fast. On a slow link of our own, more connections would only lose packets to each other.
 func (g *Gatherer) GainsByMoreFetches() bool {
-	return g.inflow.estimate().congested || g.inflow.rate() > roomyRate
+	return g.HostsAreFull() || g.inflow.rate() > roomyRate
 }
+
+// HostsAreFull reports whether many of the hosts that have lately replied said that their links were full.
+func (g *Gatherer) HostsAreFull() bool { return g.inflow.estimate().congested }
 
 // Latency returns how long replies have lately taken to begin, or zero before any has.
 func (g *Gatherer) Latency() time.Duration {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -22,6 +24,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -198,6 +201,53 @@ func TestASaveFetchesOnlyWhatTheFileLacks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACrowdThatReadsInOrderFetchesPartsAhead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		network.PartSize = testPart
+		s, f := startSwarmIn(t, network, 4, 16, settings.DefaultDeadline, false), largeFile(12*testPart)
+		s.putLarge(f)
+		for _, h := range s.hosts {
+			h.stop()
+			h.link = 100_000
+			s.start(h)
+		}
+		s.awaitGoodHosts()
+		var crowd sync.WaitGroup
+		var anyAhead atomic.Bool
+		for range 6 {
+			c, want := s.clientWith(s.operator, nil, client.WithPartsAhead()), f.data[777:len(f.data)-999]
+			crowd.Go(func() {
+				var got burstRecorder
+				if err := c.GetRange(t.Context(), f.cid, &got, 777, int64(777+len(want))); err != nil || !bytes.Equal(got.bytes, want) {
+					t.Errorf("read %d bytes of %d: %v", len(got.bytes), len(want), err)
+				} else if got.longest > testPart { // The next part was at hand as soon as one had ended.
+					anyAhead.Store(true)
+				}
+			})
+		}
+		if crowd.Wait(); !anyAhead.Load() {
+			t.Error("no part was fetched ahead")
+		}
+	})
+}
+
+// burstRecorder keeps what is written, and the most bytes that came in one instant.
+type burstRecorder struct {
+	bytes          []byte
+	at             time.Time
+	burst, longest int
+}
+
+func (r *burstRecorder) Write(p []byte) (int, error) {
+	if now := time.Now(); now.After(r.at) {
+		r.at, r.burst = now, 0
+	}
+	r.bytes, r.burst = append(r.bytes, p...), r.burst+len(p)
+	r.longest = max(r.longest, r.burst)
+	return len(p), nil
 }
 
 func TestAPartsIDIsTakenByStatAndRefusedByGet(t *testing.T) {

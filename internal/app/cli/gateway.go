@@ -66,7 +66,7 @@ put a proxy in front.`,
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
 		}
-		c, err := openClient(config, client.WithSource(*source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead))
+		c, err := openClient(config, client.WithSource(*source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead), client.WithPartsAhead())
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ that the config knows of have gone too, give the address of any other with --hos
 				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
-		}, client.WithHosts(*hosts...), client.WithSource(*source))
+		}, client.WithHosts(*hosts...), client.WithSource(*source), client.WithPartsAhead())
 	}
 	return cmd
 }

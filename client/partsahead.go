@@ -1,0 +1,137 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// WithPartsAhead lets a read that goes through a large file in order fetch its next few parts into [os.TempDir], while hosts' links
+// are full. A crowd of such readers then draws on more than one group, and is about twice as fast. It is off by default, since it
+// takes the 1.5 GiB that [Client.PutStream] may. Turn it on where others will read the same files at the same time.
+// See journal/a-crowd-on-one-file.md.
+func WithPartsAhead() Option { return func(o *options) { o.partsAhead = true } }
+
+// aheadInterval is how often a read considers fetching one more part ahead.
+const aheadInterval = 100 * time.Millisecond
+
+// spoolAhead implements [partsAhead.reserve].
+func (c *Client) spoolAhead() (release func()) {
+	if c.throttle.down != nil || !c.gatherer.HostsAreFull() || !c.spareSpools.TryAcquire(1) {
+		return nil
+	}
+	return func() { c.spareSpools.Release(1) }
+}
+
+// partsAhead fetches the later parts of one read into temporary files.
+type partsAhead struct {
+	// fetch writes what the read wants of part i, or the start of that.
+	fetch func(ctx context.Context, w io.Writer, i int64)
+	// reserve returns nil, or what to call once a temporary file is no longer needed.
+	reserve func() (release func())
+
+	mu    sync.Mutex
+	next  int64 // the first part that nobody has begun
+	begun map[int64]*earlyPart
+}
+
+// start begins to fetch parts in [from, to). Stop returns once all that has ended.
+func (a *partsAhead) start(ctx context.Context, from, to int64) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	a.next, a.begun = from, map[int64]*earlyPart{}
+	var running guard.Group
+	running.Go(func() {
+		for pause.For(ctx, aheadInterval) && a.beginNext(ctx, &running, to) {
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+		for _, part := range a.begun {
+			part.discard()
+		}
+	}
+}
+
+// beginNext may begin one more part. It reports whether it is worth calling again.
+func (a *partsAhead) beginNext(ctx context.Context, running *guard.Group, end int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := a.next
+	if i >= end {
+		return false
+	}
+	release := a.reserve()
+	if release == nil {
+		return true
+	}
+	file, err := createSpool()
+	if err != nil { // The read goes on without.
+		release()
+		return false
+	}
+	part := &earlyPart{file: file, release: release, to: file, ended: make(chan struct{})}
+	a.begun[i], a.next = part, i+1
+	running.Go(func() {
+		defer close(part.ended)
+		a.fetch(ctx, part, i)
+	})
+	return true
+}
+
+// take writes to w all that is fetched ahead of part i, which may be any of it.
+func (a *partsAhead) take(w io.Writer, i int64) (written int64) {
+	a.mu.Lock()
+	part := a.begun[i]
+	delete(a.begun, i)
+	a.next = max(a.next, i+1)
+	a.mu.Unlock()
+	if part == nil {
+		return 0
+	}
+	part.redirect(w)
+	<-part.ended
+	return part.written
+}
+
+// earlyPart takes a part's bytes: into a temporary file at first, and for the reader once its turn has come.
+type earlyPart struct {
+	file    *os.File
+	release func()
+	ended   chan struct{}
+
+	mu      pause.Mutex
+	to      io.Writer
+	written int64 // to that
+	err     error // the first, after which there would be a gap
+}
+
+func (p *earlyPart) Write(b []byte) (n int, _ error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.err == nil {
+		n, p.err = p.to.Write(b)
+		p.written += int64(n)
+	}
+	return n, p.err
+}
+
+// redirect gives w what the file has, and all that comes later.
+func (p *earlyPart) redirect(w io.Writer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.discard()
+	n, err := io.CopyN(w, io.NewSectionReader(p.file, 0, p.written), p.written)
+	p.to, p.written, p.err = w, n, cmp.Or(p.err, err)
+}
+
+func (p *earlyPart) discard() {
+	closeSpool(p.file)
+	p.release()
+}

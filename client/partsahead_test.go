@@ -1,0 +1,68 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// slowPartsAhead has room for two parts, whose bytes come one a second.
+func slowPartsAhead(parts ...string) (*partsAhead, *semaphore.Weighted) {
+	room := semaphore.NewWeighted(2)
+	return &partsAhead{
+		reserve: func() func() {
+			if !room.TryAcquire(1) {
+				return nil
+			}
+			return func() { room.Release(1) }
+		},
+		fetch: func(ctx context.Context, w io.Writer, i int64) {
+			for b := range slices.Chunk([]byte(parts[i]), 1) {
+				if _, err := w.Write(b); err != nil || !pause.For(ctx, time.Second) {
+					return
+				}
+			}
+		},
+	}, room
+}
+
+func TestAPartThatIsFetchedAheadIsHandedOverWhereverItStands(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		parts := []string{"ab", "cdefghij", "klmnopqrst", "uvwxyz", "0123456789"}
+		ahead, room := slowPartsAhead(parts...)
+		stop := ahead.start(t.Context(), 0, int64(len(parts)))
+		time.Sleep(4 * time.Second)
+		for i, wait := range []time.Duration{0, 5 * time.Second, 7 * time.Second} {
+			var got bytes.Buffer
+			began := time.Now()
+			if n := ahead.take(&got, int64(i)); got.String() != parts[i] || int(n) != got.Len() || time.Since(began) > wait {
+				t.Errorf("part %d gave %d bytes, %q, after %v", i, n, got.String(), time.Since(began))
+			}
+		}
+		if stop(); !room.TryAcquire(2) {
+			t.Error("the parts that nobody took still have their room")
+		}
+	})
+}
+
+func TestNothingIsFetchedAheadWithoutATemporaryFolder(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	synctest.Test(t, func(t *testing.T) {
+		ahead, room := slowPartsAhead("ab")
+		defer ahead.start(t.Context(), 0, 1)()
+		time.Sleep(time.Second)
+		if n := ahead.take(io.Discard, 0); n != 0 || !room.TryAcquire(2) {
+			t.Errorf("%d bytes were fetched, or their room is still taken", n)
+		}
+	})
+}
