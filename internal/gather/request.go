@@ -87,6 +87,7 @@ func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 	d := q.delivery
 	go func() {
 		defer close(q.gone)
+		growStack(0)
 		err := guard.Do(func() error {
 			if r.awaitsRoom {
 				done, err := r.network.awaitRoom(ctx, q.size)
@@ -105,4 +106,13 @@ func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 			tell(event{request: q, err: err})
 		}
 	}()
+}
+
+// growStack makes room for a call while a new goroutine's stack is still empty. To move it
+// twice from deep inside TLS took a sixtieth of a small fetch's processor time.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [8 << 10]byte
+	return room[i]
 }

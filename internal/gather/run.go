@@ -108,7 +108,7 @@ const lookahead = 2
 
 // On a link faster than fastRate bytes a second, one long fetch at a time reads further ahead. It must
 // check and decode on several cores to keep up.
-const fastLookahead, fastRate = 3, 50e6
+const fastLookahead, fastRate = 4, 50e6
 
 // MaxMemory is about the most that the batches of one fetch or rebuild take:
 // those under way, and the one being written out.

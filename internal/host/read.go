@@ -26,7 +26,11 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	if isRepair(from.Class) {
 		serving, meter, turns = &h.helps, &h.rebuilders, h.disk.repairs
 	}
-	if sh, err := h.store.Get(req.Shelf); err == nil {
+	open := h.store.Get
+	if req.Data { // If such a read fails, its reader blames nobody, and asks for whole blocks.
+		open = h.store.GetLingering
+	}
+	if sh, err := open(req.Shelf); err == nil {
 		defer sh.Close()
 		sh.CountReads(&meter.read)
 		sh.Schedule(turns, offsetsOf(req.Spans))

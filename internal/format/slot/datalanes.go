@@ -21,13 +21,14 @@ func (s *Stored) Data(from, to int64) iter.Seq2[[]byte, error] {
 	lanes.from, lanes.to = s.Entry.Code.DataLanes(s.Index)
 	l := s.Entry.Layout()
 	return s.pieces(from, to, l.DataWindowEnd, func(root Hash, from, to int64, yield func([]byte, error) bool) bool {
-		runs := l.laneRanges(from, to)[lanes.from:lanes.to]
 		switch {
 		case !l.tiled():
-			return s.yieldRange(root, from, merkle.Range{From: runs[0].From, To: runs[len(runs)-1].To}, yield)
+			symbol := l.Body() / int64(l.code.Symbols())
+			return s.yieldRange(root, from, merkle.Range{From: int64(lanes.from) * symbol, To: int64(lanes.to) * symbol}, yield)
 		case to == from+1:
 			return s.tiledBlocks(root, from, to, lanes, yield)
 		}
+		runs := l.laneRanges(from, to)[lanes.from:lanes.to]
 		leaves := s.bodyTree(prefetched{s}).Excerpt(root, runs[:1])
 		defer leaves.Release()
 		for i, run := range runs {

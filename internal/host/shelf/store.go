@@ -106,6 +106,8 @@ type Store struct {
 	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
 	transit pause.Mutex
 
+	lingering lingering
+
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
 	damage map[group.ShelfID]map[int64]fault // by slot offset, or a spot
