@@ -31,7 +31,6 @@ The poll gains most where a part is one batch, as here. With longer parts a read
 ## Rejected, and not built
 - Drawing a file's groups so that they do not overlap. An operator could then steer the draw, and among 40,000 hosts they seldom overlap.
 - A file that lists the parts that are done. It would have to be synced in step with the data, and be checked anyway.
-- Reading ahead into `TMPDIR` for a pipe or the gateway. Within 2 GiB that is seven parts, for each download.
 
 ## Measured on real processes
 "Before" is 280d5a1e and "after" is 808b3dcd, or a few commits earlier on two cores. No fetch failed in any run, and no host was taken for silent. The parts lay on 163 to 178 hosts.
@@ -47,3 +46,15 @@ The poll gains most where a part is one batch, as here. With longer parts a read
 | 2 Mbit/s and 60 ms, parts of 8 MiB | `get -o`, after | 63% | 70% | 203 s |
 
 "Before" is unfair by something: a part of 2 MiB was read mainly from its first k hosts, and one of the real size never was. The pipe's row is the better guide to what reading in order gives.
+
+## Readers who must go in order
+A pipe or a gateway now fetches up to six later parts into temporary files, but only while hosts say that their links are full. The files are those that the client's stores share, so the space has one bound.
+When such a part's turn comes, what it has is copied out, and its fetch goes on straight to the reader. To wait for its end would stop the output for minutes, and to cancel it would waste what was in flight.
+
+| 500 kbit/s, once each, on three cores | file bytes | on the wire | time |
+|---|---|---|---|
+| a pipe | 43% | 48% | 303 s |
+| a gateway each | 38% | 45% | 341 s |
+
+That is short of `get -o`, since all readers have the same seven parts under way, and those lie on about 120 of the 200 hosts.
+A lone reader gains nothing: it does not fill a host's link for long enough to be told so.

@@ -31,3 +31,22 @@ The reader at first wanted the data hosts' queues to be short. With 32 small fet
 
 ## The price of keeping nothing
 A host that [keeps nothing](bugs/b52-host-that-keeps-nothing.md) can get a lane from one of the first k slots for 9 to 16 lanes' worth of bytes. At 8 of 24 that lowers its price by at most a ninth.
+
+## The second round
+On quiet cores a large fetch still had only 0.82 of the first release's speed, and a small one 0.85. Equal runs on the busy machine differed by more than any one change gains. So these are shares of a
+profile's samples, or all samples over those in AES, whose work is fixed. By that measure the first release's large fetch costs 8.4, and this one's cost 10.4.
+
+| change | file | what it gains alone |
+|---|---|---|
+| A page's 32 nodes are merged side by side | large | Checking pages took 2.9%, and with the next change takes 1.5% |
+| Batches and windows of 32 stripes, not 16 | large | With the last, 10.4 fell to 9.0–9.6. But a host then held 1.3 MB for a read, and spent 4.5% on filling that |
+| Lanes are sent as they lie on the shelf, and the reader sorts them | large | A host holds one lane's 100 KB, and copies nothing. Not timed alone |
+| Four such batches under way, not three | large | Three kept only 5.6 of eight cores busy. Not timed alone |
+| A file of one stripe is read once, and not copied | small | The host's 16 KiB of garbage for each read, which was 1% before it was collected |
+| A shelf stays open for 250 ms after a read of data lanes | small | Opening and closing took 4.7% |
+| A request's stack is grown while it is empty | small | Growing stacks took 1.7% |
+
+Only reads of data lanes use a shelf that lingers, since their failures count against nobody.
+
+Chunks of 252 KiB on the wire, not 64, gained nothing for fetches or stores. A small fetch is eight calls, and its profile is flat: net/http's server, with the goroutine that it starts for each call, is about a tenth,
+and sleeping and waking another. To reach 1.3 times the first release would take a transport of our own.

@@ -52,7 +52,17 @@ Each killed command died halfway, and the bytes of both of its runs are given as
 | the gateway's `GET` | 249 MiB | not measured | |
 
 Under the lane code, with 0.9 GB on two cores, the most was 147 MiB for a store, 176 for `get -o` and 275 for the gateway.
-A file of 300 MB that 0f04413 had stored moved 0.4 MB when it was stored again by its path, and 908 MB from a pipe.
+
+## A stream that 0f04413 stored whole
+A file of 300 MB that 0f04413 had stored moved 0.4 MB when it was stored again by its path, and at first 908 MB from a pipe. Such a copy is found only by the ID of the whole, which a stream gives at its end.
+
+| option | verdict |
+|---|---|
+| Hold every stream back to its end | It takes up to 4 GiB of temporary space, where 2 are allowed |
+| **Hold back up to seven parts, in a network that has had a code of 0f04413** | It covers 1.75 GiB. A new network under the lane code pays nothing, and nor does a body that is announced as longer. Others send nothing until seven parts have come |
+| Keepers index old files by their first part's ID, which their heads give | Not built. It is the only way that covers all sizes: the client could compare the stream with the head, and read back from the swarm what it had passed over if they differed. But keepers would have to read the head of every large old file, and keep one more index for ever |
+
+So a stream of 1.75 to 4 GiB is still sent again. So is a shorter one while other uploads have the gateway's spare files.
 
 ## In the simulator and the drill
 A store in parts is recorded as a store of each part and one of their list, so every rule of the judge holds for each, unchanged. Three seeds in ten have parts of 256 or 512 KiB and two such files.
@@ -61,10 +71,8 @@ Twelve of those took 5% more processor time than without. Seeds whose faults nee
 `drill promises` has parts of 4 MiB. With two files of up to 10 MiB, both of CI's seeds broke rules on two cores that were full, though never on those files. Seed 3 then passed with none, and with one of 4.5 MiB, which is what it has now.
 
 ## What is next
-- A pipe and the gateway read parts in order. [Other readers do not](a-crowd-on-one-file.md).
 - A pipe that is over the quota fails only once it has used that up, and its parts stay. A purge of parts that no list names is not built.
   A file of known size is refused at its first new part, even if the later ones would have been duplicates.
-- A file that 0f04413 stored whole is sent again if it comes from a pipe or through the gateway, as its ID is known only at its end.
-  To hold it back until then would take 4 GiB of temporary space, and a killed store would have sent nothing.
+- A store that is run again at once after a kill waits about 30 s for the tickets of the parts that were in flight.
 - The extra pass is paid by every file of 256 MiB to 4 GiB, even in a network that has no such whole file.
 - The drills read parts only in order, and store none through a gateway, which does not say where they lie. No fault aims at parts.

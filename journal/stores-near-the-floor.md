@@ -9,7 +9,7 @@ keeper, so with three keepers a batch was a third full. Then the lane code becam
 A byte of file is 3.84 bytes of slots. Each must be encrypted, sent, decrypted, hashed, copied into the page cache and synced. `drill files --via floor` does just that, in one process.
 It takes 9 CPU-seconds a GB, so eight cores allow about 900 MB/s, and it reaches 600 to 760. A real store takes 26, as it also encodes twice, checks itself, hashes every slot at the client, and has it read back for its fingerprint.
 So stores reach 0.3 to 0.4 of the floor, and stay behind MinIO, which writes half as much. The goals were 1.25 times 0f04413 for 256 MiB, 1.5 for 2 GiB, 1.2 for small files, and a lone store at most 1.1 times as long. They came to 1.73,
-1.39 (1.77 with `put`), 1.22 and 1.11. Warm fetches were to keep 0.9, and have 0.82 to 0.85. Why the gateway is slower than `put` at 2 GiB was not traced. Its temporary files share the hosts' disk, and may be written back to it.
+1.39 (1.77 with `put`), 1.22 and 1.11. Warm fetches were to keep 0.9, and have 0.82 to 0.85.
 
 ## What each change gains
 Each row is three alternating runs on six cores of a very busy machine, where equal runs differed by up to 40%. So a ratio under about 1.2 proves little. Figures are the median and the range.
@@ -69,7 +69,22 @@ cannot hold a file for ever. A sender whose batch has failed says so, and does n
 Shares of a large store's samples: the hosts' receiving 28% (a quarter of that in the page cache), encoding twice 12%, sending 12%, the slots' hashes at the client 8%, sleeping and waking 7%, fingerprints 6%, the self-check 4%.
 A small store is flatter still. Of 26 ms on a busy machine the hosts take 16, the keepers 5 and the client 4.5, and no step but the upload itself is over a tenth.
 
-Not tried: keeping each symbol once in the client's memory, where it is now copied into both of its blocks (7% of a large store), and summing a fingerprint as the upload arrives, which would end the last stage that runs alone.
+## Each symbol once
+Copies were a fifth of all samples. A stripe and its 24 blocks took 1.27 MB, since every symbol lies in two blocks, and that was filled three times: in each pass, and in the self-check. Then each block was copied into its host's queue.
+
+| change | what it took before |
+|---|---|
+| A stripe is encoded in place into 0.5 MB (`erasure.Codeword`), and a block is a list of pieces of that | 4.2% in copies |
+| The self-check makes only the 92 symbols that it has not read, and compares those | 3.5% in all, and 1.7% after |
+| A queue holds the stripe, and no copy of its block | 2.8%, of which 0.9 came back as misses of the cache in the next copy |
+| A host sums a fingerprint lane by lane, as it lies | 0.5% in copies, and 0.6 MB of memory |
+
+They were not timed apart. Together they took a store from 29–36 CPU-seconds a GB to 27 on the busy machine.
+
+The slow 2 GiB through the gateway was the virtual machine. Memory that it has never touched is slow to get, and 2 GiB fill 8 GB of page cache. The same build gave 130 MB/s in a fresh machine's
+first run, and 259 in its second. On the busy machine, which gives free memory back, 24% of that store's samples were in fresh pages.
+
+Not tried: summing a fingerprint as the upload arrives. Its seed must not be known until the slots are fixed, so the keeper would have to send it to the hosts beforehand.
 
 ## Wrong guesses, and a bug
 - I expected fuller batches to gain far more. Much of what is left is for each file, in 24 hosts: its writes, its proof and its fingerprint.
