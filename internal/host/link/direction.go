@@ -34,11 +34,12 @@ const (
 
 // direction paces one way of a link.
 type direction struct {
-	given    int64        // the owner's limit, which is never exceeded; zero for none
-	limit    atomic.Int64 // paced under; zero for none
-	capacity atomic.Int64 // the limit, but for any passing cut or probe
-	moved    atomic.Int64 // bytes on the wire, ever
-	gates    [lanes]gate
+	given     int64        // the owner's limit, which is never exceeded; zero for none
+	limit     atomic.Int64 // paced under; zero for none
+	capacity  atomic.Int64 // the limit, but for any passing cut or probe
+	confirmed atomic.Bool  // as in [finder]
+	moved     atomic.Int64 // bytes on the wire, ever
+	gates     [lanes]gate
 
 	mu        sync.Mutex
 	free      time.Time // when all that has been let through will have passed

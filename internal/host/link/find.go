@@ -112,4 +112,5 @@ func (s *search) apply() {
 	limit, capacity := s.ceiling.bound(s.limit, s.capacity)
 	s.way.limit.Store(int64(limit))
 	s.way.capacity.Store(int64(capacity))
+	s.way.confirmed.Store(s.confirmed)
 }

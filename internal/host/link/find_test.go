@@ -278,6 +278,19 @@ func TestATrickleBehindSomebodyElsesQueueIsForgotten(t *testing.T) {
 	})
 }
 
+func TestAFalseLimitEndsSoonAfterMoreIsWanted(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *sender) {
+		l := newSharedLine(tr, 100*mbit, 100*mbit, func(age time.Duration) bool { return age < 10*time.Second })
+		l.push(0, 3*mbit)
+		time.Sleep(30 * time.Second)
+		up, _ := tr.Rates()
+		within(t, "the false limit", float64(up)/mbit, 1, 3.5)
+		l.push(0, greedy)
+		time.Sleep(4 * time.Second)
+		within(t, "up", sharesOf(&tr.up, 100*mbit, 5*time.Second)[rpc.Repair], 0.85, 1.1)
+	})
+}
+
 func TestAConfirmedRateOutlastsAnIdleLink(t *testing.T) {
 	simulate(t, 0, 0, func(t *testing.T, tr *sender) {
 		newLine(tr, 10*mbit, 10*mbit).fill(time.Minute)

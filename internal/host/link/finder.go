@@ -26,6 +26,10 @@ const (
 	// queue shows at the next sample, and the next probe waits for probePause.
 	probeGain  = 1.25
 	probePause = 15 * time.Second
+	// A probe that carries clearGain times the capacity, with no queue, shows that the capacity is too low. After
+	// maxClear of those in a row it is forgotten: it was a trickle behind somebody else's queue, or the link has grown.
+	clearGain = 1.1
+	maxClear  = 4
 	// guessLife is how long an unconfirmed capacity is kept while no traffic reaches it.
 	guessLife = 5 * time.Minute
 )
@@ -48,6 +52,7 @@ type finder struct {
 	queue     time.Duration
 	queuedAt  time.Time // when a queue last stood
 	confirmed bool      // a probe has caused a queue on a calm link, so the queues are our own
+	clear     int       // probes in a row with a clearGain
 	probeAt   time.Time // no probe before then
 	usedAt    time.Time // when traffic last reached the capacity
 }
@@ -58,6 +63,11 @@ func (f *finder) note(now time.Time, s sample) {
 	// Bursts come and go. Only a queue that stands means a full link.
 	standing, probing := min(s.queue, f.queue), f.limit > f.capacity
 	full := standing > tooLong && s.carried >= leastLimit
+	if f.clear++; !probing || s.queue > tooLong || s.carried < clearGain*f.capacity {
+		f.clear = 0
+	} else if f.clear > 1 {
+		f.rates = nil
+	}
 	if f.queue = s.queue; full || probing && s.carried > f.capacity {
 		f.learn(s)
 	}
@@ -67,7 +77,8 @@ func (f *finder) note(now time.Time, s sample) {
 	f.followCapacity(now)
 	if full || s.limited {
 		f.usedAt = now
-	} else if !f.confirmed && now.Sub(f.usedAt) > guessLife {
+	}
+	if f.clear == maxClear || !f.confirmed && now.Sub(f.usedAt) > guessLife {
 		*f = finder{queue: s.queue}
 	}
 	if probing && s.queue > tooLong {

@@ -88,8 +88,10 @@ func (l *Link) adopt(s socket) {
 // slow reader, which would be paced now and leave later in a burst. A failure only makes the pacing less
 // exact.
 func (l *Link) tune(s socket, narrowed bool) {
+	// An upload through a narrow window would never be fast enough to show that a guessed limit is false.
+	guessed := s.window == acceptWindow && l.down.given == 0 && !l.down.confirmed.Load()
 	_ = s.Control(func(fd uintptr) {
-		if size := l.window(s.window); size < systemWindow || narrowed {
+		if size := l.window(s.window); size < systemWindow && !guessed || narrowed {
 			setReceiveBuffer(fd, size)
 		}
 		if l.up.limit.Load() > 0 {
