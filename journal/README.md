@@ -129,8 +129,9 @@ An entry describes the code as it was then, so it may name files that have since
 | [Keeping repair from doing its work many times over](checked-progress.md) | A keeper checks a rebuild's progress before it starts more hosts. |
 | [The target's storm](the-targets-storm.md) | A benchmark with the target's mix of files and share of proofs. |
 | [Readers' latency in a storm](latency-in-a-storm.md) | What queues in a slow link's modem, and where the uploads go. |
+| [Asking for shares as the link has room](asking-as-the-link-has-room.md) | Why a rebuild's requests go out one at a time, and what else kept the modems' queues short. |
 | [Hosts on hard disks](hard-disks.md) | Planned reads, turns at the disk, and the target's storm at its true rates. |
-| [A forecast that storms do not outlast](a-true-forecast.md) | The allowances for links and audits, and why the target is admitted only to 1.8 PB. |
+| [A forecast that storms do not outlast](a-true-forecast.md) | The allowances for links and audits, and the storms that they were fitted to and checked on. |
 | [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |
 | [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline. |
 

@@ -45,14 +45,14 @@ const (
 )
 
 const (
-	// proofBytes is what audits take of a link for each slot in a period. Its proof is a third of that. The rest allows for
+	// proofBytes is what audits take of a link for each slot in a period. Its proof is two thirds of that. The rest is
 	// pings and probes, which count only on links so slow that proofs do too.
-	proofBytes = 8000
+	proofBytes = 4200
 	// slotBytes is what each rebuilt slot moves besides its shares: its head and first proof.
 	slotBytes = 3000
 	// linkInefficiency is how much longer than its links' floor a storm takes. Headers, readers and stores keep part of each link,
 	// and the last shelves cannot fill it. This and proofBytes are as measured in journal/a-true-forecast.md.
-	linkInefficiency = 1.62
+	linkInefficiency = 1.47
 	// diskInefficiency is the same for disks, which pay for no headers. No storm that was short of disks has been measured.
 	diskInefficiency = 1.4
 )

@@ -65,8 +65,8 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 		slots            int64 // of a host
 		measured         float64
 	}{
-		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.90},
-		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 1.23},
+		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.80},
+		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 0.91},
 		"the release's limit": {msr, 5, 1.2e6 / 8, 3 * time.Minute, 0, 515, 1.02},
 	} {
 		const hosts, usable = 100, 0.96
@@ -74,7 +74,7 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 		bytes := int64(hosts * c.weight * c.link * c.deadline.Seconds())
 		held := Holdings{Stored: Stored{}.Plus(c.code, hosts*c.slots, bytes), Links: int64(usable * hosts * c.link), Disks: 1e15}
 		share := HealTime(network, held).Seconds() / c.deadline.Seconds()
-		if share < c.measured-0.05 || share > c.measured+0.1 || Admits(network, held) {
+		if share < c.measured-0.05 || share > c.measured+0.1 || Admits(network, held) != (c.measured < AdmitShare) {
 			t.Errorf("%s: it healed in %v deadlines; the forecast is %.3f, and admits is %v", name, c.measured, share, Admits(network, held))
 		}
 	}
