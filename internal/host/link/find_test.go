@@ -282,7 +282,7 @@ func TestAFalseLimitEndsSoonAfterMoreIsWanted(t *testing.T) {
 	simulate(t, 0, 0, func(t *testing.T, tr *sender) {
 		l := newSharedLine(tr, 100*mbit, 100*mbit, func(age time.Duration) bool { return age < 10*time.Second })
 		l.push(0, 3*mbit)
-		time.Sleep(30 * time.Second)
+		time.Sleep(10 * time.Second)
 		up, _ := tr.Rates()
 		within(t, "the false limit", float64(up)/mbit, 1, 3.5)
 		l.push(0, greedy)

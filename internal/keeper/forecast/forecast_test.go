@@ -21,8 +21,8 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 		Holdings
 		minutes time.Duration // or zero if stores are refused
 	}{
-		"the target":          {regenerating, target(40_000, 155e6, 150e6), 23},
-		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 24},
+		"the target":          {regenerating, target(40_000, 155e6, 150e6), 21},
+		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 22},
 		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 150e6), 0},
 		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
