@@ -377,6 +377,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1052](b1052-a-note-was-saved-many-times.md) | a host saved a commit note once for each call that came at the same time | fixed |
 | [B1053](b1053-restarted-hosts-keep-a-try-that-was-given-up.md) | hosts that restart keep a try that was given up, as a spare copy | fixed |
 | [B1054](b1054-slow-joins-lengthened-the-wait-for-a-ping.md) | slow joins made stores wait half a minute for a silent host | fixed |
+| [B1100](b1100-a-host-keeps-a-false-limit.md) | a host that finds its own limit can take a trickle for it, and is slow to learn better | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |
 | [B1140](b1140-a-claim-came-before-its-host.md) | a claim that came before its host's record was dropped | fixed |

@@ -53,6 +53,8 @@ const (
 	// linkInefficiency is how much longer than its links' floor a storm takes. Headers, readers and stores keep part of each link,
 	// and the last shelves cannot fill it. This and proofBytes are as measured in journal/a-true-forecast.md.
 	linkInefficiency = 1.47
+	// olderCodesInefficiency comes on top for codes that move twice the bytes that were lost, or more. Their last shelves take longer.
+	olderCodesInefficiency = 0.15
 	// diskInefficiency is the same for disks, which pay for no headers. No storm that was short of disks has been measured.
 	diskInefficiency = 1.4
 )
@@ -66,8 +68,14 @@ func HealTime(network settings.Network, h Holdings) time.Duration {
 	byDisks := TransferTime(StormShare*float64(h.Reads), surviving*float64(h.Disks))
 
 	noticed := d.NoticeLoss()
-	backlog := time.Duration(max(linkInefficiency*float64(byLinks), diskInefficiency*float64(byDisks)))
+	backlog := time.Duration(max(h.linkAllowance()*float64(byLinks), diskInefficiency*float64(byDisks)))
 	return max(d.Grace()+d.Move(), noticed+backlog)
+}
+
+// linkAllowance returns how many times its links' floor a storm takes, for the mix of codes.
+func (s Stored) linkAllowance() float64 {
+	extraBytes := float64(s.Shares-s.Bytes) / float64(max(s.Bytes, 1))
+	return linkInefficiency + olderCodesInefficiency*min(max(extraBytes, 0), 1)
 }
 
 // Admits reports whether a swarm may take more files.

@@ -21,8 +21,8 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 		Holdings
 		minutes time.Duration // or zero if stores are refused
 	}{
-		"the target":          {regenerating, target(40_000, 155e6, 150e6), 21},
-		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 22},
+		"the target":          {regenerating, target(40_000, 155e6, 150e6), 23},
+		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 24},
 		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 150e6), 0},
 		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
@@ -67,7 +67,7 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 	}{
 		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.80},
 		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 0.91},
-		"the release's limit": {msr, 5, 1.2e6 / 8, 3 * time.Minute, 0, 515, 1.02},
+		"the release's limit": {msr, 5, 1.2e6 / 8, 3 * time.Minute, 0, 515, 0.99},
 	} {
 		const hosts, usable = 100, 0.96
 		network := settings.Network{Code: c.code, Deadline: settings.Deadline(c.deadline), Period: c.period}
