@@ -112,10 +112,8 @@ func (e *encoder) hashBlocks(run []*EncodedStripe) error {
 	hashShare := func(first int) error {
 		for j := first; j < len(e.bodies); j += len(run) {
 			for _, s := range run {
-				for piece := range s.Block(j) {
-					if _, err := e.bodies[j].Write(piece); err != nil {
-						return err
-					}
+				if err := e.hashBlock(s, j); err != nil {
+					return err
 				}
 			}
 		}
@@ -126,6 +124,22 @@ func (e *encoder) hashBlocks(run []*EncodedStripe) error {
 		others.Go(func() error { return hashShare(first) })
 	}
 	return errors.Join(hashShare(0), others.Wait())
+}
+
+func (e *encoder) hashBlock(s *EncodedStripe, index int) error {
+	if code := e.head.Code; code.Kind == erasure.Lanes && !e.head.Layout().tiled() {
+		// Given pieces, each slot's hasher would gather them in new memory.
+		buf := borrow(&blockBuffers, code.Block())
+		defer blockBuffers.Put(buf)
+		_, err := e.bodies[index].Write(s.AppendBlock((*buf)[:0], index))
+		return err
+	}
+	for piece := range s.Block(index) {
+		if _, err := e.bodies[index].Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *encoder) finish() (_ Head, err error) {
