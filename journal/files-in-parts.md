@@ -51,7 +51,21 @@ Each killed command died halfway, and the bytes of both of its runs are given as
 | the gateway's `POST` | not measured | 133 MiB, and 1,024 | |
 | the gateway's `GET` | 249 MiB | not measured | |
 
-Under the lane code, with 0.9 GB on two cores, the most was 147 MiB for a store, 176 for `get -o` and 275 for the gateway.
+Then under the lane code, near 08c07b04 and f160ecef, on 32 cores and 40 hosts. The 115 GB lay half on a disk and half in memory. A whole store sends 3.84. Cells are MiB of memory, and MiB in `TMPDIR`.
+Every result had the source's hash, except that the ID of the `POST` of 30 GB was not compared. The fetches of 30 GB had three batches under way, where there are now four.
+
+| | 3 GB | 30 GB | bytes moved in both runs, at 3 and 30 GB |
+|---|---|---|---|
+| `put -`, killed and run again | 167, 768 | 198, 1,280 | 4.09, 3.88 |
+| `put` of a path, likewise | 165 | 189 | 4.08, 3.88 |
+| `get -o`, likewise | 268 | 291 | 1.05, 1.02 |
+| `get` to a pipe | 173 | 251 | |
+| the gateway's `POST` | 174, 768 | 199, 1,024 | |
+| the gateway's `GET` | 264 | 405 | |
+| the package's `PutStream` | 157, 768 | not measured | |
+| the package's `Get` | 209 | 232 | |
+
+So a kill cost a store about one part.
 
 ## A stream that 0f04413 stored whole
 A file of 300 MB that 0f04413 had stored moved 0.4 MB when it was stored again by its path, and at first 908 MB from a pipe. Such a copy is found only by the ID of the whole, which a stream gives at its end.
@@ -62,7 +76,8 @@ A file of 300 MB that 0f04413 had stored moved 0.4 MB when it was stored again b
 | **Hold back up to seven parts, in a network that has had a code of 0f04413** | It covers 1.75 GiB. A new network under the lane code pays nothing, and nor does a body that is announced as longer. Others send nothing until seven parts have come |
 | Keepers index old files by their first part's ID, which their heads give | Not built. It is the only way that covers all sizes: the client could compare the stream with the head, and read back from the swarm what it had passed over if they differed. But keepers would have to read the head of every large old file, and keep one more index for ever |
 
-So a stream of 1.75 to 4 GiB is still sent again. So is a shorter one while other uploads have the gateway's spare files.
+A file of 1.8 GB that 0f04413 had stored then sent its hosts under 2% of its size, from a pipe and through the gateway. A new one of 3 GB took 1,792 MiB in `TMPDIR` there.
+A stream of 1.75 to 4 GiB is still sent again. So is a shorter one while other uploads have the gateway's spare files.
 
 ## In the simulator and the drill
 A store in parts is recorded as a store of each part and one of their list, so every rule of the judge holds for each, unchanged. Three seeds in ten have parts of 256 or 512 KiB and two such files.
