@@ -6,6 +6,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -23,6 +24,8 @@ type hostAudit struct {
 // Tick starts the challenges, checks of complaints, routine probes and spot checks that are due.
 func (s *Service) Tick(v *view.View) {
 	s.startSpotChecks(v)
+	var due [][]load.Challenge
+	defer func() { s.enqueueInTurn(due) }() // even after a panic, since they count as open
 	for h := range s.members.Own() {
 		s.hosts.With(h.Monitor, func(a *hostAudit) {
 			h.Record = h.Status.Unrecorded.With(h.Record)
@@ -31,7 +34,7 @@ func (s *Service) Tick(v *view.View) {
 			if v.Session == 0 || !h.Ready && !h.Missed {
 				return
 			}
-			s.startChallenges(h, a)
+			due = append(due, s.dueChallenges(h, a))
 			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
 			if present {
 				s.startChecks(h.Record)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -23,17 +24,16 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-// startChallenges queues those of a host's challenges that are due, once a beat.
-func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
+// dueChallenges returns those of a host's challenges that are due, once a beat.
+func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Challenge) {
 	if h.Now.Real-a.lastRound < s.Deadline.Beat() {
-		return
+		return nil
 	}
 	a.lastRound = h.Now.Real
 	if s.rebuildsLack(h.Record.Num, func(c erasure.Code) int { return c.K }) {
 		a.lastSource = h.Now.Real
 	}
 	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
-	var due []load.Challenge
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		for _, id := range history.Due(now, held) {
 			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
@@ -43,8 +43,17 @@ func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
 			}})
 		}
 	})
-	for _, c := range due {
-		s.load.Enqueue(c)
+	return due
+}
+
+// enqueueInTurn queues one challenge of each host, and then the next of each. If a host's all began
+// together, each would need a connection, and a keeper that is catching up would spend half of its time on handshakes.
+func (s *Service) enqueueInTurn(byHost [][]load.Challenge) {
+	for turn := 0; len(byHost) > 0; turn++ {
+		byHost = slices.DeleteFunc(byHost, func(due []load.Challenge) bool { return turn >= len(due) })
+		for _, due := range byHost {
+			s.load.Enqueue(due[turn])
+		}
 	}
 }
 

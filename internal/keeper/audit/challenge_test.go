@@ -2,6 +2,9 @@ package audit
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -178,5 +181,27 @@ func TestAShelfWithNoRoomForItsListIsNotInDoubt(t *testing.T) {
 		held, _ := groups.HoldingOf(c.Rec, c.Host.Num)
 		_ = serviceOn(c.Swarm).restoreList(t.Context(), held, c.Host.Peer)
 		c.Want(0, c.Host)
+	})
+}
+
+func TestAKeeperThatIsBehindNeedsOneConnectionToEachHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const hosts, each = 64, 5
+		var all sync.WaitGroup
+		byHost := make([][]load.Challenge, hosts)
+		for i := range byHost {
+			var open atomic.Int32
+			all.Add(each)
+			byHost[i] = slices.Repeat([]load.Challenge{{Run: func(context.Context, *load.Permit) {
+				defer all.Done()
+				defer open.Add(-1)
+				if open.Add(1) > 1 {
+					t.Errorf("host %d has two challenges at once", i)
+				}
+				time.Sleep(time.Second)
+			}}}, each)
+		}
+		newRig(t).enqueueInTurn(append(byHost, nil))
+		all.Wait()
 	})
 }

@@ -7,7 +7,7 @@
 // together on a shelf, and the host's keeper challenges each shelf once a period.
 //
 //  1. [judge.Host.Due] says which shelves are due. Their challenges wait in package load's
-//     queue, and that wait counts against no host (startChallenges).
+//     queue, and that wait counts against no host (dueChallenges).
 //  2. The keeper draws a random seed, and sends it with the offsets of all the slots that
 //     the shelf should have ([Service.QuestionFor]). The seed picks cells in each slot, so a
 //     host cannot know beforehand which bytes it will need.
