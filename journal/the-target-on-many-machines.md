@@ -70,6 +70,6 @@ With 16,000 hosts and their keepers on the same four cores, no build converged: 
 The count and gossip were made cheap, and not proportional to change. Every host's status changes in every beat, so that would need keepers that know only their own hosts.
 At these prices it is not worth it below [several times the target](ten-times-the-target.md).
 
-**`drill scale growth` has not run to its end.** Its one try had four busy cores and a deadline of 3 minutes. The quarter, with 160 hosts, finished.
+**`drill scale growth` did not run to its end here;** it did [later](a-keepers-calls-at-the-target.md), as the same swarm was run again. Its first try had four busy cores and a deadline of 3 minutes. The quarter, with 160 hosts, finished.
 With 640, nearly all hosts became slow or silent once the moves began, and a third had healed after 1.6 deadlines, when it was stopped.
 Those cores were probably too few, since the timers ran ten times as fast. That was not checked.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -20,34 +21,41 @@ import (
 // fewDescriptors leave a keeper five calls to its own hosts.
 const fewDescriptors = 200
 
-// Pings that take four seconds keep the budget full, and it ends any call that is over five seconds old (B1019).
-func TestAFullBudgetOfCallsCostsASlowHostNoSeat(t *testing.T) {
+// Proofs that take four seconds keep the budget full, and it ends any call that is over five seconds old (B1019).
+func TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startSwarmOf(t, 7, 8, settings.Deadline(10*time.Minute), false)
 		f := s.put(1000)
 		holders := s.awaitWhole(f)
-		var reads atomic.Int64
+		s.keeper.stop()
+		var reads, pingsCut atomic.Int64
 		slow := s.putFrontOn(holders[0])
 		api.ReadShelf.Handle(slow.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			reads.Add(1)
 			pause.For(ctx, 7*time.Second)
 			return slow.read(ctx, from, req, w)
 		})
+		api.LinkTest.Handle(slow.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
+			if !pause.For(ctx, 7*time.Second) && req.Keep != nil { // Only a heartbeat has that.
+				pingsCut.Add(1)
+			}
+			return api.LinkTest.Do(ctx, slow.client, slow.real, req)
+		})
 		for _, h := range holders[1:] {
 			other := s.putFrontOn(h)
-			api.LinkTest.Handle(other.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
-				if req.Padding == nil { // or the keeper would suspect its own link
-					pause.For(ctx, 4*time.Second)
-				}
-				return api.LinkTest.Do(ctx, other.client, other.real, req)
+			api.Prove.Handle(other.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				pause.For(ctx, 4*time.Second)
+				return api.Prove.Do(ctx, other.client, other.real, c)
 			})
 		}
-		s.keeper.stop()
+		s.keeper.configure = func(cfg *keeper.Config) { cfg.Settings.Period = time.Second }
 		s.keeper.openFiles = fewDescriptors
 		s.start(s.keeper)
 
 		if time.Sleep(time.Duration(s.deadline)); reads.Load() == 0 {
 			t.Fatal("nobody read from the slow host")
+		} else if pingsCut.Load() > 0 {
+			t.Errorf("%d of its pings were ended", pingsCut.Load())
 		}
 		s.wantNobodyBlamed(f, holders)
 	})

@@ -43,6 +43,13 @@ type Payer struct {
 	Name   string
 }
 
+type budgetKey struct{}
+
+// WithBudget has the calls that are made in ctx draw on b, in place of their payer's budget.
+func WithBudget(ctx context.Context, b *Budget) context.Context {
+	return context.WithValue(ctx, budgetKey{}, b)
+}
+
 var errEvicted = errors.New("the call was ended to make room for others")
 
 // reservation is what one call has taken from a budget.
@@ -56,6 +63,8 @@ type reservation struct {
 func (a Payer) open(ctx context.Context) (context.Context, *reservation, error) {
 	if a.Budget == nil {
 		return ctx, nil, nil
+	} else if other, ok := ctx.Value(budgetKey{}).(*Budget); ok {
+		a.Budget = other
 	}
 	calling, end := context.WithCancelCause(ctx)
 	c := &reservation{Payer: a, end: end}

@@ -118,10 +118,17 @@ func (p *pool) closeUnused(to Peer, idle time.Duration) {
 
 // shrink closes the connections that there is no room for just now, the oldest first.
 func (p *pool) shrink() {
+	if p.roomNow == nil {
+		return
+	}
+	var surplus []*conn
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	for p.roomNow != nil && p.byAge.Len() > max(0, p.roomNow()) {
-		p.remove(p.oldest()).close()
+	for p.byAge.Len() > max(0, p.roomNow()) {
+		surplus = append(surplus, p.remove(p.oldest()))
+	}
+	p.mu.Unlock()
+	for _, c := range surplus {
+		c.close()
 	}
 }
 

@@ -223,7 +223,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		}
 		sent := time.Now()
 		var reached netip.AddrPort
-		calling := rpc.WithReached(rpc.WithFamily(pinging, s.pingFamily(record)), &reached)
+		calling := rpc.WithReached(rpc.WithFamily(s.ForHeartbeat(pinging, record), s.pingFamily(record)), &reached)
 		reply, err := node.Ask(calling, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
 			if pinging.Err() == nil { // or this keeper gave the ping up

@@ -14,8 +14,9 @@ import (
 
 // The most calls that a keeper has open to hosts, and the most bytes of large replies
 // that it reads from them at once. With minIdle and maxCallers, the calls fit a limit
-// of 20,000 open files.
+// of 20,000 open files, and leave 1,300 for calls to keepers and for connections that are closing.
 const (
+	heartbeats, heartbeatBytes   = 1536, 64 << 20
 	ownCalls, ownBytes           = 2560, 320 << 20
 	holderCalls, holderBytes     = 3072, 128 << 20
 	strangerCalls, strangerBytes = 768, 64 << 20
@@ -24,16 +25,18 @@ const (
 
 // Idle connections must outnumber a keeper's hosts and moves. It calls those in turn, so with fewer, each would
 // be closed just before it was needed. Beyond minIdle, they borrow the descriptors that calls are not using.
-const minIdle, maxIdle = 7_200, 12_000
+const minIdle, maxIdle = 4_400, 12_000
 
 func (n *Node) idleRoom() int {
-	return n.Connections(minIdle) + n.budget.own.Unused() + n.budget.holders.Unused() + n.budget.strangers.Unused()
+	b := n.budget
+	return n.Connections(minIdle) + b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.strangers.Unused()
 }
 
 // callBudget bounds all of a keeper's calls to hosts. It is in parts, so that no work can crowd out the calls
 // by which hosts are judged. Keys are free and seats are not, so hosts with seats share no part with other keys.
 type callBudget struct {
-	own       *rpc.Budget         // this keeper's hosts with seats: mostly pings, challenges and inventories
+	pings     *rpc.Budget         // see [Node.ForHeartbeat]
+	own       *rpc.Budget         // this keeper's hosts with seats: mostly challenges and inventories
 	holders   *rpc.Budget         // other keepers' hosts with seats: mostly moves and stores
 	strangers *rpc.Budget         // any other key
 	reads     *semaphore.Weighted // see [Node.BeginReadProbe]
@@ -41,13 +44,24 @@ type callBudget struct {
 
 func newCallBudget(cfg *Config) callBudget {
 	d := cfg.Settings.Deadline
+	// To end a ping makes its host seem silent, and to end an order wastes a rebuild. So a host that is only slow gets time to answer those.
+	patient := 2 * d.BudgetWait()
 	return callBudget{
-		own: rpc.NewBudget(cfg.Connections(ownCalls), ownBytes, d.BudgetWait()),
-		// To end one of a move's calls throws its rebuild away, so a host that is only slow gets time to answer.
-		holders:   rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, 2*d.BudgetWait()),
+		pings:     rpc.NewBudget(cfg.Connections(heartbeats), heartbeatBytes, patient),
+		own:       rpc.NewBudget(cfg.Connections(ownCalls), ownBytes, d.BudgetWait()),
+		holders:   rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, patient),
 		strangers: rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, d.BudgetWait()),
 		reads:     semaphore.NewWeighted(int64(cfg.Connections(readProbes))),
 	}
+}
+
+// ForHeartbeat returns the context in which to ping one of this keeper's hosts. Each host that has
+// frozen may have dozens of challenges open, and those must neither delay nor end the pings of others.
+func (n *Node) ForHeartbeat(ctx context.Context, host catalog.Host) context.Context {
+	if n.Catalog.ShelfCount(host.Num) == 0 {
+		return ctx
+	}
+	return rpc.WithBudget(ctx, n.budget.pings)
 }
 
 // BeginReadProbe waits for room for a read probe, and then end must be called. The probe's calls need no [Node.PayerOf]:
