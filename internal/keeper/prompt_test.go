@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // promptStore is the most that a store may take beside a silent host. Its standing changes only after ten seconds.
@@ -294,5 +296,40 @@ func TestSendersThatFinishTogetherMakeOneCopy(t *testing.T) {
 			t.Errorf("the file was sent %d times", uploads.Load())
 		}
 		s.wantOneCopyInTheEnd()
+	})
+}
+
+// jitter has each host's round trip be long for one half second in four, at random, until the test ends.
+func (s *swarm) jitter() {
+	network, rng := simtest.Network(s.T), rand.New(rand.NewPCG(1, 2))
+	go func() {
+		for pause.For(s.Context(), 500*time.Millisecond) {
+			for _, h := range s.hosts {
+				delay := 5 * time.Millisecond
+				if rng.IntN(4) == 0 {
+					delay = 600 * time.Millisecond
+				}
+				network.SetDelay(h.source, delay)
+			}
+		}
+	}()
+}
+
+// B1220. Some host of every group has always just missed a ping, so a new group is no better.
+func TestHostsThatJitterDoNotHaveGroupsOpenedOneAfterAnother(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 20)
+		s.put(1000)
+		s.jitter()
+		took := make([]time.Duration, 300)
+		var stores sync.WaitGroup
+		for i := range took {
+			stores.Go(func() { took[i] = s.timePut(random(1000)) })
+			time.Sleep(200 * time.Millisecond)
+		}
+		stores.Wait()
+		slices.Sort(took)
+		status := s.anyStatus()
+		t.Logf("RES groups %d files %d median %v p90 %v max %v", status.Groups, status.Files, took[len(took)/2], took[len(took)*9/10], took[len(took)-1])
 	})
 }

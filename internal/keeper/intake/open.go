@@ -110,6 +110,7 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 		if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
 			return rec, nil
 		}
+		s.countRedraw()
 		v := s.View()
 		g, hosts, worst := s.drawShared(ctx, v, w)
 		if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {

@@ -33,10 +33,16 @@ const mostPingWait = 3 * time.Second
 // can delay a host's answers by flooding it, and must not get far down the draw that way.
 func mostPassedOver(code erasure.Code) int { return max(1, (code.N-code.K)/4) }
 
+// mostRedraws is how many draws pings may cause within a grace. At the target a group loses a host under three times a day. So
+// more mean that hosts jitter, and then every new group lags too, while all stores wait for one after another.
+const mostRedraws = 3
+
 // pings is what tells this keeper which hosts answer it promptly.
 type pings struct {
 	*api.Pinger
-	sent recent.Times[identity.ID]
+	sent     recent.Times[identity.ID]
+	redraws  *recent.Limiter[struct{}]
+	jittered recent.Times[struct{}] // when there were last too many of those
 }
 
 // ping begins to ping those of some hosts that it has not just pinged.
@@ -78,15 +84,31 @@ func (s *Service) lagging(hosts []rpc.Peer, roundTripTo func(identity.ID) time.D
 }
 
 // promptness grades an open group by its hosts' pings. It takes two late answers in a row, or one lost packet would
-// cost a new group. A group that is being drawn anyway passes over a host for one.
+// cost a new group. A group that is being drawn anyway passes over a host for one. While hosts jitter, only a lasting silence counts.
 func (s *Service) promptness(rec *group.Record) grade {
-	switch silent, late := s.lagging(s.PeersOf(rec), s.Client.Latency().LeastRoundTripTo); {
+	hosts := s.PeersOf(rec)
+	silent, late := s.lagging(hosts, s.Client.Latency().LeastRoundTripTo)
+	lasting := func(i int) bool { return s.pings.SilentFor(hosts[i].ID, mostPingWait) }
+	switch {
+	case s.hostsJitter() && !slices.ContainsFunc(silent, lasting):
+		return goodHost
 	case silent != nil:
 		return failingHost
 	case late != nil:
 		return slowHost
 	}
 	return goodHost
+}
+
+// countRedraw counts the draw of a shared group towards [mostRedraws], if pings have taken the last one out of use.
+func (s *Service) countRedraw() {
+	if rec, ok := s.Catalog.Group(s.table.latestOpen()); ok && s.promptness(rec) > goodHost && !s.pings.redraws.Take(struct{}{}, time.Now()) {
+		s.pings.jittered.Set(struct{}{})
+	}
+}
+
+func (s *Service) hostsJitter() bool {
+	return time.Since(s.pings.jittered.Get(struct{}{})) < s.Deadline.Grace()
 }
 
 // drawPrompt is [Service.draw] for a new group, but it pings the hosts, and passes over a few that are silent. A shared

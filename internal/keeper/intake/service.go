@@ -68,7 +68,7 @@ func New(n *node.Node, deps Deps) *Service {
 	}
 	s.table.init(n.Deadline)
 	s.pings.Pinger = api.NewPinger(n.Client, n.Tasks.Go)
-	s.pings.MostWait = mostPingWait
+	s.pings.MostWait, s.pings.redraws = mostPingWait, recent.NewLimiter[struct{}](mostRedraws, n.Deadline.Grace())
 	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
 	return s
 }

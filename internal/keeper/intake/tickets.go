@@ -31,6 +31,7 @@ type ticketTable struct {
 	placed  map[api.TicketID]*ticket
 	loads   map[identity.ID]operatorLoad
 	groups  map[group.ID]*openGroup
+	latest  group.ID // the shared group that last gave out a place
 	keys    [maxShared]sharedKey
 	senders senders
 	sending sendQueue
@@ -125,12 +126,23 @@ func (tt *ticketTable) assignPlaces(t *ticket, g *openGroup, lease time.Duration
 		}
 		g.closed = g.next >= g.size || g.places+api.MaxBatch > group.MaxFiles
 		tt.waste.take(t.operator, g.part(t.places), now)
+		tt.latest = g.id
 	}
 	for _, p := range t.places {
 		g.uncommitted.operators[p] = t.operator
 	}
 	tt.placed[t.id()] = t
 	return true
+}
+
+// latestOpen returns the shared group that last gave out a place, or the zero ID if that gives out no more.
+func (tt *ticketTable) latestOpen() group.ID {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	if g := tt.groups[tt.latest]; g == nil || g.closed {
+		return group.ID{}
+	}
+	return tt.latest
 }
 
 // sparePlace returns a place in g that no ticket will have.
