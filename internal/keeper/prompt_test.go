@@ -299,37 +299,61 @@ func TestSendersThatFinishTogetherMakeOneCopy(t *testing.T) {
 	})
 }
 
-// jitter has each host's round trip be long for one half second in four, at random, until the test ends.
-func (s *swarm) jitter() {
-	network, rng := simtest.Network(s.T), rand.New(rand.NewPCG(1, 2))
-	go func() {
-		for pause.For(s.Context(), 500*time.Millisecond) {
-			for _, h := range s.hosts {
-				delay := 5 * time.Millisecond
-				if rng.IntN(4) == 0 {
-					delay = 600 * time.Millisecond
-				}
-				network.SetDelay(h.source, delay)
-			}
+// jitter gives a random third of the hosts a round trip of 0.8 s, and another third every half second, until ctx ends.
+func (s *swarm) jitter(ctx context.Context) {
+	for ctx.Err() == nil {
+		for _, i := range rand.Perm(len(s.hosts))[:len(s.hosts)/3] {
+			time.AfterFunc(500*time.Millisecond, simtest.Network(s.T).AddDelay(s.hosts[i].source, 400*time.Millisecond))
 		}
-	}()
+		pause.For(ctx, 500*time.Millisecond)
+	}
 }
 
-// B1220. Some host of every group has always just missed a ping, so a new group is no better.
-func TestHostsThatJitterDoNotHaveGroupsOpenedOneAfterAnother(t *testing.T) {
+// B1220. Some host of nearly every group has just missed a ping, so a new group is no better.
+func TestHostsThatJitterCostFewGroupsAndASilentOneIsStillPassedOver(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newSpreadSwarm(t, 20)
-		s.put(1000)
-		s.jitter()
-		took := make([]time.Duration, 300)
-		var stores sync.WaitGroup
-		for i := range took {
-			stores.Go(func() { took[i] = s.timePut(random(1000)) })
-			time.Sleep(200 * time.Millisecond)
+		s := newSpreadSwarm(t, 15)
+		entry, _ := s.encode(random(1000))
+		op, req := s.byHand(s.operator), api.OfferRequest{Files: []slot.Entry{entry}}
+		jittering, stop := context.WithTimeout(t.Context(), 40*time.Second)
+		defer stop()
+		groups := map[group.ID]bool{op.offerAndAbandon(req).ID.Group: true}
+		go s.jitter(jittering)
+		for pause.For(jittering, 300*time.Millisecond) {
+			groups[op.offerAndAbandon(req).ID.Group] = true
 		}
-		stores.Wait()
-		slices.Sort(took)
-		status := s.anyStatus()
-		t.Logf("RES groups %d files %d median %v p90 %v max %v", status.Groups, status.Files, took[len(took)/2], took[len(took)*9/10], took[len(took)-1])
+		if len(groups) > 5 { // the first, three for pings, and the one that shows the jitter
+			t.Errorf("%d groups were opened", len(groups))
+		}
+
+		time.Sleep(2 * time.Second)
+		victim := op.offerAndAbandon(req).Hosts[0]
+		s.unplug(s.hostAt(victim))
+		for range 5 {
+			op.offerAndAbandon(req)
+			time.Sleep(time.Second)
+		}
+		if slices.Contains(op.offerAndAbandon(req).Hosts, victim) {
+			t.Error("files still go to a host that has been silent for five seconds")
+		}
+	})
+}
+
+// B1221. A client that is given such a host again insists on a copy that no other operator shares.
+func TestHostsThatTheClientFoundSilentFirstAreNotNamedAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 12) // so that nearly every shared key draws one of the two
+		entry, _ := s.encode(random(1000))
+		op, req := s.byHand(s.operator), api.OfferRequest{Files: []slot.Entry{entry}}
+		first := op.offer(req)
+		for _, h := range first.Hosts[:2] {
+			s.unplug(s.hostAt(h))
+			req.Avoid = append(req.Avoid, h.ID)
+		}
+		_, err := api.Abandon.Do(t.Context(), op.c, s.keeper.peer(), api.AbandonRequest{Ticket: first.ID, Failed: []int{0, 1}})
+		s.must(err)
+		if slices.ContainsFunc(op.offer(req).Hosts, func(h rpc.Peer) bool { return slices.Contains(req.Avoid, h.ID) }) {
+			t.Error("a silent host was named again")
+		}
 	})
 }

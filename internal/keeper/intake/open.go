@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -97,6 +98,18 @@ func (s *Service) resume(v *view.View, t *ticket, w constraints) *group.Record {
 // placeShared places small files in a shared group. The hosts that the operator would
 // avoid only choose among the groups that the shared keys give.
 func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*group.Record, error) {
+	if rec, err := s.placeOrOpenShared(ctx, t, w); err != errUnavoidable {
+		return rec, err
+	}
+	// The keeper may be about to find those hosts silent too. If it named one again, the operator would insist on a copy of its own.
+	s.awaitPings(ctx, w.avoid)
+	return s.placeOrOpenShared(ctx, t, w.withoutAvoid())
+}
+
+var errUnavoidable = errors.New("every shared key draws a host that the operator would avoid")
+
+// placeOrOpenShared is [Service.placeShared], but returns [errUnavoidable] rather than use a host that the operator would avoid.
+func (s *Service) placeOrOpenShared(ctx context.Context, t *ticket, w constraints) (*group.Record, error) {
 	if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
 		return rec, nil
 	}
@@ -106,28 +119,27 @@ func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*g
 	case <-ctx.Done():
 		return nil, s.busy("hosts are slow to open a group")
 	}
-	for ; ; w = w.withoutAvoid() {
-		if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
+	if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
+		return rec, nil
+	}
+	s.countRedraw()
+	v := s.View()
+	g, hosts, worst := s.drawShared(ctx, v, w)
+	if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {
+		// A new group would be no better than those that are open.
+		if rec := s.placeInOpenGroup(t, w, max(worst, slowHost)); rec != nil {
 			return rec, nil
 		}
-		s.countRedraw()
-		v := s.View()
-		g, hosts, worst := s.drawShared(ctx, v, w)
-		if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {
-			// A new group would be no better than those that are open.
-			if rec := s.placeInOpenGroup(t, w, max(worst, slowHost)); rec != nil {
-				return rec, nil
-			}
-		}
-		if hosts == nil && w.insist {
-			g = s.newGroup(v, newSharedKey().key)
-			g.chosen, g.operator = true, t.operator
-			hosts, _ = s.drawPrompt(ctx, v, g, w)
-		}
-		if hosts != nil || w.avoidsNobody() {
-			return s.open(ctx, v, t, w, hosts, g)
-		}
 	}
+	if hosts == nil && w.insist {
+		g = s.newGroup(v, newSharedKey().key)
+		g.chosen, g.operator = true, t.operator
+		hosts, _ = s.drawPrompt(ctx, v, g, w)
+	}
+	if hosts == nil && !w.avoidsNobody() {
+		return nil, errUnavoidable
+	}
+	return s.open(ctx, v, t, w, hosts, g)
 }
 
 // drawShared returns a new shared group and its hosts, which are nil if no key gives

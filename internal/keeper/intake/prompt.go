@@ -66,6 +66,15 @@ func (s *Service) pingAndWait(ctx context.Context, hosts ...rpc.Peer) {
 	}
 }
 
+// awaitPings returns once those of some hosts that are being pinged have answered or missed.
+func (s *Service) awaitPings(ctx context.Context, hosts []identity.ID) {
+	ctx, cancel := context.WithTimeout(ctx, mostPingWait)
+	defer cancel()
+	for _, id := range hosts {
+		s.pings.Await(ctx, id)
+	}
+}
+
 // lagging returns the indexes of those of a group's hosts that are silent to this keeper, and of those that are late.
 func (s *Service) lagging(hosts []rpc.Peer, roundTripTo func(identity.ID) time.Duration) (silent, late []int) {
 	trips := make([]time.Duration, len(hosts))
