@@ -19,7 +19,7 @@
 ## What we built
 - **One pinger** (`api/pinger.go`) serves both sides. A ping is missed after ten usual round trips, and half a second at least. A host that has missed one is pinged until it answers, so no store is risked to find out.
   It records in `rpc/latency`, which readers use too. It decides nothing that lasts, unlike [the measures that decide on seats](#the-keepers-measures-of-a-silence).
-- **The keeper** (`intake/prompt.go`) pings a group's hosts before it opens the group, and whenever it gives out a place, once a second at most. It prefers an open group whose hosts are prompt, and else draws one.
+- **The keeper** (`intake/prompt.go`) pings a group's hosts before it opens the group, and whenever it gives out a place, once a second at most. It prefers an open group whose hosts are prompt, and else draws one, [unless all hosts jitter](bugs/b1220-jitter-had-groups-opened-one-after-another.md).
 - **Late** is three times the round trip of three in four of the group, and 250 ms more: once for a group that is being drawn, and twice in a row for an open one. Only shared groups pass over late hosts. Most bytes are in large files, so distant hosts are still used.
 - **A group passes over four hosts at most,** a quarter of n−k. An operator can delay a host's pings by flooding it. [That entry's table](no-second-draw.md) has the cost: with a quarter of the weight,
   one file in 15,000 instead of 325,000. One who can flood hosts for ten seconds could already pass over any number.
