@@ -42,6 +42,7 @@
   A sender that is replacing a host now keeps its turn against its own operator's clients.
 - **Two pings were still too slow for a new group.** A store's second try was given hosts that had just become late, and the seven such stores of one run took 3.1 to 6.8 s. With one ping, those of the same seed took 2.5 to 3.3 s, but for the next case.
 - **A host can go silent between its ping and the making of its shelf.** That held up all of a keeper's stores for 7.5 s. The keeper now pings a host that is slow to make one, within the same four.
+- **Late hosts could use up those four,** and a silent host that was drawn in their place cost the same 7.5 s. A late one is now taken back for it.
 
 ## The keeper's measures of a silence
 A review counted five, and advised one list of intervals from which to derive them all. Three were one thing, and now share one type and one rule for where a silence ends (`judge/silence.go`):

@@ -357,3 +357,19 @@ func TestHostsThatTheClientFoundSilentFirstAreNotNamedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestLateHostsAreNotPassedOverForASilentOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSpreadSwarm(t, 12)
+		drawn := s.nextHosts(random(1000))
+		time.Sleep(s.deadline.Grace() + time.Minute) // The idle group is sealed, and its key draws the next.
+		for _, h := range drawn[:2] {
+			simtest.Network(t).SetDelay(s.hostAt(h).source, 200*time.Millisecond)
+		}
+		s.unplug(s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return !slices.Contains(drawn, h.peer()) })])
+		began := time.Now()
+		if s.nextHosts(random(1000)); time.Since(began) > promptStore {
+			t.Errorf("the offer took %v", time.Since(began))
+		}
+	})
+}

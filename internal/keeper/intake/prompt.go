@@ -130,6 +130,7 @@ func (s *Service) drawPrompt(ctx context.Context, v *view.View, g *openGroup, w 
 // passOverLagging is the second half of [Service.drawPrompt].
 func (s *Service) passOverLagging(ctx context.Context, v *view.View, g *openGroup, w constraints, hosts []placement.Host, worst grade) ([]placement.Host, grade) {
 	g.passedOver = nil
+	var foundSilent, foundLate []group.HostNum
 	for hosts != nil {
 		peers := make([]rpc.Peer, len(hosts))
 		for i, h := range hosts {
@@ -140,15 +141,18 @@ func (s *Service) passOverLagging(ctx context.Context, v *view.View, g *openGrou
 		if g.alone {
 			late = nil
 		}
-		lagging := append(silent, late...)
-		if lagging == nil {
+		if silent == nil && late == nil {
 			break
 		}
-		except := slices.Clone(g.passedOver)
-		for _, i := range lagging[:min(len(lagging), mostPassedOver(w.code)-len(except))] {
-			except = append(except, hosts[i].Num)
+		for _, i := range silent {
+			foundSilent = append(foundSilent, hosts[i].Num)
 		}
-		if len(except) == len(g.passedOver) { // Making the shelves will replace any that stay silent.
+		for _, i := range late {
+			foundLate = append(foundLate, hosts[i].Num)
+		}
+		except := slices.Concat(foundSilent, foundLate) // A late host is taken back, if a silent one would come in its place.
+		except = except[:min(len(except), mostPassedOver(w.code))]
+		if slices.Equal(except, g.passedOver) { // Making the shelves will replace any that stay silent.
 			return hosts, max(worst, slowHost)
 		}
 		others, othersWorst := s.choose(v, g.key, w, nil, w.code.N, except)
