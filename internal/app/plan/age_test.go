@@ -33,6 +33,7 @@ func TestTheHealTimeAgainstSwarmsThatHaveAged(t *testing.T) {
 	} {
 		n := target(t, erasure.Regenerating, 8, 24)
 		n.Hosts, n.Bytes, n.Spread, n.Churn, n.ShelfSize = c.hosts, int64(c.hosts)*50e9, c.spread, c.churn, 240e6
+		n.Disk = 500e6                           // Those swarms were short of links alone.
 		n.Period = n.ProofPeriod() * 4200 / 2600 // A proof then counted for 2,600 bytes.
 		backlog := (figures(t, n).StormHeal - n.Deadline.NoticeLoss().Seconds()) * 1.4 / 1.6
 		near(t, fmt.Sprintf("the heal time of %+v", c), (backlog+n.Deadline.NoticeLoss().Seconds())/60-10, c.minutes, c.within)

@@ -59,7 +59,7 @@ func TestTheTargetUnderEachCode(t *testing.T) {
 		{msr, 16, 40, 125e9, 0.7e12, 666_667, [3]float64{9e-6, 5e-3, 1}},
 	} {
 		n := target(t, c.kind, c.k, c.n)
-		n.Period, n.Link, n.Disk = time.Hour, 165e6/8, 220e6 // enough for a sudden loss, under the regenerating codes
+		n.Period, n.Link, n.Disk = time.Hour, 165e6/8, 500e6 // enough for a sudden loss, under the regenerating codes
 		t.Run(n.Code.String(), func(t *testing.T) {
 			f := figures(t, n)
 			near(t, "a host's disk", float64(f.HostBytes), c.disk, 1.03)

@@ -55,8 +55,6 @@ const (
 	linkInefficiency = 1.47
 	// olderCodesInefficiency comes on top for codes that move twice the bytes that were lost, or more. Their last shelves take longer.
 	olderCodesInefficiency = 0.15
-	// diskInefficiency is the same for disks, which pay for no headers. No storm that was short of disks has been measured.
-	diskInefficiency = 1.4
 )
 
 // HealTime returns the longest that a slot would wait, from its loss, if a
@@ -65,10 +63,9 @@ func HealTime(network settings.Network, h Holdings) time.Duration {
 	d, surviving := network.Deadline, 1-StormShare
 	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
 	byLinks := TransferTime(StormShare*(float64(h.Shares)+float64(h.Slots)*slotBytes), surviving*(float64(h.Links)-proofs))
-	byDisks := TransferTime(StormShare*float64(h.Reads), surviving*float64(h.Disks))
 
 	noticed := d.NoticeLoss()
-	backlog := time.Duration(max(h.linkAllowance()*float64(byLinks), diskInefficiency*float64(byDisks)))
+	backlog := max(time.Duration(h.linkAllowance()*float64(byLinks)), diskBacklog(network, h))
 	return max(d.Grace()+d.Move(), noticed+backlog)
 }
 

@@ -14,20 +14,21 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 	target := func(hosts, link, disk int64) Holdings {
 		return Holdings{Stored: Stored{Bytes: 6e15, Slots: 24 * 60e6}, Links: hosts * link / 8, Disks: hosts * disk}
 	}
-	tiny := target(40_000, 100e6, 150e6)
+	tiny := target(40_000, 100e6, 300e6)
 	tiny.Bytes, tiny.Slots = 4e15, 325e9 // of 12 KiB each
 	for name, c := range map[string]struct {
 		code erasure.Code
 		Holdings
 		minutes time.Duration // or zero if stores are refused
 	}{
-		"the target":          {regenerating, target(40_000, 155e6, 150e6), 23},
-		"after a storm":       {regenerating, target(38_000, 155e6, 150e6), 24},
-		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 150e6), 0},
-		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
+		"the target":          {regenerating, target(40_000, 155e6, 300e6), 23},
+		"after a storm":       {regenerating, target(38_000, 155e6, 300e6), 24},
+		"on hard disks":       {regenerating, target(40_000, 155e6, 150e6), 0},
+		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 300e6), 0},
+		"half the link":       {regenerating, target(40_000, 50e6, 300e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
 		"only the smallest":   {regenerating, tiny, 0},
-		"Reed-Solomon":        {seatstest.Code, target(40_000, 100e6, 150e6), 0},
+		"Reed-Solomon":        {seatstest.Code, target(40_000, 100e6, 300e6), 0},
 		"empty":               {seatstest.Code, Holdings{Links: 1, Disks: 1}, 7},
 	} {
 		network := settings.Network{Code: c.code, Deadline: settings.DefaultDeadline}
@@ -46,7 +47,7 @@ func TestEachGroupCountsUnderItsOwnCode(t *testing.T) {
 	cheaper, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	network := settings.Network{Code: cheaper, Deadline: settings.DefaultDeadline}
 	for code, want := range map[erasure.Code]bool{earlier: false, cheaper: true} {
-		held := Holdings{Stored: Stored{}.Plus(code, 24*60e6, 6e15), Links: 40_000 * 100e6 / 8, Disks: 40_000 * 150e6}
+		held := Holdings{Stored: Stored{}.Plus(code, 24*60e6, 6e15), Links: 40_000 * 100e6 / 8, Disks: 40_000 * 300e6}
 		if got := Admits(network, held.With(cheaper, 1<<20)); got != want {
 			t.Errorf("with the target's files under %v, admits is %v", code, got)
 		}
@@ -77,5 +78,26 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 		if share < c.measured-0.05 || share > c.measured+0.1 || Admits(network, held) != (c.measured < AdmitShare) {
 			t.Errorf("%s: it healed in %v deadlines; the forecast is %.3f, and admits is %v", name, c.measured, share, Admits(network, held))
 		}
+	}
+}
+
+// This is the storm at the target's own rates in journal/hard-disks.md.
+func TestNoStormOnHardDisksOutlastsItsForecast(t *testing.T) {
+	const hosts, slots, bytes, measured = 60, 24 * 6390, 752e9, 1.93
+	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
+	held := Holdings{Stored: Stored{}.Plus(lanes, slots, bytes), Links: hosts * 100e6 / 8, Disks: hosts * 150e6}
+	if share := HealTime(network, held).Minutes() / 2; share < measured-0.05 || share > measured+0.1 {
+		t.Errorf("it healed in %v deadlines, and the forecast is %.3f", measured, share)
+	}
+}
+
+func TestSmallSlotsShareTheirSeeks(t *testing.T) {
+	const hosts, slots = 100, 100 * 100_000
+	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+	network := settings.Network{Code: lanes, Deadline: settings.DefaultDeadline}
+	held := Holdings{Stored: Stored{}.Plus(lanes, slots, slots*12<<10), Links: hosts * 100e6 / 8, Disks: hosts * 150e6}
+	if !Admits(network, held) {
+		t.Errorf("hosts with a gigabyte of small slots each would take %v", HealTime(network, held))
 	}
 }

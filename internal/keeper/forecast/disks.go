@@ -1,0 +1,31 @@
+package forecast
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// A disk's work is counted in the bytes that it could have read meanwhile. The counts of
+// seeks, and the inefficiency, are as measured in journal/hard-disks.md.
+const (
+	// seekBytes gives a disk of 150 MB a second its 150 seeks. It undersells one that does not spin.
+	seekBytes = 1e6
+	// proofSeeks is for one slot in a period. A large one takes three, and small ones share theirs.
+	proofSeeks = 2
+	// A helper makes slotSeeks for each slot, and one more for each laneBytes of shares: a tile's, at 8 of 24.
+	slotSeeks, laneBytes = 1.5, 336e3
+	// diskInefficiency is how much longer than its disks' floor a storm takes. Full disks make helpers
+	// late, and those who stand in for them read 16 times as much.
+	diskInefficiency = 2.4
+)
+
+// diskBacklog returns how long the hosts' disks take over a storm, in the time that proofs leave them.
+// Hosts read small slots together, so neither proofs nor shares cost more than reading whole slots would.
+func diskBacklog(network settings.Network, h Holdings) time.Duration {
+	bytes, slots, reads, helpers := float64(h.Bytes), float64(h.Slots), float64(h.Reads), float64(network.Code.D)
+	proofs := min(slots*proofSeeks*seekBytes, bytes) / network.ProofPeriod().Seconds()
+	seeks := slots*helpers*slotSeeks + float64(h.Shares)/laneBytes
+	helping, writing := min(reads+seeks*seekBytes, max(reads, helpers*bytes)), bytes
+	return TransferTime(diskInefficiency*StormShare*(helping+writing), (1-StormShare)*(float64(h.Disks)-proofs))
+}
