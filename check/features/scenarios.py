@@ -7,7 +7,7 @@ from typing import Callable
 
 import judge as usual
 from faults import Faults
-from features import lone_keeper, names, names_judge, parts, seats
+from features import lone_keeper, names, names_judge, parts, seats, upgrade, upgrade_judge
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -26,6 +26,7 @@ SCENARIOS = {
     "closed-network": Scenario(seats.play, seats.judge, seats.CLOSED_FORGERIES, dict(hosts=18, guests=14, keepers=3), usual_load=True),
     "open-network": Scenario(seats.play, seats.judge, seats.OPEN_FORGERIES, dict(hosts=12, guests=20, keepers=3, open=True), usual_load=True),
     "lone-keeper": Scenario(lone_keeper.play, lone_keeper.judge, lone_keeper.FORGERIES, dict(hosts=20, keepers=3)),
+    "upgrade": Scenario(upgrade.play, upgrade_judge.judge, upgrade_judge.FORGERIES, dict(hosts=24, keepers=3, code="msr", link="20mbit", shelf_size="4MiB")),
 }
 
 
