@@ -3,11 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -110,14 +113,25 @@ type earlyPart struct {
 	to      io.Writer
 	written int64 // to that
 	err     error // the first, after which there would be a gap
+	spooled []spooledPiece
 }
+
+// spooledPiece is one write to a temporary file. A reader must get only checked bytes, and the disk may give back others.
+type spooledPiece struct {
+	size int
+	sum  [merkle.HashSize]byte
+}
+
+var errSpoolDamaged = errors.New("a temporary file has changed")
 
 func (p *earlyPart) Write(b []byte) (n int, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.err == nil {
 		n, p.err = p.to.Write(b)
-		p.written += int64(n)
+		if p.written += int64(n); p.to == p.file {
+			p.spooled = append(p.spooled, spooledPiece{n, merkle.Sum(b[:n])})
+		}
 	}
 	return n, p.err
 }
@@ -127,8 +141,23 @@ func (p *earlyPart) redirect(w io.Writer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer p.discard()
-	n, err := io.CopyN(w, io.NewSectionReader(p.file, 0, p.written), p.written)
+	n, err := p.copySpooled(w)
 	p.to, p.written, p.err = w, n, cmp.Or(p.err, err)
+}
+
+func (p *earlyPart) copySpooled(w io.Writer) (written int64, _ error) {
+	var buf []byte
+	for _, piece := range p.spooled {
+		buf = slices.Grow(buf[:0], piece.size)[:piece.size]
+		if _, err := p.file.ReadAt(buf, written); err != nil || merkle.Sum(buf) != piece.sum {
+			return written, cmp.Or(err, errSpoolDamaged)
+		}
+		n, err := w.Write(buf)
+		if written += int64(n); err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (p *earlyPart) discard() {

@@ -66,3 +66,18 @@ func TestNothingIsFetchedAheadWithoutATemporaryFolder(t *testing.T) {
 		}
 	})
 }
+
+func TestBytesThatChangeInATemporaryFileAreNotHandedOver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		ahead, _ := slowPartsAhead("abcdefgh")
+		defer ahead.start(t.Context(), 0, 1)()
+		time.Sleep(5 * time.Second)
+		ahead.mu.Lock()
+		_, err := ahead.begun[0].file.WriteAt([]byte{0}, 2)
+		ahead.mu.Unlock()
+		var got bytes.Buffer
+		if n := ahead.take(&got, 0); err != nil || n != 2 || got.String() != "ab" {
+			t.Errorf("got %d bytes, %q (%v); want only those before the damage", n, got.String(), err)
+		}
+	})
+}

@@ -389,5 +389,6 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | fixed |
 | [B1165](b1165-a-stuck-stray-kept-unproved-uploads.md) | a stray that had to stay kept a vanished client's slots too | fixed |
 | [B1166](b1166-short-turns-kept-a-reader-from-slow-hosts.md) | short turns at two copies kept a reader from its slow hosts | fixed |
+| [B1200](b1200-parts-fetched-ahead-were-not-checked-again.md) | parts that were fetched ahead came back from the disk unchecked | fixed |
 | [B1220](b1220-jitter-had-groups-opened-one-after-another.md) | hosts that jittered had groups opened one after another | fixed |
 | [B1221](b1221-a-silent-host-was-named-again.md) | a keeper named a silent host again, and the client made a copy of its own | fixed |
