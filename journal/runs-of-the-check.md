@@ -848,3 +848,24 @@ So the scenario now keeps the same hosts away for over a deadline, reads every f
 
 P29 went untested once readers could fall back on hosts. A config without hosts is not enough to restore it, since a client learns of hosts from any keeper that answers.
 So `lone-keeper` also runs `verify`, and ends with a control in which both must fail for want of a keeper.
+
+## The first upgrades of a loaded network from 0f04413
+A checker who had written none of the code ran the scenario `upgrade`, two at once on two cores of a busy machine. A whole run made about 1,100 calls.
+In none was a file lost, read wrongly, denied or left short of slots, and no host was banned.
+
+| seed | old code | new program | verdict |
+|---|---|---|---|
+| 120001, 120002 | msr, rs | main at about 2fc23afc | broken by the check itself, and by the changelog: see below |
+| 120003, 120004 | msr, rs | 92fcd4b2 | three setups failed, as no rebuild was caught under way |
+| 120004 | rs | 92fcd4b2 | broken by the check itself: no slot was damaged when the keepers stopped |
+| 120005 | msr | 66db0c31 | the setup failed in the same way, with shelves of 256 KiB |
+| 120006 | rs | 66db0c31 | kept |
+| 120005, 120007 | msr | b1760d53 | kept |
+
+- **The changelog named only one of the old program's refusals.** After `holdfast code lanes`, an old keeper exits with `unknown code "lanes"`, before it comes to the lock. It alters nothing either way.
+  The changelog and the judge now have both, and the scenario also tries an old keeper before the change of code.
+- The first judge took any new copy for a file that was sent again. In 120002 all seven came from stores just after n-k hosts had died, when the old copy could not be proved. 120001's four came then too.
+  The rule now covers the store of every file in a settled swarm. That sent hosts under 2% of the files' size, in challenges, and made no new copy.
+- On unlimited links a rebuild ends before it can be caught, so the scenario has links of 20 Mbit/s and shelves of 4 MiB. In the runs that were kept, the shelf that was caught had no whole slot yet. In 120004 it had 87% of them.
+- Closing the network leaves out a host that is still too old, and does not say so. The changelog now does.
+- The scenario has no file of over 256 MiB. Apart from it, one of 300 MiB was stored by 0f04413, and then by 4d5ccbb2 under the lane code: from disk, from a pipe and through the gateway. It was not stored again, and read right.
