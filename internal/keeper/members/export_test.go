@@ -11,3 +11,5 @@ func (s *Service) AskAbout(v *view.View, silent catalog.Host) {
 	s.SetView(v)
 	s.startPingProbes(pingProbeTask, []catalog.Host{silent}, false, now)
 }
+
+var AskProbers = (*Service).askProbers
