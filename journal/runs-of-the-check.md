@@ -861,6 +861,7 @@ In none was a file lost, read wrongly, denied or left short of slots, and no hos
 | 120005 | msr | 66db0c31 | the setup failed in the same way, with shelves of 256 KiB |
 | 120006 | rs | 66db0c31 | kept |
 | 120005, 120007 | msr | b1760d53 | kept |
+| 120008 | rs | 4d5ccbb2 | kept |
 
 - **The changelog named only one of the old program's refusals.** After `holdfast code lanes`, an old keeper exits with `unknown code "lanes"`, before it comes to the lock. It alters nothing either way.
   The changelog and the judge now have both, and the scenario also tries an old keeper before the change of code.
