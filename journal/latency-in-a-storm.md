@@ -94,7 +94,7 @@ Three hosts were frozen at once.
 | disks of four hosts, each second: reads, MB read, writes | 123 to 137, 14 to 16, 31 to 40 | 115 to 136, 9 to 14, 17 to 36 |
 
 Neither counts, as each took a shelf from an honest host. In the first that was a slow host, which failed a keeper's read near the end. In the second it was an ordinary host, whose proof took over the grace
-of 20 s while the disks were at their cap: proofs go first on a host's link, but not on its disk. Neither cause has a test or a fix.
+of 20 s while the disks were at their cap: proofs go first on a host's link, but not on its disk. Both have [since been fixed](hard-disks.md).
 
 So delay and cold reads added nothing that faster links did not make up for, and seeks are the next bottleneck. A host's disk read about six times what its link can carry, counting the scrub,
 readers and the kernel's read-ahead. The cap charges a seek for every read, even one that follows on from the last, and gives a fifteenth of the seeks that a deadline has at the target. But a host there moves 75 times the bytes.

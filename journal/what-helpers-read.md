@@ -45,6 +45,9 @@ On real processes, one run each of the storm above:
 
 **So the goal of 3 is missed.** The stricter rule had 11.5% of stand-ins for 13%, but more of its rebuilds were cancelled, and it healed later.
 
+At the target's own sizes of files it is met, with 2.8 [on real machines](hard-disks.md#the-answer), but only while disks have seeks to spare. A later trace of the storm above, at a weight of 4, read 4.2.
+A tenth of its lanes were on hosts that were gone, lying or slow, which with the leaves makes over 3 already. Under 3% more were taken from sound helpers.
+
 ## Tried or considered, and not kept
 - **The patch as soon as a helper is late,** with 22% of the helpers gone. At 3, 5 and 12 times a request's due, the model's times were 1.59, 1.65 and 1.55. It stays at 12.
 - **A cheaper stand-in.** We found no check among the stored symbols with fewer than two whole rows in it, so the missing symbol seems to need 16 others.

@@ -19,7 +19,7 @@ At the full weight the gap is wider, under the lane code too: a storm took 1.06 
 
 ## Fix
 The allowance is 1.62 for links, and still 1.4 for disks. Audits count for 8,000 bytes a slot. [The storms, and what that costs](../a-true-forecast.md).
-The forecast still has no term for seeks: a storm on disks that were capped at 150 operations a second took 1.07.
+[A term for seeks](../hard-disks.md#the-forecast) came later.
 
 ## Tests
 `TestNoStormOutlastsItsForecast` in `keeper/forecast`. It compares the forecast with measured storms, and runs none.

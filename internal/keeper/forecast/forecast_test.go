@@ -1,9 +1,11 @@
 package forecast
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -100,4 +102,16 @@ func TestSmallSlotsShareTheirSeeks(t *testing.T) {
 	if !Admits(network, held) {
 		t.Errorf("hosts with a gigabyte of small slots each would take %v", HealTime(network, held))
 	}
+}
+
+func TestB1132AStormOnRealMachinesOutlastsTheForecastForLinks(t *testing.T) {
+	const hosts, usable, slots, bytes, measured = 60, 0.96, 24 * 6390, 752e9, 0.93
+	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
+	held := Holdings{Stored: Stored{}.Plus(lanes, slots, bytes), Links: usable * hosts * 100e6 / 8, Disks: hosts * 500e6}
+	var late error
+	if share := HealTime(network, held).Minutes() / 2; share < measured-0.05 {
+		late = fmt.Errorf("it healed in %v deadlines, and the forecast is %.3f", measured, share)
+	}
+	knownbug.Shows(t, "B1132", late)
 }
