@@ -109,7 +109,7 @@ A tester who wrote neither read both. The old rules were wrong: one asked for st
 The first is a little wider than its reason, since it takes in the grace after such a fault, as the rule for the last deadline does. Of seven faults planted in the two, three passed the judge's own tests. Each of those now has a case.
 
 ## The long tail
-The aim was that under 0.2% of fresh seeds fail. We expected a few causes to explain most failures, and meant to mend the commonest first. That guess was wrong: of the first fifteen failures that we traced, no two had the same cause.
+The aim was that under 0.2% of fresh seeds fail. We expected a few causes to explain most failures, and meant to mend the commonest first. That guess was wrong: of the nineteen failures below, no two had the same cause.
 So a fix lowers the rate by too little to measure, and the rate falls only with the number of seeds that have been run and traced.
 
 | commit | fresh seeds | failed |
@@ -117,6 +117,7 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 94cfec7 | 812, from 20001 | 6 |
 | just before d620e9f | 316, from 22001 | 2 |
 | d620e9f | 436, from 24001 | 4 |
+| just before b11e632, with every fix below | 441, from 28001 | 2 |
 
 | seed | broke | cause | what was wrong |
 |---|---|---|---|
@@ -126,11 +127,15 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 22244 | `not-robbed` | [B1163](bugs/b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md): dead hosts hid that the keeper was cut off | product |
 | 24314 | `progress` | [B1164](bugs/b1164-one-refuser-stopped-stores-in-a-small-closed-network.md): the same refuser was drawn at every try | product |
 | 24019 | `space-back` | [B1165](bugs/b1165-a-stuck-stray-kept-unproved-uploads.md): a stuck stray kept unproved uploads | product |
-| 20664 | `one-copy` | Two clients of a crowd were each acknowledged on a copy of their own, while a host was unplugged | product |
+| 20664 | `one-copy` | [B1053](bugs/b1053-restarted-hosts-keep-a-try-that-was-given-up.md): two clients of a crowd were each acknowledged on a copy of their own, while a host was unplugged | product |
+| 277 | `readable` | [B1166](bugs/b1166-short-turns-kept-a-reader-from-slow-hosts.md): a reader's turns at two copies were too short for slow hosts | product |
 | 20199 | `repaired` | [B278](bugs/b278-the-only-free-host-is-slow.md): the only honest free host was very slow, and the keepers kept restarting | product, not mended |
 | 20694 | `warned` | A host erased a slot unseen, and vanished before its next challenge. The loss is dated from the silence, as in seed 200367 above | product, not mended |
+| 28345 | `repaired` | Two minutes late. The only keeper kept restarting, so a dead host was gone only after 13 minutes. No seat then moved for 19 more, probably because a stolen key's orders had begun a recovery scan | product, not mended |
+| 28269 | `not-robbed` | A host got two seats while a copy of the keepers ran. A catalog that was lost later took those seats for vacant, and filled them. We did not find out why | not known |
 | 1208 | `no-keeper` | The liars' proxy did not pass on the calls of a sweep, so every liar also hid from readers | drill |
 | 1060 | `repaired` | A slot was whole on a successor for 20 minutes. When most hosts then went, it was rebuilt on its first host, and the judge dated that loss from the first | checker |
+| 314 | `not-robbed` | A stand-in gave way to a host that had begun its shelf sooner, and the judge took that for an old report | checker |
 | 20411 | `names` | A resume is a store, and fewer than n hosts were fit | checker |
 | 22049 | `progress` | A closed network had n fit hosts, but too few of them were invited | checker |
 | 24120 | `readable` | The catalog was lost, and then full from before the hosts came back. The client that may not ask hosts could not find the files | checker |
