@@ -3,7 +3,7 @@
 - **Problem.** On real machines a storm took 0.78 of the deadline, but 1.07 with disks capped at 150 operations a second ([the run](latency-in-a-storm.md#the-answer)).
 - **Options.** Batches of whole tiles; a cache in the host; reads that are planned, with the system's cache as their buffer; a queue with priorities; a few turns for each kind of caller.
 - **Choice.** Planned reads, turns, and a term for seeks in the forecast.
-- **Figure.** That storm now takes 0.85. But at the target's own rates 2 PB takes 1.93, so keepers admit 1.1 PB on hard disks.
+- **Figure.** That storm now takes 0.85. But at the target's own rates 2 PB takes 1.93, so keepers admit 1.1 PB on hard disks, which took 0.86.
 
 ## What a host does
 - **It plans its reads** (`disk.Planned`). The system's read-ahead is off. A request says which extents it will want, and the first read in each megabyte of one has the system fetch that megabyte.
@@ -34,8 +34,10 @@ Those flags were worked out again from the drill's rules, since the earlier run'
 | 2. the target's rates | no cap | 0.93 | 0.8 | 205; 20; 32 | 2.8 |
 | 3. the same | 150 | not healed at 1.72 | 0.8 | 148; 5; 21 | 5.2 |
 | 4. the same, with a shelf's head in one read | 180 | 1.93 | 0.8 | 176; 11; 32 | 5.1 |
+| 5. the same with 3,600 files, the weight of 1.15 PB | 167 | 0.86 | 0.7 | 151; 22; 32 | 4.5 |
 
-In rows 1 to 4 no honest host lost a shelf, no fetch failed, restores kept 0.62 of their links or more, and no host had over 204 MiB. Under a quarter of the stores were taken, since the loss left each swarm full.
+In rows 1 to 5 no honest host lost a shelf, no fetch failed, restores kept 0.62 of their links or more, and no host had over 204 MiB. In row 4 one proof of a slow host was overdue.
+Row 5 took 0.99 of the stores. The others took under a quarter, since the loss left them full.
 
 **Row 3 was a wrong scaling.** A host had the target's 700 shelves, but a fifteenth of its period. So what a proof and an inventory read for each shelf, and not each slot, came 15 times too often: about 50 reads a second.
 With the head in one read that is 34, of which the target has 2. Row 4 adds those 30 to the cap, and is our best likeness of the target.
@@ -45,7 +47,8 @@ But a full disk makes its helper late, a stand-in is asked, and that reads 16 ti
 
 ## The forecast
 A seek counts as a megabyte of `--disk-speed`, so no new setting is needed, and a solid-state disk is undersold. Proofs take their seeks first. The counts are those of row 2, and row 4 sets the inefficiency of 2.4.
-The target is then full at 1.1 PB. It holds 2 PB with disks of 270 MB/s, or on 70,000 hosts. The older codes get the same inefficiency, unmeasured.
+The target is then full at 1.1 PB. Row 5 was run afterwards as a test of that, with a build from before the term, and its forecast works out at 0.86 too.
+The target holds 2 PB with disks of 270 MB/s, or on 70,000 hosts. The older codes get the same inefficiency, unmeasured.
 Rows 1 and 2 also outlasted the forecast for links ([B1132](bugs/b1132-storms-on-real-machines-outlast-the-forecast.md)).
 
 ## What to distrust, and what to try
