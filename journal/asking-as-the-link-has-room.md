@@ -52,3 +52,18 @@ And they dial a host again as soon as they have hung up on its spare: the same h
 - **More rebuilds at once** fill the uploads (0.93 and not 0.91), but keepers then take them for slow, and order duplicates.
 
 Senders that pace each stream by its round trip were not built. They would need Linux at every helper.
+
+## On fresh seeds
+Three storms of each kind ran side by side at 43169a09, on ten or eleven cores each. All six met every condition.
+A fourth storm shared the machine during their calms, and may have raised the first two calm figures. Against the quietest calm, the worst p99 is 1.64 times.
+
+| | heal time | p99 in the calm, ms | in the storm |
+|---|---|---|---|
+| 5% at once | 0.80, 0.82, 0.81 | 401, 386, 291 | 329, 378, 384 |
+| a region | 0.56, 0.59, 0.51 | 298, 294, 266 | 422, 428, 437 |
+
+One storm of large files, on eight cores of which about 40% were being taken away, had healed only two thirds of its slots after 1.2 deadlines, at 1.74 wire bytes for each. The old build was not run so starved.
+
+## The bottleneck now
+Of the nominal uploads, 0.57 are shares that were needed, 0.12 other bytes between hosts, 0.08 go to operators, 0.03 to keepers, and 0.20 are unused.
+By the traced runs, the unused part is the first 5 s, the tail, the slow hosts, the pacer's margin, and helpers that have less to send than others, in roughly like parts.

@@ -3,7 +3,7 @@
 - **Problem.** In the first valid run of [the target's storm](the-targets-storm.md), fetch p99 was 11 times that of the calm. A heal time counts only up to 2.
 - **Options.** A wider margin under the link's limit; paying for a window before it is opened; paced handshakes; smaller reads from the kernel; larger windows and pieces; fewer spare requests.
 - **Choice.** The first four, and fewer rebuilds at once.
-- **Figure.** The p99 went from 3.8 s to 0.64 s, and the heal time from 0.89 to 0.85 of the deadline.
+- **Figure.** The p99 went from 3.8 s to 0.64 s, and the heal time from 0.89 to 0.85 of the deadline. Most of this was [later replaced](asking-as-the-link-has-room.md).
 
 ## How we knew
 A script sampled each link's bytes and queue from `tc`, and a temporary log line showed every request of every race. Uploads that were paced to 0.965 ran at 1.00, with queues of 100 ms and more.
