@@ -46,12 +46,15 @@ func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
 	})
 }
 
-// newSwarmOfSlowDisks returns a swarm that is full at about 2 MB of files.
+// newSwarmOfSlowDisks returns a swarm that is full at about 2 MB of files. Its proofs are rare, or they would take most of those disks.
 func newSwarmOfSlowDisks(t *testing.T) *swarm {
 	s := startSwarmOf(t, 4, 4, settings.Deadline(10*time.Minute), false)
+	s.keeper.stop()
+	s.period = 24 * time.Hour
+	s.start(s.keeper)
 	for _, h := range s.hosts {
 		h.stop()
-		h.disk = 340
+		h.disk = 886
 		s.start(h)
 	}
 	time.Sleep(s.deadline.Move())

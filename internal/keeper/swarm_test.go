@@ -41,6 +41,7 @@ type swarm struct {
 	set      identity.SignedSet // the first
 	code     erasure.Code
 	deadline settings.Deadline
+	period   time.Duration // of proofs, for keepers that start from now on; zero for the default
 	keeper   *node
 	cluster  // the first keeper's
 	hosts    []*node
@@ -193,7 +194,7 @@ func (s *swarm) configOf(k *node, c cluster) keeper.Config {
 	cfg := keeper.Config{
 		Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, OpenFiles: k.openFiles, Restored: k.restored,
 		Log:      slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short()),
-		Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
+		Settings: settings.Network{Code: s.code, Deadline: s.deadline, Period: s.period}, Dial: rpctest.Dial(s.T),
 	}
 	if d := k.memory; d != nil {
 		cfg.FS, cfg.IndexFS = d.files, cmp.Or(k.index, disk.FS(d.index))
