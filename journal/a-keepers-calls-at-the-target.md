@@ -68,3 +68,14 @@ So one second is still missed when a member is short of processor.
 ## Growth
 `drill scale growth --real-hosts 640 --deadline 8m` ran to its end in 24 minutes on seven cores, and so did a run with `--shelves 150`.
 [Performance](../docs/performance.md#how-costs-grow) has the figures. A count of the hosts still follows the size of the swarm: it took 2% of a core in the calm and 4% in the storm, and gossip under 1%. That was left.
+
+## Sixteen keepers again
+The question: with a budget for pings, does a storm on 16 keepers end any of a slow host's?
+
+272f60b7 ran with 40,000 hosts on machines of 8 cores. To save time each had 150 shelves, and the deadline was 10 minutes, which leaves a beat at 5 s.
+So rebuilds were three times as quick, and a frozen host had a quarter as many challenges open. No keeper restarted. This is therefore a milder test of B1142 than the run that found it.
+
+The catalog was whole after 3m20s. Then 2,000 hosts froze, and the moves reached 125,000. **One ping of a slow host was ended,** by a member, against a bar of none. It must have been open for over two beats.
+No offence was recorded, no seat was robbed, and no keeper had over 16,800 descriptors. After 5m40s one shelf of 299,876 was left, and the run was ended.
+42,000 moves failed and were made again, half of them on two members; the causes were not read. Of 101 calls of `status`, four took over a second, and the longest 2.6 s.
+What queueing challenges in turn gains by itself was not measured.
