@@ -118,7 +118,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Which rules for asking a spare host are needed](hedging-rules.md) | Each special case of `gather` was switched off in turn, and most turned out to be needed. |
 | [A silent leader is replaced in under a second](a-silent-leader.md) | Followers elect early if a majority misses a leader that has been prompt, once in five minutes at most. |
 | [One memory of slow peers](one-memory-of-slow-peers.md) | Waits follow the round trips seen, so a silent host or keeper costs a second at most. |
-| [Data lanes for fast readers](data-lanes-for-fast-readers.md) | What brought warm fetches under the lane code back to the first release's speed. |
+| [Data lanes for fast readers](data-lanes-for-fast-readers.md) | What brought warm fetches under the lane code back near the first release's speed. |
 | [Sharing a host's link between proofs, reads, stores and repair](sharing-a-link.md) | Fair queueing, and measuring a link whose speed nobody gave. |
 | [Admitting stores only while the swarm could still heal in time](admitting-stores.md) | The forecast of heal time, and what a swarm's age does to it. |
 | [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |

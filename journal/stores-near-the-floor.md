@@ -8,8 +8,8 @@ keeper, so with three keepers a batch was a third full. Then the lane code becam
 ## The floor
 A byte of file is 3.84 bytes of slots. Each must be encrypted, sent, decrypted, hashed, copied into the page cache and synced. `drill files --via floor` does just that, in one process.
 It takes 9 CPU-seconds a GB, so eight cores allow about 900 MB/s, and it reaches 600 to 760. A real store takes 26, as it also encodes twice, checks itself, hashes every slot at the client, and has it read back for its fingerprint.
-So stores reach 0.3 to 0.4 of the floor, and stay behind MinIO, which writes half as much. The goals were 1.25 times 0f04413 for 256 MiB, 1.5 for 2 GiB, 1.2 for small files, and a lone store at most 1.1 times as long. They came to 1.73,
-1.39 (1.77 with `put`), 1.22 and 1.11. Warm fetches were to keep 0.9, and have 0.82 to 0.85.
+So stores reach 0.3 to 0.4 of the floor, and stay behind MinIO, which writes half as much. The goals were 1.25 times 0f04413 for 256 MiB, 1.5 for 2 GiB, 1.2 for small files, and a lone store at most 1.1 times as long. At 51a06d4 they came to 1.73,
+1.39 (1.77 with `put`), 1.22 and 1.11. Warm fetches were to keep 0.9, and had 0.82 to 0.85.
 
 ## What each change gains
 Each row is three alternating runs on six cores of a very busy machine, where equal runs differed by up to 40%. So a ratio under about 1.2 proves little. Figures are the median and the range.
@@ -81,8 +81,20 @@ Copies were a fifth of all samples. A stripe and its 24 blocks took 1.27 MB, sin
 
 They were not timed apart. Together they took a store from 29–36 CPU-seconds a GB to 27 on the busy machine.
 
-The slow 2 GiB through the gateway was the virtual machine. Memory that it has never touched is slow to get, and 2 GiB fill 8 GB of page cache. The same build gave 130 MB/s in a fresh machine's
-first run, and 259 in its second. On the busy machine, which gives free memory back, 24% of that store's samples were in fresh pages.
+The first form of this gave a small file's hashers their blocks symbol by symbol, which made 1 MB of garbage for each file. 75b18cba ends that: encoding 256 KiB fell from 2.5 ms to 1.0, once each on the busy machine.
+The runs below are from before that fix. Their machine slowed by a third while they ran.
+
+| times 0f04413, near f160ecef | goal | of the medians | round by round |
+|---|---|---|---|
+| store 256 MiB | 1.25 | 1.98 | 1.84–2.23 |
+| store 2 GiB | 1.5 | **1.02** | 0.90–1.58 |
+| store small files | 1.2 | **1.17** | 1.10–1.58 |
+| a lone store's time | 1.1 at most | **1.17** | 0.97–1.17 |
+| fetch small files | 0.9 | 0.91 | 0.90–1.10 |
+| fetch 256 MiB | 0.9 | 0.95 | 0.81–1.23 |
+
+The figure for 2 GiB follows the virtual machine. In these runs that store kept only three to five cores busy, and the floor fell from 511 MB/s at 256 MiB to 323, where on an earlier machine it rose to 758. So the disk was probably
+the limit, though that was not traced. Memory that a machine has never touched is slow too, and 2 GiB fill 8 GB of page cache. Before these changes one build gave 130 MB/s in a fresh machine's first run, and 259 in its second.
 
 Not tried: summing a fingerprint as the upload arrives. Its seed must not be known until the slots are fixed, so the keeper would have to send it to the hosts beforehand.
 
