@@ -187,24 +187,6 @@ func TestAnExtantShelfThatCannotWaitYieldsOnlyToLostOnesThatHaveAllBegun(t *test
 	}
 }
 
-func TestAStormGivesASlowHostNoExtraMoveBeforeTheThirdStep(t *testing.T) {
-	for storm, want := range map[bool]int{false: 1, true: 3} {
-		w := newWorld(26, 1)
-		w.storm, w.hosts[26].Slow = storm, true
-		first := w.wantOneMoveTo(t, 25)
-		var extras []*Move
-		for range 30 {
-			if w.wait(w.deadline.Move() / 3); len(extras) == 0 {
-				first.due = w.now.Add(time.Hour) // or its seat would want another first move
-				extras = w.dispatch()
-			}
-		}
-		if step := w.histories[first.Shelf].taken; len(extras) != 1 || !extras[0].Extra || step != want {
-			t.Errorf("storm: %v; step %d began %+v", storm, step, extras)
-		}
-	}
-}
-
 func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	w := newWorld(100, 1)
 	rec := w.groups[group.ID{}]

@@ -91,15 +91,9 @@ func (s *search) holderCanRepair() bool {
 	return s.holderMayRepair() && s.mayAsk(holder) && (s.begun == holder || s.rebuilders[holder].free())
 }
 
-// mayAsk reports false if a host is rebuilding some shelf of the group, or would get a second extra move, or one that it would only lose.
+// mayAsk reports false if a host is rebuilding some shelf of the group, or would get a second extra move.
 func (s *search) mayAsk(num group.HostNum) bool {
-	return !s.rebuildsInGroup(num) && (!s.extra || s.rebuilders[num].extra == nil && !s.tooSlowToOvertake(num))
-}
-
-// tooSlowToOvertake reports whether a host is kept from a seat's first two steps. In a storm the slow hosts are the only idle ones, and
-// would fill their links with shelves that others finish first. The third step is the one that defeats n−k liars, and takes any host.
-func (s *search) tooSlowToOvertake(num group.HostNum) bool {
-	return s.storm && s.taken < 3 && len(s.history.moves) > 0 && (s.host(num).Slow || s.rebuilders[num].slow)
+	return !s.rebuildsInGroup(num) && (!s.extra || s.rebuilders[num].extra == nil)
 }
 
 func (s *search) rebuildsInGroup(num group.HostNum) bool {
