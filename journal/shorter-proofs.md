@@ -75,7 +75,8 @@ Three alternating runs of `drill scale proofs`, on an EPYC with AVX2 and no AVX-
 
 **The bar of 1.2 is missed.** We had guessed 1.4 from profiles on one core. On eight a proof costs 2.6 µs less, but still 16 µs, of which hashing is now under 2.
 The same work costs a fifth more on sixteen cores, where for 0f04413 it costs a tenth more. So much of the rest is the runtime's, in a keeper that uses a third of one core.
-We suspect the collector: a keeper now allows half as much garbage as it did, and the drill's heap is tiny. That is not measured. A floor under the garbage would test it, but would gain nothing at the target.
+We suspect the collector: a keeper now allows half as much garbage as it did, and the drill's heap is tiny. So a small heap may now have 64 MiB of garbage, which gains nothing at the target.
+In one pair of runs on shared cores that gave 7% more proofs, for 26 MiB. Beside 0f04413, on 16 cores each, three runs then gave 0.94, 1.18 and 0.97, but up to a third of that machine's time was being stolen. It needs a quiet run.
 The processor is not the bottleneck there: a keeper's gigabit carries 45,000 proofs a second, which take under one of its four cores.
 
 ## After a restart
