@@ -34,7 +34,7 @@ The first was fitted to one seed, which took 0.78. It is also about the most at 
 | storm | forecast | heal times |
 |---|---|---|
 | `--target`, 5% at once. The hosts that left held 5.1 to 5.2% of the bytes | 0.78 | 0.80, 0.81, 0.82 |
-| the same with large files alone and no liar | 0.77 | 0.73, 0.76 |
+| the same with large files alone and no liar | 0.76 to 0.77 | 0.73, 0.74, 0.76 |
 | [small files](a-storm-of-small-files.md), on a build with one more rule | 0.90, worked out | 0.92, 0.92, **1.03** |
 | msr at [the release's limit](results-of-the-first-release.md#at-the-limit-of-admission), once, on a very busy machine | 0.91 | **0.99** |
 
