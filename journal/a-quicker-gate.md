@@ -22,6 +22,7 @@ The work is about 350 core-minutes: 175 for the simulator, and most of the rest 
 | The keeper's race tests four to a process, in the order of their files | One that lasts a day of fake time began late, and was stopped after 12 minutes |
 | Twenty cores reserved, other stages paused while time is stolen, and long race tests first | The drill passed. Two fifths of the machine was idle for four minutes, and seed 420 ran alone for the last three. It took 1,102 s, with other work beside it, and failed as below |
 | **Sixteen cores reserved, seeds 420 and 500 first, and no instrumenting of the standard library's curve arithmetic** | Passed in 835 s, though stolen time paused the other stages for over a minute |
+| The same, on a day when the hypervisor took 10 to 40% in bursts, even with the other stages paused | The drill used 3.7 of its five cores, and fell behind. Both seeds broke promises of time in all six runs, of three builds, one of which had passed before. Once the judge also found a shelf dropped while another holder was silent, and a store over quota just after the catalog was lost. Neither was traced. So the drill now has 21 cores, and the stages on fake time wait for it |
 
 Leaving that arithmetic and X25519 uninstrumented saved 16% of the processor time of 13 of the keeper's tests, in one run of each. The other changes were not timed alone.
 

@@ -77,7 +77,7 @@ Three storms ran side by side on a quiet machine, with `--calm 0.6`. Seeds 41105
 Seed 553680184 had healed all but one of its 3,532 slots by 0.94, and that one at 1.03. We have no log of it.
 
 That build was 66db0c31 with one more rule: in a storm, a slow host gets no extra move before a seat's third step. Slow hosts are the only idle ones, so they get nearly all extra moves, and win about one in ten.
-The rule showed no gain against row 4, and may be what left that slot without a rival, so it was not kept. The other suspect is the liar's shelves, which by then keep every host busy.
+The rule showed no gain against row 4, and may be what left that slot without a rival, so it was not kept; it is commit cce86241. The other suspect is the liar's shelves, which by then keep every host busy.
 
 ## The bottleneck now
 Bytes. Ordinary uploads run at 0.90 to 0.98. Proofs and operators take 0.18 of them, and the wire adds over a quarter to each share.
