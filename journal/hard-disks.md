@@ -56,3 +56,7 @@ No real hard disk was timed. The cap charges a whole seek for a short hop, and n
 - Ask a stand-in for a helper that is merely late only while disks have room. Hosts could report that as they do their links. It is the likeliest way from 2.4 to 1.4, which would admit 1.6 PB.
 - A proof of a large slot takes three seeks. One cell in place of two would save one, at a price in what a proof shows.
 - An inventory reads the head and the log of every shelf. The challenge has just read the head.
+
+## A second question for real machines
+Which calls make the seeks of row 4, and does 2 PB heal in time once the needless ones are gone? The same sixty machines run the same storm, with a build that counts
+the reads that reach the disk by their callers. They get a third core, since two were three quarters busy.
