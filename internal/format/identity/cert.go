@@ -13,12 +13,9 @@ import (
 	"time"
 )
 
-// Every keeper's certificate bears these names, so that etcd, which knows
+// KeeperDNSName is in every keeper's certificate, so that etcd, which knows
 // nothing of roles, can tell keepers from operators.
-const (
-	KeeperCommonName = "keeper"
-	KeeperDNSName    = "keeper.holdfast"
-)
+const KeeperDNSName = "keeper.holdfast"
 
 // maxCertSize is in bytes. Ours are about 350.
 const maxCertSize = 2048

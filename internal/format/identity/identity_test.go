@@ -125,7 +125,7 @@ func TestOnlyKeepersBearTheKeepersName(t *testing.T) {
 		roots.AppendCertsFromPEM(self.NetworkCertPEM())
 		cert, _ := x509.ParseCertificate(self.cert)
 		_, err := cert.Verify(x509.VerifyOptions{Roots: roots, DNSName: KeeperDNSName})
-		if want := role == Keeper; (err == nil) != want || (cert.Subject.CommonName == KeeperCommonName) != want {
+		if want := role == Keeper; (err == nil) != want || (cert.Subject.CommonName == "keeper") != want {
 			t.Errorf("%v is named %v: %v", role, cert.Subject, err)
 		}
 	}
