@@ -125,7 +125,7 @@ lint:
 	staticcheck=$$(go tool -n staticcheck) && for module in . s3 s3/clients; do \
 		(cd $$module && go mod tidy -diff && go vet ./... && "$$staticcheck" ./...) || exit; \
 	done
-	pyflakes3 check/features
+	pyflakes3 check check/run
 	pycodestyle --max-line-length=160 check/features
 	cd check && mypy --cache-dir=/dev/null features
 
