@@ -43,6 +43,9 @@ import (
 // MaxFileSize is the size of the largest file, in bytes: 64 TiB.
 const MaxFileSize = slot.MaxParts * slot.DefaultPartSize
 
+// Release is the number of the release of Holdfast that this source is, or leads up to.
+const Release = "0.1.0"
+
 type (
 	// ContentID names a file by the BLAKE3 of its bytes. As text it is a CIDv1.
 	ContentID = slot.ContentID

@@ -11,8 +11,9 @@ import (
 )
 
 // WithReadBack has a file that the swarm had already be read back in full before it is
-// acknowledged, and sent again if that fails. Use it before deleting the file: that
-// hosts have checked all of their slots is only their word.
+// acknowledged, and sent again if that fails. It is off because that downloads the file. Turn it
+// on before deleting the file: that hosts have checked all of their slots is only their word.
+// See journal/bugs/b07-damaged-duplicate-acknowledged.md.
 func WithReadBack() PutOption { return func(o *putOptions) { o.readBack = true } }
 
 // readBack reads the copy that has been confirmed, if that was asked for and this store

@@ -64,3 +64,14 @@ shelves like those of a leaving host. The test found two things that I had not f
   not. Packing lists and other bookkeeping may now go 4 MiB over what the host started with, until the surplus has gone.
 - With three keepers, the one that moves a shelf is often not the one that drops the old copy, which waited for its next
   inventory: 2 runs of 4 timed out. That keeper now looks whenever the seats of a host that is over its limit change. Then 8 of 8 passed.
+
+## A monthly budget
+`plan` gives a typical host well over a terabyte of traffic a month, which is more than a capped home link allows. Only the chosen way was built, and the others lost on argument.
+
+| way to keep to a cap | why it lost |
+|---|---|
+| Lower `--up` until the month's total cannot be passed | 1 TB a month is 3 Mbit/s, and a storm needs the whole link for half an hour |
+| Stop serving once the budget is spent | The host's shelves would be rebuilt elsewhere, at others' cost, and many hosts would stop together near a month's end |
+| **Take only the shelves that are expected to fit** | Chosen, as `--traffic`. A bad month can go over |
+
+`traffic/budget.go` has the arithmetic. Under the lane code a host with `--traffic 5GB` offered room for 980 MB. The allowance for readers is a guess, and no host has run for a real month.

@@ -59,10 +59,14 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
 	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
+	// --traffic keeps a capped link within its plan. It is off because the host then holds only about a fifth of the budget.
+	// Turn it on if the provider caps or bills traffic. See journal/a-volunteers-host.md.
 	flags.Var(&settings.Traffic, "traffic", "a monthly budget, up and down together: the host takes only the shelves that fit it (default no limit)")
 	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
 	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
 	flags.Var(&settings.Down, "down", "the most to download (default --link)")
+	// --disk-speed lets keepers admit more bytes where seeks are the limit. It is off because too high a figure makes a storm
+	// heal late. Turn it on for a solid-state disk. See journal/hard-disks.md.
 	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
 	addMetricsFlag(cmd, &settings.Metrics)
 	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")

@@ -59,6 +59,7 @@ const openLimits = `An open network can lose files in three ways that a closed o
   - Whoever steals one keeper's key can move every slot of a file to hosts of their own (B48).
   - If the catalog is lost and a keeper's key is revoked, files that only that key had
     signed for are no longer repaired (B250).
+docs/guarantees.md explains each.
 To close it later, run ` + "`holdfast invitation hosts --close`.\n"
 
 func addOpenFlag(cmd *cobra.Command) *bool {
@@ -115,7 +116,10 @@ Volunteers whom you trust join with this file. Keep it private:
 Anyone else joins as a guest with this, which is no secret, and is also in %[9]s:
   holdfast host --dir DIR --join %[8]s
 
+Once the keepers run and hosts have joined, run this once. Names do not work until then:
+  holdfast end-wait --dir %[10]s
+
 Store with %[5]s, or give out %s, which can only fetch:
   holdfast put --config %[5]s FILE
-`, invitation.Network.Short(), config.KeyFile(dir), &commands, line.Invitation, line.Config, line.Reader, line.Recovery, line.Guest, network.GuestInvitationFile())
+`, invitation.Network.Short(), config.KeyFile(dir), &commands, line.Invitation, line.Config, line.Reader, line.Recovery, line.Guest, network.GuestInvitationFile(), dir)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -121,7 +122,7 @@ them too, until it is revoked.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	var quota unit.Size
-	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as up to 4KiB times k (default no limit)")
+	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; each file is rounded up, to a multiple of 25KiB with the default code (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
 	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name or config file, or the OWNER in LABEL~OWNER")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
@@ -171,7 +172,7 @@ config file, or any node's ID. The files that an operator stored stay.`,
 		if err := network.Revoke(ctx, ids...); err != nil {
 			return err
 		}
-		return printResult(cmd, map[string]any{"revoked": ids}, "revoked %v\n", ids)
+		return printResult(cmd, map[string]any{"revoked": ids}, "Revoked %s.\n", strings.Join(keys, ", "))
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/vbauerster/mpb/v8/decor"
 
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/format/unit"
@@ -32,7 +32,7 @@ network's folder issued has no name here, and the quota in it is not known.`,
 			return err
 		}
 		return printTable(cmd, "NAME\tUSED\tQUOTA\tID", operators, func(o admin.Operator) string {
-			return fmt.Sprintf("%s\t% .1f\t%s\t%v", cmp.Or(o.Name, "?"), decor.SizeB1000(o.Used), describeQuota(o), o.ID)
+			return fmt.Sprintf("%s\t%s\t%s\t%v", cmp.Or(o.Name, "?"), humanize.Bytes(uint64(o.Used)), describeQuota(o), o.ID)
 		})
 	})
 }

@@ -20,8 +20,8 @@ func newPlan() *cobra.Command {
 		Use:   "plan",
 		Short: "Work out what a network would cost, and how safe its files would be",
 		Long: `Plan works out a network's heal time, its volunteers' traffic, the keepers that it
-needs and its odds of losing a file. It asks no network. The defaults are the
-chain's: 2 PB in 60 million files, on 40,000 hosts.
+needs and its odds of losing a file. It asks no network. The defaults are the size
+that Holdfast is designed for: 2 PB in 60 million files, on 40,000 hosts.
 
 The heal time and the room are those of a network whose first hosts have been
 replaced. A young one admits more, and is then too full once it has aged.`,

@@ -62,9 +62,14 @@ const (
 
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
-		Use:   "holdfast",
-		Short: "Keep files alive on strangers' machines",
-		Long: `Holdfast keeps files alive on strangers' machines.
+		Use:     "holdfast",
+		Short:   "Keep files alive on volunteers' machines",
+		Version: describeRelease(),
+		Long: `Holdfast keeps files alive on volunteers' machines.
+
+Each file is erasure-coded into pieces, called slots, which lie on different hosts.
+Keepers record where they are, check that they stay there, and order repairs.
+A network's running nodes are its swarm. docs/design.md has a glossary.
 
 Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 denied.`,
 		Example: `  holdfast dev --dir swarm &
@@ -73,6 +78,7 @@ Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 de
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	// --json gives output that a program can read, and lists with roots, which let verify read 256 KiB of a file and not all of
 	// it. It is off because the plain line is fixed, and scripts parse it. Turn it on for lists that will be verified. See
 	// journal/health-belongs-to-a-root.md.

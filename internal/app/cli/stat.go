@@ -92,7 +92,7 @@ func describeFile(r client.FileReport, now time.Time) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v\n%s: %d bytes in %d slots, any %d of which give it back\n", r.CID, r.State, r.Size, r.N, r.K)
 	if r.Genuine == nil {
-		fmt.Fprintln(&text, "These slots were stored under this ID, and have not been read. --read checks their content.")
+		fmt.Fprintln(&text, "This is the state of the slots that are stored under that ID. --read also downloads the file, and checks it.")
 	}
 	describeParts(&text, r.Parts)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)

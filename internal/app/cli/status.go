@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/vbauerster/mpb/v8/decor"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
@@ -46,23 +46,29 @@ func newStatus() *cobra.Command {
 func describeSwarm(r client.SwarmReport) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Files\t%d (% .1f)\n", r.Files, decor.SizeB1024(r.Bytes))
+	fmt.Fprintf(table, "Files\t%d (%s)\n", r.Files, humanize.IBytes(uint64(r.Bytes)))
 	fmt.Fprintf(table, "Groups\t%d\n", r.Groups)
 	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
-	fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
+	if r.OldestLoss > 0 {
+		fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
+	}
 	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
-	fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
+	if r.SlotsUnlisted > 0 {
+		fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
+	}
 	if r.SlotsWrittenOff > 0 {
 		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots\n", r.SlotsWrittenOff)
 	}
 	if r.CopiesRetired > 0 {
 		fmt.Fprintf(table, "Lost copies\t%d, of files that are whole elsewhere\n", r.CopiesRetired)
 	}
-	fmt.Fprintf(table, "Stray shelves\t%d, of which %d cannot be handed over; %d went to the trash within a day\n", r.Strays, r.StuckStrays, r.Trashed)
+	if r.Strays > 0 || r.StuckStrays > 0 || r.Trashed > 0 {
+		fmt.Fprintf(table, "Stray shelves\t%d, of which %d cannot be handed over; %d went to the trash within a day\n", r.Strays, r.StuckStrays, r.Trashed)
+	}
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
-	fmt.Fprintf(table, "Hosts\t%d\n", len(r.Hosts))
+	fmt.Fprintf(table, "Hosts\t%s\n", describeHostCount(r.Hosts))
 	if r.Storing {
 		fmt.Fprintln(table, "Stores\tare taken")
 	} else {
@@ -82,6 +88,20 @@ func describeSwarm(r client.SwarmReport) string {
 		fmt.Fprintln(&text, "Warning:", warning)
 	}
 	return text.String()
+}
+
+// describeHostCount keeps hosts that are away from passing for working ones.
+func describeHostCount(hosts []client.HostReport) string {
+	good := 0
+	for _, host := range hosts {
+		if host.Standing == api.Good {
+			good++
+		}
+	}
+	if good == len(hosts) {
+		return fmt.Sprint(good)
+	}
+	return fmt.Sprintf("%d, of which %d are good", len(hosts), good)
 }
 
 func describeFullIn(seconds *float64) string {

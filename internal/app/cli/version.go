@@ -16,8 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// release is the number of the release that this source is, or leads up to.
-const release = "0.1.0"
+const platform = runtime.GOOS + "/" + runtime.GOARCH
 
 func newVersion() *cobra.Command {
 	return &cobra.Command{
@@ -25,11 +24,14 @@ func newVersion() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			build, platform := api.ThisVersion().Build, runtime.GOOS+"/"+runtime.GOARCH
-			return printResult(cmd, map[string]any{"version": release, "build": build, "protocol": rpc.ThisProtocol, "go": runtime.Version(), "platform": platform},
-				"holdfast %s (build %s, %s, %s), protocol %d\n", release, cmp.Or(build, "unknown"), runtime.Version(), platform, rpc.ThisProtocol)
+			line := map[string]any{"version": client.Release, "build": api.ThisVersion().Build, "protocol": rpc.ThisProtocol, "go": runtime.Version(), "platform": platform}
+			return printResult(cmd, line, "%s\n", describeRelease())
 		},
 	}
+}
+
+func describeRelease() string {
+	return fmt.Sprintf("holdfast %s (build %s, %s, %s), protocol %d", client.Release, cmp.Or(api.ThisVersion().Build, "unknown"), runtime.Version(), platform, rpc.ThisProtocol)
 }
 
 // describeVersions counts the keepers and the hosts that run each version. It leaves out those that have not been heard.

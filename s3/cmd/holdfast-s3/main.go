@@ -24,6 +24,7 @@ Anyone can read a bucket, and a delete frees no space.
 Usage:
   holdfast-s3 [--config FILE] [--listen ADDR]
   holdfast-s3 credentials [--config FILE] [--json]
+  holdfast-s3 version
 
 Flags:
   --config FILE   an operator's config (default $HOLDFAST_CONFIG)
@@ -52,6 +53,8 @@ func main() {
 	} else if err != nil {
 		fmt.Fprintf(os.Stderr, "holdfast-s3: %v; see holdfast-s3 --help\n", err)
 		os.Exit(exitStatus[client.Usage])
+	} else if cmd.version {
+		fmt.Println("holdfast-s3", client.Release)
 	} else if err := cmd.run(); err != nil {
 		fmt.Fprintln(os.Stderr, "holdfast-s3:", err)
 		os.Exit(exitStatus[client.CodeOf(err)])
@@ -59,8 +62,8 @@ func main() {
 }
 
 type command struct {
-	config, listen    string
-	credentials, json bool
+	config, listen             string
+	credentials, json, version bool
 }
 
 func parse(args []string) (cmd command, _ error) {
@@ -69,7 +72,11 @@ func parse(args []string) (cmd command, _ error) {
 	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
 	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
 	flags.BoolVar(&cmd.json, "json", false, "")
+	flags.BoolVar(&cmd.version, "version", false, "")
 	err := flags.Parse(args)
+	if cmd.version = cmd.version || flags.Arg(0) == "version"; cmd.version {
+		return cmd, err
+	}
 	if cmd.credentials = err == nil && flags.Arg(0) == "credentials"; cmd.credentials {
 		err = flags.Parse(flags.Args()[1:])
 	}

@@ -21,6 +21,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
@@ -201,6 +202,14 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		cmd := program(t, strings.Fields(args)...)
 		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 2 || !bytes.Contains(out, []byte(want)) {
 			t.Errorf("%q: %v: %s", args, cmd.ProcessState, out)
+		}
+	}
+}
+
+func TestTheVersionNeedsNoConfig(t *testing.T) {
+	for _, arg := range []string{"version", "--version"} {
+		if out, err := program(t, arg).CombinedOutput(); err != nil || string(out) != "holdfast-s3 "+client.Release+"\n" {
+			t.Errorf("%s: %v: %s", arg, err, out)
 		}
 	}
 }
