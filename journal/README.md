@@ -1,8 +1,11 @@
 # Journal
 
-There is one entry for each design decision. Each opens with the problem, the options, the choice and a figure. Then it gives every option that
+There is one entry for each design decision. Each opens with the problem. Then it gives every option that
 was tried, with its measurements, what failed, and our wrong guesses. [Performance](../docs/performance.md) has the figures that were reached.
 Some commits that older entries name are not in this history.
+
+Language models wrote the code and this journal, and made every review, second check and attack that it records. "We", "I", "the author" and "a second model" all mean such models.
+No person has audited the work. The *capacity model* is something else: a program that simulates a large network.
 
 [Bugs have an index of their own](bugs/README.md).
 
@@ -91,7 +94,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Many false entries under one content ID, and revocation lists that diverge](false-entries-and-forked-lists.md) | Look-ups come in pages, and revocations are merged. |
 | [Bounding what a stranger can cost a keeper](what-a-stranger-can-cost-a-keeper.md) | Pings, joins and calls have one budget. |
 | [Bounding what an operator can use up](what-an-operator-can-use-up.md) | Quotas, tickets and waits. |
-| [Seven reviews that attacked the hosts' protections](getting-round-the-hosts-guards.md) | What each reviewer broke, and the fixes. |
+| [Seven reviews that attacked the hosts' protections](getting-round-the-hosts-guards.md) | What each review broke, and the fixes. |
 | [Attacks by hosts and operators on the rules for lists, bans and recovery](attacks-by-strangers.md) | Twelve attacks that worked, and those that did not. |
 | [Invitations and vouchers](invited-seats.md) | Keys are free, so most seats go to hosts that can show an invitation. |
 | [Placing shelves on invited hosts](placing-invited-hosts.md) | The limit on one invitation, and hosts that stand in so that no repair waits. |
@@ -179,7 +182,7 @@ An entry describes the code as it was then, so it may name files that have since
 ## For people
 | entry | in short |
 |---|---|
-| [What a volunteer's host tells its owner, and how it is found](a-volunteers-host.md) | Standing, addresses behind NAT, traffic, and when it is safe to leave. |
+| [What a volunteer's host tells its owner, and how it is found](a-volunteers-host.md) | Standing, addresses behind NAT, a monthly budget of traffic, and when it is safe to leave. |
 | [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
 | [Hosts have two kinds of address](two-kinds-of-address.md) | A host is listed under IPv4 and IPv6, and a seat needs IPv4. |
 | [The S3 front](the-s3-front.md) | Names as buckets, for a chain's own tools. |

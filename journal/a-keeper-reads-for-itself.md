@@ -7,14 +7,14 @@
 - **Figure.** The same attack then sent 5,275 complaints in a minute, and no honest host lost its standing or a shelf.
 
 ## How we knew
-A reviewer ran the attack on `holdfast dev`, at 8 of 24 with three keepers. A quarter of the keys was enough to ban everyone, in 37 s. A
+A reviewing model ran the attack on `holdfast dev`, at 8 of 24 with three keepers. A quarter of the keys was enough to ban everyone, in 37 s. A
 test of the keeper repeats it on a small scale. By reporting `wrong` bytes, 30 keys with no disk had a lie recorded against an honest host,
 and took its seat. By reporting `withheld` bytes, they took the seat and had a failed read recorded. Both took under five seconds.
 
 ## Options
 None of the first three was built.
 - **Draw the five by seats, or by subnet.** It raises the price and keeps the flaw. Complaints can be repeated, so any share wins in
-  the end: the reviewer saw two lies falsely recorded in 11,018 complaints from a ninth of the keys.
+  the end: the reviewing model saw two lies falsely recorded in 11,018 complaints from a ninth of the keys.
 - **Have the five bring signed bytes.** Good for wrong shares, which are signed already. But nobody signs for what it withholds, and a false
   `withheld` cost a shelf just as well.
 - **Five hosts first, and then the keeper.** The five could still clear a host, so many keys would shield a liar. A trickling host would

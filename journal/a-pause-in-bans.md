@@ -16,7 +16,7 @@ This is reasoned, not measured.
 - Bans can all come within a minute, and every shelf of a banned host moves. Keepers admit stores only as far as the swarm can heal a sudden
   loss of 5% within the deadline, and no more.
 - The design assumes that 1% or 2% of hosts lie. Several times that in a day is as likely to be our own fault.
-- A reviewer suggested 0.5% of the hosts an hour. That is 12% a day, unattended, and yet would hold up the bans of an ordinary day's liars
+- A reviewing model suggested 0.5% of the hosts an hour. That is 12% a day, unattended, and yet would hold up the bans of an ordinary day's liars
   if they came together.
 - 10% is a day's ordinary churn, and would pause less often in a small swarm, where three hosts of 48 are 6%. But a pause costs little,
   so the lower figure is the cheaper mistake.

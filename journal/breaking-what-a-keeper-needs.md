@@ -2,11 +2,11 @@
 
 - **Problem.** [The fixes for stalled repair](a-keeper-gives-up-its-work.md) had been tested only by their author. Under any failure of a
   keeper, repair must finish within the deadline or `status` must say why not.
-- **Options.** Someone else broke a keeper in 26 ways under load: alone, as one of several, and all keepers at once.
+- **Options.** A second model broke a keeper in 26 ways under load: alone, as one of several, and all keepers at once.
 - **Choice.** We fixed eight faults. Where no keeper can answer, `status` now says how each one failed.
 - **Figure.** One broken keeper among several seldom held up repair. With a lone keeper or all at once, the process had died or `status` had
   blamed the hosts, and a link that dropped only large packets had cost honest hosts their shelves.
-- **Since then.** [A second review](#a-second-review), by someone else, tried 38 ways and found three more faults.
+- **Since then.** [A second review](#a-second-review), by another model, tried 38 ways and found three more faults.
   [A third](#a-third-review) checked those fixes, and took up what the second left open.
 
 ## How
@@ -101,7 +101,7 @@ and under a limit of 8 it must also be one of the first eight.
 - A keeper cannot start on a disk that refuses writes.
 
 ## A second review
-It followed the split of the keeper into services, and its reviewer had written none of the above. The swarm had 16 hosts, 3 of 9 and a
+It followed the split of the keeper into services, and its reviewing model had written none of the above. The swarm had 16 hosts, 3 of 9 and a
 deadline of 30 s, with 2.5 stores and 4 fetches a second, on a busy machine. With the break, two hosts were killed and one deleted its
 shelves. If that was repaired, the same happened again two seconds later, so that files stored during the break counted too. The break
 lasted to the end.
@@ -172,7 +172,7 @@ One run seemed to leave a loss unrepaired while `status` was green. `inspect` ha
 timing out. The table has the run with a longer timeout.
 
 ## A third review
-Its reviewer had written none of the above, and used the second review's swarm and load. Nobody else has reviewed the changes that it made.
+Its reviewing model had written none of the above, and used the second review's swarm and load. Nobody else has reviewed the changes that it made.
 In about 125 runs no fetch gave wrong bytes or `not_found`, no host was banned, and `status` never warned before a break.
 
 The second review's fixes held under these variations. Cells are as above, and were run before this review's changes. *Stalled* counts sound

@@ -62,7 +62,7 @@ Now they can cost a file one slot, until that shelf next moves.
   between two pings. It is now every two beats. A shorter return than that is still missed.
 - **I believed a host's own word twice too often.** The order number in its inventory was used to raise the group's version, which shuts out
   older orders, so one stranger could wrap a group's version and stop its repairs for good. And its claim to be building a shelf won it the
-  move, so it could choose its groups. A reviewer reproduced both. Both now go by the signed label.
+  move, so it could choose its groups. A reviewing model reproduced both. Both now go by the signed label.
 - **Keys were counted, not machines.** One machine could supply four of the five probing hosts, or make its keeper think itself cut off.
 - **One stalled challenge made the keeper send all of a slow host's challenges at once,** and thirty missed the grace together. That rule is
   meant for a host that stalls on purpose, whose other answers are prompt. It no longer applies while the host's last answer was late.

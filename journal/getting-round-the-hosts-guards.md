@@ -2,7 +2,7 @@
 
 - **Problem.** Hosts keep what they have proved, hand shelves over themselves, and obey only the signed set. Only the authors had tested
   those rules.
-- **Options.** Seven reviewers in turn attacked the latest code. We could fix each finding as a special case, or look for a simpler rule.
+- **Options.** Seven models in turn attacked the latest code. We could fix each finding as a special case, or look for a simpler rule.
 - **Choice.** After the fourth review, the special cases gave way to [a simpler rule](#after-the-fourth-reading): tagged headers, and one
   function that makes every proof.
 - **Figure.** The first review found eight faults, and each of the next three destroyed a proved slot. [The fifth](#a-fifth-reading) found
@@ -11,7 +11,7 @@
 
 In the first review no order freed a slot that a host had proved. But three of its eight faults defeated the remedy for a stolen key, which
 is to remove the key and run `untrash` within the day. Each fault was first shown by a failing test, and is fixed. A
-[second reviewer](#a-second-reading) closed three more, got round two of the fixes and the bound on generations, and found a way to free a
+[second model](#a-second-reading) closed three more, got round two of the fixes and the bound on generations, and found a way to free a
 proved slot that takes a bad sector in the log. Those are fixed too. What remains is listed at the end, and in the threat model.
 
 Below, *the attacker* has a stolen keeper's key. *The log* is a shelf's [record of the places](a-host-keeps-what-it-has-proved.md), or byte
@@ -55,7 +55,7 @@ Existing tests cover relayed challenges, two hosts that succeed each other, a ne
 replayed `untrash` and a clock that jumps. We read that code and found no way round.
 
 ## A second reading
-Someone who had written neither the guards nor those fixes went next. Each row was first shown by a failing test.
+A model that had written neither the guards nor those fixes went next. Each row was first shown by a failing test.
 
 | attack | what happened | the fix |
 |---|---|---|
@@ -83,7 +83,7 @@ reading, as did the others. A disk that is full before the copy, or fills during
 other six fixes and found no way round; we ran only their existing tests.
 
 ## A third reading
-Someone else again attacked the latest fixes, and the client's challenge. Each row was first shown by a failing test. All need a keeper's
+Another model attacked the latest fixes, and the client's challenge. Each row was first shown by a failing test. All need a keeper's
 key or a fault beside the attack.
 
 | attack | what happened | the fix |
@@ -99,7 +99,7 @@ client's side of the challenge were only read. One way round the bound on genera
 an attacker signs for the next set's bound.
 
 ## A fourth reading
-Yet another reviewer attacked those fixes, and got round them in four ways. Each row was first shown by a failing test. Nobody else has yet
+Yet another model attacked those fixes, and got round them in four ways. Each row was first shown by a failing test. Nobody else has yet
 attacked the fixes below.
 
 | attack | what happened | the fix |
@@ -127,7 +127,7 @@ function: see [the second design](a-host-keeps-what-it-has-proved.md#the-second-
 The count of seats and the bound on generations have been [replaced](waiting-for-hosts-by-seats.md) too.
 
 ## A fifth reading
-Someone who had written none of it attacked the new rule. No order freed or overwrote a proved slot, and no handover left one out. But a
+A model that had written none of it attacked the new rule. No order freed or overwrote a proved slot, and no handover left one out. But a
 power cut could still take one. Each row was first shown by a failing test. Nobody else has yet attacked these fixes.
 
 | attack | what happened | the fix |
@@ -153,7 +153,7 @@ challenge says so (by reading). Under a new key the host proves none, and knows 
 destroyed, a drop then asked for 2 slots of 3.
 
 ## A sixth reading
-Someone who had written none of it attacked the newest code: assignments, the formats that can grow, the tally, and offers of several files.
+A model that had written none of it attacked the newest code: assignments, the formats that can grow, the tally, and offers of several files.
 No attack freed or overwrote a slot, or had a store falsely acknowledged. But six got a wrong answer or stopped repair, and a seventh was
 [fixed later](#after-the-sixth-reading). Each row was first shown by a failing test, in `internal/keeper` on fake time. Nobody else has yet attacked these fixes.
 
@@ -210,7 +210,7 @@ So the limit is on what a label may do to the record, which leaves 2^31 writes. 
 limit and the record's version is not fenced, so its host is not asked to hand it over until its signer is removed.
 
 ## A seventh reading
-A new reviewer went through each signed statement and each host's reply, for a value that the sender chooses and a reader keeps. No attack
+A new model went through each signed statement and each host's reply, for a value that the sender chooses and a reader keeps. No attack
 freed a slot or had a store falsely acknowledged, and none worked without a keeper's key. Six did harm that outlasted the key's removal.
 All ran on fake time, and all but the last are in `keeper/outlast_test.go`. Nobody else has yet attacked these fixes.
 
@@ -239,7 +239,7 @@ We first took the cubic search for a loop in the scheduler, since fake time stoo
 | k hosts report an uncommitted file on open shelves | by reading | the group closes early, and nothing is listed without proofs |
 
 ## The first reproductions, and their tests
-These faults led to the hosts' protections. The sixth reviewer ran each test, and all passed.
+These faults led to the hosts' protections. The sixth model ran each test, and all passed.
 
 | fault | test | package |
 |---|---|---|

@@ -89,7 +89,7 @@ the p99 in the storm, beside a calm of 0.4 to 0.6 s in rounds 2 to 5 (1.0 s unco
 | | unconfigured | 1.31 | 2.33 | 7.8 | 2 |
 | | region, liar | 1.46 | 3.08 | 3.7 | 2 |
 | **3. No honest host loses shelves; readers ask a spare quickly** (`e18c63e`) | at once | 1.17 | 2.18 | 2.5 | 0 |
-| | Reno, as in the rest of this round | 1.17 | 2.18 | 3.9 | 0 |
+| | Reno, as in the rest of these runs | 1.17 | 2.18 | 3.9 | 0 |
 | | paced to 93% of the link, not 96.5% | 1.24 | 2.23 | 2.7 | 0 |
 | | 17 helpers, no load query | 1.06 | 1.99 | 3.7 | 0 |
 | | 19 helpers | 1.18 | 1.90 | 3.5 | 0 |

@@ -7,7 +7,7 @@
 - **Figure.** A 64 MiB copy with one wrong byte passed `verify` 20 times of 20. It now passes none.
 
 ## How we knew
-A reviewer stored a file with one byte changed, under the true content ID and tree, and deleted the true copy's shelves. `get` failed, as it
+A reviewing model stored a file with one byte changed, under the true content ID and tree, and deleted the true copy's shelves. `get` failed, as it
 should. But `stat` reported the healthiest entry under the ID, and `verify` read one stripe of 256. Proofs show that hosts have what was
 stored under a root. Nothing short of reading ties that root to the content ID: a slot's tree and the file's tree hash the same bytes at
 different positions.

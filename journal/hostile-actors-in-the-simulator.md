@@ -1,6 +1,6 @@
 # Colluding hosts and a stolen key in the simulator
 
-- **Problem.** The drill's hostile hosts lied only in proofs and reads, yet the worst bugs that reviewers found came from other messages.
+- **Problem.** The drill's hostile hosts lied only in proofs and reads, yet the worst bugs that reviewing models found came from other messages.
 - **Options.** Write one lie for each message, or change any message at random.
 - **Choice.** Both: a seeded tactic for every call, and a dozen written lies where chance would not hit.
 - **Figure.** They found four bugs in the product, and random seeds caught nine of ten fixes that we undid.

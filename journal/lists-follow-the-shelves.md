@@ -9,7 +9,7 @@
   is, and each has 24 good slots.
 
 ## How we knew
-Reviewers lost files in two ways with nobody lying: by restoring a snapshot of a keeper and k hosts, and by rehearsing a restore, which ran
+Reviewing models lost files in two ways with nobody lying: by restoring a snapshot of a keeper and k hosts, and by rehearsing a restore, which ran
 a copy of the keepers beside the real ones. A third fault, one stray shelf after a lost catalog, turned `not_found` off for good, since
 any orphan (an open group whose keeper has died) made every miss uncertain. A fourth left orphans unrepaired while the catalog might be
 incomplete. All four came from treating the seal as final, which made sealing a decision that had to be right.
@@ -40,7 +40,7 @@ sealed with its committed files, and that is all.
 
 ## What we measured
 48 hosts, 8 of 24, a deadline of 30 s, and the copy running for 45 s while an operator stores. One run each; the figures from before are the
-reviewer's.
+model's.
 
 | the copy | lost before | lost now |
 |---|---|---|

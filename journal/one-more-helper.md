@@ -87,10 +87,10 @@ larger one the worst-hit groups still go first. So **16 is the default** for 8-o
 
 ## What it broke
 - **An upgrade changed a network's code**, as its settings named no helpers. Old files were safe, but each one that was pushed again was
-  stored twice. A reviewer found that. The number is now saved, and where it is missing it means 15 (2767e9f).
+  stored twice. A reviewing model found that. The number is now saved, and where it is missing it means 15 (2767e9f).
 - The capacity model's storms went differently, and its checker found five seats of a group in one region. A host that had lost its good
   standing, but was answering, had not been counted, though it may come back. I first guessed that it was a banned one, and that the checker
   was wrong, and changed it. It still failed, and I put it back (11b1f7d). That fix counted both a leaver and its replacement, which a
-  reviewer saw would loosen a tight swarm's limits for nothing.
+  model saw would loosen a tight swarm's limits for nothing.
 - Two tests of rot assumed that flipping a bit at a block's start spoils that block alone. They now flip one in its middle, and a new test
-  has the shared leaf. A reviewer checked both.
+  has the shared leaf. A reviewing model checked both.

@@ -9,7 +9,7 @@
 - **Figure.** It caught a planted bug for each of the five promises, one only at the second try. With all faults mixed, the first round
   passed 11 seeds of 24, and five later rounds passed 50 of 50. [The latest](#the-round-after-the-last-fixes) passed 18 of 20.
 
-`drill promises` was written from the brief and the design by someone who had not read the keeper, and
+`drill promises` was written from the brief and the design by a model that had not read the keeper, and
 [the statement of the judge's rules](../internal/drill/verdict/doc.go) was written before the first full run had ended. This page has what it cost, whether it can fail,
 what it found, and where it was wrong itself. Names such as `placed` and `repaired` are its checks, which that page defines. An honest host
 is *robbed* if it loses a seat for no fault of its own. A *sweep* is one pass of the drill's ledger over the hosts' disks.
@@ -92,9 +92,9 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 6ad18af | **50 of 50**, seven at once on one 32-core machine |
 | cc05976 | 7 of 7, and then stopped: a unit test had shown that a keeper which died just after it gave up a stalled shelf forgot that the host had stalled. That is now written first (c7d1f14) |
 | c7d1f14 | **50 of 50**, likewise |
-| 145e9b2 | **50 of 50**, after the fixes that three reviewers asked for |
+| 145e9b2 | **50 of 50**, after the fixes that three models asked for |
 | abe6951 | **50 of 50**, after a fix to how hosts measure their links |
-| 4c086a0 | **50 of 50**, with 16 helpers, and after the fixes that three more reviewers asked for |
+| 4c086a0 | **50 of 50**, with 16 helpers, and after the fixes that three more models asked for |
 | 190201c | **34 of 35**: see [below](#two-whole-copies) |
 
 The first three rounds found these.
@@ -170,8 +170,8 @@ the drill's recorders wrongly.
 
 At f7361ff: 126 hosts, each on its own machine, 50 ms between two sites, the same faults, and two machines destroyed. The first verdict
 broke `placed`: a duplicate was acknowledged while eight of its hosts were `down`. The timeline was written by hand, and ended their power
-cut 1.5 to 1.9 s too late, with a skew of 1 s. A second reviewer found from the hosts' logs that all eight were listening, with their slots,
-0.16 s or more before the acknowledgement. That reviewer ended every restart at its machine's own log line, which checks more reads and
+cut 1.5 to 1.9 s too late, with a skew of 1 s. A second model found from the hosts' logs that all eight were listening, with their slots,
+0.16 s or more before the acknowledgement. That model ended every restart at its machine's own log line, which checks more reads and
 excuses less repair time. So judged, it kept every promise over 4,885 stores and 30,961 fetches.
 
 At 5e39186 and again at 95736b3: 104 hosts, each on its own machine, with the same faults. The timeline was made by that rule before the
@@ -193,10 +193,10 @@ Each was fixed, and the old records were judged again, to see that the robberies
 | a duplicate was acknowledged while a host was cut off | the cut had ended, but the command that ended it had not returned | a fault counts against a store only for the time in which it was surely in force |
 | a host took another operator's ticket | that host was the drill's own, which discards every upload unread | it has the real host judge the ticket first |
 | a shelf with a hole was robbed | its host had held the missing slot on an earlier shelf, since dropped, and the check counted that | only the present shelf counts |
-| a killed client's space never came back | it had sent all n slots and committed. The drill counted the slots on the disks 2.5 s later, when another fault had just erased one | the ledger must show that it never had all n at once. A second reviewer tightened that from "all n had come" |
+| a killed client's space never came back | it had sent all n slots and committed. The drill counted the slots on the disks 2.5 s later, when another fault had just erased one | the ledger must show that it never had all n at once. A second model tightened that from "all n had come" |
 | a slot was never stored | its machine's recorder died 20 ms later | a store within a second of that may count on the machine |
 
-**Checked by a second reviewer**, who wrote none of it. Six checks had been changed by then. All six old forms were wrong by the design, and
+**Checked by a second model**, which wrote none of it. Six checks had been changed by then. All six old forms were wrong by the design, and
 four of the new forms are as strict as it allows. Two were not. A half-sent file excused a robbery for the rest of the run if any keeper had
 had a fault, even after the swarm had freed it, which shows that it was never listed. Now such a file excuses a robbery only while some of
 its slots are kept. Of 30 kept records, four that had robberies show eight more, and no other changes. And a machine whose recorder died
@@ -204,7 +204,7 @@ could stand for any slot even when its disk came back without it, which is the v
 that is wiped or never seen again can. One excuse had gone unlisted: proofs need not go on in a flood while fewer than n hosts are awake. It
 stands, as a keeper that reaches so few gives up its hosts.
 
-Three later changes had a reviewer of their own, who found each as strict as the design allows. The host that discards uploads adds no rule of
+Three later changes had a reviewing model of their own, which found each as strict as the design allows. The host that discards uploads adds no rule of
 its own, so a host that took any ticket would still be caught; an earlier shelf's slot is ignored only if it was surely gone
 before the robbed one came; and the test of hostile requests in `internal/rpc`, which raced with its own hang-up, expects the
 same refusals with the connection left open. The first two had no test and now have, and as nothing hung up in mid-request any
@@ -215,11 +215,11 @@ was wrong: it counted the piece on the wire as queue, and that alone averages up
 finder's own constants, so it would have grown with them, and it allowed 133 ms where 32 to 48 are measured. It is 40 ms
 again in every other case, and 63 in that one.
 
-The tests of `verify` had their hosts' time to answer raised from a second to a minute, after one failure on a busy machine. A second reviewer
+The tests of `verify` had their hosts' time to answer raised from a second to a minute, after one failure on a busy machine. A second model
 found them no less strict, as they are about wrong proofs and false entries, and neither asserts a time. But nothing tested that limit,
 and the false entry could be refused for any reason, a time-out too. Both are checked now.
 
-A reviewer who had not seen the code went through every later change to a test, a check or a drill.
+A model that had not seen the code went through every later change to a test, a check or a drill.
 
 | change | verdict |
 |---|---|
@@ -237,17 +237,17 @@ A reviewer who had not seen the code went through every later change to a test, 
 Three tests of the keeper failed under the race detector, as their keepers stalled for seconds. We had put that down to a busy machine. A
 profile gave 60% of the test's processor to page faults: the detector maps its records afresh for every buffer over 64 KiB, and each fault
 then interrupts all cores. `make race` raises that threshold, which took the whole run from 44 minutes of processor to 17, and a planted
-race is found either way. These changes had two reviewers of their own.
+race is found either way. These changes had two models of their own.
 
 | change | verdict |
 |---|---|
 | four tests of the store protocol have a deadline of 10 minutes | The old ones hid speed bars: they renew no ticket, and one needed its proofs in 167 ms. The assertions are the same |
 | one of them could offer again | **Weaker,** and so was a second form of it: a planted bug passed each. It is a single offer again |
 | the order of a stall and its loss; a banned host's claim; what a starved keeper sheds | Each follows a change in the product, and fails on a planted bug |
-| `drill scale keepers` asks a starved member for its leases | It could have missed one. It now counts before and after, from a member that has caught up, as the reviewer advised |
+| `drill scale keepers` asks a starved member for its leases | It could have missed one. It now counts before and after, from a member that has caught up, as the reviewing model advised |
 
 ## The list of promises, made again
-The same reviewer listed what the brief, the design and the guides promise before opening docs/promises.md. The seventeen checks cover the
+The same model listed what the brief, the design and the guides promise before opening docs/promises.md. The seventeen checks cover the
 brief's five promises and all that a client can see of the rest. Most of the threat model has unit tests. These had nothing, and now have a test:
 
 - A challenge's seed is fresh, and stays the same until it is answered. No liar of the drill's tries to foretell one.
@@ -299,7 +299,7 @@ coarseness excused a real drop: a slot that the swarm let go while the drill era
 names its slots, and excuses those alone. Both cases are among the check's own tests. The seed's record was not kept, so it was not judged again.
 
 ## A second reading, after the losses and stalls were fixed
-Fixing those, and building the simulator, changed about a hundred files of tests and checks. A reviewer who had written none of it read
+Fixing those, and building the simulator, changed about a hundred files of tests and checks. A model that had written none of it read
 every changed assertion, and the new tests. Where there was doubt, a bug was planted in a copy. Most changes were as strict as before, or
 exactly what the new rules need. The checker had five holes, and seven guards in the product could be removed with no test of their package
 failing.
@@ -374,7 +374,7 @@ now keeps every slot. And 12 of the 56 calls were missing from the list that is 
 - A squashed commit once undid the fix for a trickle together with its test, so that nothing failed. It was put back seven minutes later.
 
 ### A third reading, of the last changes
-Another reviewer took the changes that came too late for the second. Four excused more than they had to, and now do not. The checker's own
+Another model took the changes that came too late for the second. Four excused more than they had to, and now do not. The checker's own
 tests have cases for the first three.
 
 | change | verdict | now |
@@ -443,7 +443,7 @@ and again to a rebuilder that claimed progress for 15 minutes a try, far beyond 
 [fixed later](a-turn-for-each-shelf.md).
 
 ### A fourth reading, of the changes that the simulator's seeds led to
-A reviewer who had written none of them took every change to a check since f0f747d, and tried to get a true fault past each new excuse. In
+A model that had written none of them took every change to a check since f0f747d, and tried to get a true fault past each new excuse. In
 each case the old check was wrong, or the change was stricter. Four excuses were wider than their reasons. Five new test cases show that: each
 is a true fault that the checker passed, and now fails.
 
@@ -476,8 +476,8 @@ These changes to faults and unit tests were only read, and no mutation was tried
 | tests that were ported (6625ea7, 9a5e0c4, dfe1921, 0b6715d) | Each has as many assertions as before. We counted them, and did not compare each |
 
 ### A fifth reading, of the last changes to checks
-A reviewer who had written none of the code read the changes that the fourth reading had made itself, or had left. A *mutation* here is a fault
-put into the product, to see whether a test fails. The reviewer changed no check, so what is loose below is still loose.
+A model that had written none of the code read the changes that the fourth reading had made itself, or had left. A *mutation* here is a fault
+put into the product, to see whether a test fails. The reviewing model changed no check, so what is loose below is still loose.
 
 | change | was the old check wrong? | outcome |
 |---|---|---|
@@ -492,7 +492,7 @@ put into the product, to see whether a test fails. The reviewer changed no check
 | a label of another code (0740258) | It expected the fault | Stricter. It fails without the fix |
 | two tests give their record a date (e373079) | A change of rule | As strict. If recovery writes no date, `TestTheAgeOfAVacantSeatOutlivesItsKeeper` fails |
 
-**Promises that nothing checks.** The reviewer listed the promises of the brief, the README, the architecture, the threat model and the three
+**Promises that nothing checks.** The reviewing model listed the promises of the brief, the README, the architecture, the threat model and the three
 guides, and compared them with docs/promises.md. The five main ones have checks, and every test file that the page names exists. These are not on its list of what no test checks:
 - That no store, fetch or repair passes a file's bytes through a keeper. We found no test, and the record has no traffic.
 - That connections are TLS 1.3. With 1.2 allowed, the tests of `rpc` pass.
@@ -529,7 +529,7 @@ No fetch returned a wrong byte, no acknowledged file was `not_found`, and no hon
 | `not-banned` | 960 | | `settled` | 43,505 | |
 | `not-robbed` | 4,453 | **10** | `progress` | 40 | |
 
-Every check applied, though `one-copy` and `space-back` seldom did. The other 39 kinds of fault are not among the defaults, so this round had no league,
+Every check applied, though `one-copy` and `space-back` seldom did. The other 39 kinds of fault are not among the defaults, so these runs had no league,
 thief, exodus, rollback or full catalog.
 
 - **9303 broke `repaired`: a lost catalog gave two seats back to liars.** A garbling host and a trickling one had lost their seats in one group by 32 s. The group

@@ -143,7 +143,7 @@ newest commit as it began, in this order. So an early run lacks most of the fixe
 A record cannot be judged again for a fault of the ledger, so those verdicts stand as they were.
 
 ## After the fixes
-These were run by somebody who wrote none of the fixes, on fresh seeds, each on a recent commit. Two to five ran at once on six to nine cores. The old cases, below, shared those cores
+These were run by a model that wrote none of the fixes, on fresh seeds, each on a recent commit. Two to five ran at once on six to nine cores. The old cases, below, shared those cores
 with the first six runs, and a full CI used the whole machine during most runs, 41005 and `storm` among them. That excuses nothing. `calm` and `one-loss` were not run again, nor was `--sabotage`.
 
 | commit | scenario | seed | keepers | calls | files | faults | busy | load | verdict | excuses used |
@@ -354,7 +354,7 @@ The sweep was not repeated after the fixes, which redraw the seeds.
 | 102774 | the limit of 20 minutes of real time | It is slow, and no hang. Run again it passed, in 15½ minutes. Spoiled stores had left about 400 groups (B42) |
 
 ## The last series
-These were run by somebody who had written none of the code, three at once on six cores that also ran tests, each on a recent commit. Scenarios with the faults behind known bugs came first.
+These were run by a model that had written none of the code, three at once on six cores that also ran tests, each on a recent commit. Scenarios with the faults behind known bugs came first.
 The judge no longer has the excuse `disk-full`, and holds a read with `--timeout` to a keeper that has been back for half a grace (B176). With every `get --list` in the records of 62000 and 62004 marked as failed, that rule fired 3 and 23 times.
 
 An earlier series, from seed 61000, lost its records when its machine was shut down. In it, `laggards` 61023 had broken P8 and P33.
@@ -402,7 +402,7 @@ The excuses `no-keeper` and `no-quorum` are B51, and `admins-word` is B55. `no-r
 To try the fix of B320, the simulator ran seeds 62100 to 62123 at 6f3d31e with `--faults keeper-one-way,keeper-blind,host-slow,liar`. 62119 was stopped before its end. 62121 broke `progress`, with 14 stores where 20 are needed:
 its keepers were cut off, and then it had fewer than n hosts to store on. No host changed keepers in it. That was the judge's floor, which counted on a host that took over 90 s for each answer. It is mended, and the same record now keeps every promise.
 
-A second reader checked the changes to the judge for 62121 and 72241. The record of 62121 still breaks `progress` if its slow host is not slow, if the other hosts are enough, or if three earlier stores are refused.
+A second model checked the changes to the judge for 62121 and 72241. The record of 62121 still breaks `progress` if its slow host is not slow, if the other hosts are enough, or if three earlier stores are refused.
 That of 72241 still breaks `counted` and `warned` if `status` hides the second loss, or if the slot is not rebuilt. The judge no longer asks for a store that needs a host which takes 90 s or more to answer; a call has 30 s.
 
 ### `drill promises`, and the last two scenarios
@@ -478,7 +478,7 @@ Numbers are the cases that the black-box check judged, without the sabotaged run
 | P20, P23, P26, P31, P39, P40, P41, P44, P45, P51, P54, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P77, P79, P80 | nothing | |
 
 ## At 6b40c3d, after the last fix
-Somebody else who had written none of the code ran these, four at once on eight cores, each seed once. Thirteen of the fourteen runs kept every promise that the check judges, but for the excuses shown.
+Another model that had written none of the code ran these, four at once on eight cores, each seed once. Thirteen of the fourteen runs kept every promise that the check judges, but for the excuses shown.
 They cover 12 of the 27 scenarios, and none was sabotaged.
 
 | scenario | seed | keepers | calls | files | faults | busy | load | verdict | excuses used |
@@ -506,13 +506,13 @@ The judge lets the remains of such a try go, but it remembers only the last grou
 Both files were read back whole at the end, with 12 slots proved.
 
 A copy of the judge that takes the group at the time of each removal (`copy.group` in `check_disks`) passes all fourteen records. It still fails that of 64004 if the two slots are marked as the acknowledged group's.
-The same mistake could also hide a real removal; the copy found none in these records. A second reader planted one in the record of 64002: the old judge passed it, and the new one fails it.
+The same mistake could also hide a real removal; the copy found none in these records. A second model planted one in the record of 64002: the old judge passed it, and the new one fails it.
 The change is now in `judge.py`. The table has the verdicts as they were given.
 
 The simulator passed seeds 1 to 600 at 6b40c3d. Seeds 501 to 600 are not in CI, as 559 alone takes seven minutes or more.
 
 ## At 3a3fd73, all 27 scenarios
-A tester who had written none of the code ran each seed once, three at once on eight cores that also ran the scripts below.
+A model that had written none of the code ran each seed once, three at once on eight cores that also ran the scripts below.
 
 | scenario | seed | keepers | calls | files | faults | busy | load | verdict | excuses used |
 |---|---|---|---|---|---|---|---|---|---|
@@ -766,7 +766,7 @@ The promises stand as in the table for 6c635dc, but for these:
 | P68, P73, P79, P80 | not run | |
 
 **Simulator seed 20** broke `counted` at a5fc431 and for some commits after it. A thief had a holder hand its shelf over, and the successor, which had no seat, died. The judge wanted that noticed within two graces, but only the holder's next challenge could show it.
-Two readers took that for a false alarm. An exception was written, and then narrowed, but a second reader made up two faulty records that still passed under it. So it was taken out, and the judge is as at 6c635dc.
+Two readers took that for a false alarm. An exception was written, and then narrowed, but a second model made up two faulty records that still passed under it. So it was taken out, and the judge is as at 6c635dc.
 The seed therefore fails, and is listed under B48, as a loss that a stolen key hides for longer.
 
 **CI's seeds 1 to 500**, at e98397a and again with that exception taken out: 496 keep every promise. The other four are in `.ci/known-seeds`.

@@ -156,7 +156,7 @@ busy machine:
 | 4 / 40 | 105 / 100 | 67 / 92 | 14 / 99 |
 | 100 | none needed / 100 | 81 / 91 | 13 / 163 |
 
-A reviewer then drove the rate down with a queue from other traffic that came and went, as a video in the same house would cause. Each time
+A reviewing model then drove the rate down with a queue from other traffic that came and went, as a video in the same house would cause. Each time
 that the queue returned, the rate was halved again, down to 2% of the link. The lower bound on the rate now stays fixed until there has been
 no queue for 10 s (169e228).
 

@@ -45,13 +45,13 @@ were equal only by care. They now have a name and a sentence each in `settings/t
 file is a list of one. A batch that mixes new files and duplicates no longer sends one kind back. The change is 702 lines added and 671 removed.
 
 ## A new reader
-An engineer who had never seen the project was given the repository at 705077c, and read neither the architecture nor the journal at first.
+A model that had never seen the project was given the repository at 705077c, and read neither the architecture nor the journal at first.
 
 | | result |
 |---|---|
 | a store, from `intake`; a repair, from `repair` | right, from that folder. The order of repairs was in `seats` |
 | a proof, from `audit` | right. The penalties and times were in `judge` and `settings` |
-| a recovery, from `recovery` | right, but the reader could not check the eight cases of `winsSeat`. Each now gives its reason |
+| a recovery, from `recovery` | right, but the model could not check the eight cases of `winsSeat`. Each now gives its reason |
 | where to dismiss a host for three stalls | found the table at once, and then that two other places worked dismissal out again. They now ask the table |
 | where to repair the oldest group first | the right function, at the second look |
 | where to warn of a nearly full quota | the right function, at the first look |

@@ -127,7 +127,7 @@ failed two seeds of 164: a lone keeper went on moving groups' entries out of etc
 neither fetched nor repaired until it had room. A list now enters the index before its entries leave etcd.
 
 ## The second round
-A second reader ported the escapes that lie nearest to a loss of data, and those that the checker could not see, to 6b3d7ea. Each patch ran on
+A second model ported the escapes that lie nearest to a loss of data, and those that the checker could not see, to 6b3d7ea. Each patch ran on
 the random seeds that draw the fault which aims at it, without `--faults`, and leaving out those with the slow default code. The product
 passes each seed below, and each violation names what the patch does.
 

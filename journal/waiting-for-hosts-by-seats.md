@@ -27,7 +27,7 @@ each fix added state. These still failed when we replaced it (`keeper/heard_test
 | test | result |
 |---|---|
 | the catalog is lost again after the wait has rebuilt the missing seats | it counted those, and the wait ended |
-| the same, with a file stored during the first wait on other hosts | `not_found`. No reviewer had reported this case |
+| the same, with a file stored during the first wait on other hosts | `not_found`. No model had reported this case |
 | a removed key has made groups of junk | their seats ended the wait: `not_found` |
 | a shelf gets a new label before its host is asked | it never counted, so the wait needed `end-wait` |
 

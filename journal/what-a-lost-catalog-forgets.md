@@ -45,16 +45,16 @@ second only by asking what the first would set off.
 | keep pinging it until an inventory finds it empty | That is not saved, so a change of keeper ends it. And a host that is pinged never asks to join, so a dismissed one would never come back. Not built |
 | **drop its shelves when it asks to join** | It needs no state, and any keeper can do it. A liar that ignores the drop keeps its shelves, and after a lost catalog has to be caught again, as any liar would |
 
-A second reviewer showed an attack that this allowed. A banned host could name one old shelf many times over, and each cost the seat's honest
+A second model showed an attack that this allowed. A banned host could name one old shelf many times over, and each cost the seat's honest
 holder a proof: 2,000 for one refused join. A shelf now counts once, a host's shelves are dropped at most once in a grace, and a banned one
 takes no seat that has a holder.
 
-To spare a rebuild, we then let any *sealed* shelf take a vacant seat too (7372bc2). A third reviewer saw that a rebuild's order carries the
+To spare a rebuild, we then let any *sealed* shelf take a vacant seat too (7372bc2). A third model saw that a rebuild's order carries the
 seal, so a liar could show it and have the seat unproved. Fifty seeds had passed with that in, as the drill's liars are proxies in front of
 honest hosts. It is out again (cc05976).
 
 ## A seal is not a shelf
-A fourth reviewer showed that the same seal still won a seat that had a holder. A liar with only a rebuild's order displaced an honest shelf
+A fourth model showed that the same seal still won a seat that had a holder. A liar with only a rebuild's order displaced an honest shelf
 during the recovery scan, and after it took a seat that was marked lost, which called off the repair.
 
 | | |
@@ -68,7 +68,7 @@ challenged at once: a vacant one, and one in an open group, which has no list to
 honest shelves of earlier orders too old to take it, so a sealed stray now becomes a source at its next inventory, if its seat is found lost
 or the holder is gone.
 
-Two more reviewers found five flaws in that, each shown by a test.
+Two more models found five flaws in that, each shown by a test.
 - Stalling hosts could fill the queue of claims that await a proof, so that an honest claim was not checked in time. It is then checked
   within the inventory.
 - When a holder merely left, the stray did not become a source.
@@ -77,7 +77,7 @@ Two more reviewers found five flaws in that, each shown by a test.
 - A seat that had just been healed could be marked faulty.
 
 A stray used to become a source in two ways, one of them bounded at four. There is now one, bounded only by the labels that keepers have
-signed (2b37218). By a reviewer's arithmetic, about 85 strays in one group would exceed the space that a look-up's answer has for that
+signed (2b37218). By a reviewing model's arithmetic, about 85 strays in one group would exceed the space that a look-up's answer has for that
 group. That was not tried.
 
 ## What is still forgotten

@@ -86,7 +86,7 @@ These had 10 cores of a machine under a load of 40 to 70, and seed 1's lone keep
 a lone one 104,000 to 120,000. I guessed that the cause was work that grows with the swarm, and by the profile below that explains about
 half of the difference. Shedding has a price too, it seems: the lone keeper that kept lapsing checked 9,600 a second, in one run.
 
-A reviewer found a flaw in this. One late renewal cut the limit to 8, and one stalling host then took all 8 places. For as long as other
+A reviewing model found a flaw in this. One late renewal cut the limit to 8, and one stalling host then took all 8 places. For as long as other
 work kept the keeper overloaded, no other host was challenged, and the stall was never judged. The limit now grows whenever no place has
 come free for a beat, even under overload (e0b2d0f).
 
@@ -137,7 +137,7 @@ the processor that it was given, and each of a renewal's hops between members wa
 Two bugs came of this. With the hosts counted less often, their order changed less often, and four of 576 never had their turn for an
 inventory before the recovery scan gave up on them. Hosts now go in the order of their last inventories. (We first ordered them by when the
 next inventory is due, but a host can choose that.) And a keeper with no session stays starved, so it went on slowing callers although its
-processor was idle, and among those callers was the etcd member that its quorum lacked. A second reviewer found that one, and the flaw in the
+processor was idle, and among those callers was the etcd member that its quorum lacked. A second model found that one, and the flaw in the
 order.
 
 Whole runs since then. None lost a session to load, or again after the pause:

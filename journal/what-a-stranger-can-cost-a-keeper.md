@@ -7,7 +7,7 @@
 - **Figure.** The hundred keys now take a keeper to 181 MiB.
 
 ## Figures
-One run of each, on `holdfast dev` with 48 honest hosts and four cores that other runs shared. The figures from before are a reviewer's.
+One run of each, on `holdfast dev` with 48 honest hosts and four cores that other runs shared. The figures from before are a reviewing model's.
 
 | attack | before | after |
 |---|---|---|

@@ -105,7 +105,7 @@ A seed replays only at its own commit. At 5854a59, seeds 1 to 500 passed, and so
 
 ## A second reading of two changes to the judge
 `progress` asks for fewer stores if too many were made while the repair clock stood still. `repaired` dates a loss anew if a lost catalog seats a mostly-down host whose successor is unfit.
-A tester who wrote neither read both. The old rules were wrong: one asked for stores that P1 forbids, and the other for knowledge that went with the catalog. Both exceptions rest on the planted faults, so the product cannot earn them by refusing.
+A model that wrote neither read both. The old rules were wrong: one asked for stores that P1 forbids, and the other for knowledge that went with the catalog. Both exceptions rest on the planted faults, so the product cannot earn them by refusing.
 The first is a little wider than its reason, since it takes in the grace after such a fault, as the rule for the last deadline does. Of seven faults planted in the two, three passed the judge's own tests. Each of those now has a case.
 
 ## The long tail

@@ -16,7 +16,7 @@
   less than a third, so every silence that could stop the clock has been put to hosts.
 
 ## Attackers must not be able to stop the clock
-The clock used to stop when enough machines were silent, and a reviewer stopped it with 36 addresses that held nothing: three dead hosts
+The clock used to stop when enough machines were silent, and a reviewing model stopped it with 36 addresses that held nothing: three dead hosts
 kept 43 seats for the whole run, with no warning. Now silence is counted in seats, and the confirming hosts are drawn by seats. In the same
 attack the dead hosts had no seat after 15 s, the first time that we looked.
 

@@ -37,5 +37,5 @@ None to the product, but for the copy in each acknowledgement.
 `TestTheLastSweepTellsARenamedFileFromADestroyedOne` in `internal/drill/ledger` for 5.
 
 ## Attacked
-A second reader spoiled 48 acknowledgements in real records in eight ways, and built products that skip the first proof, name the wrong hosts, or free nothing. The judge caught each.
+A second model spoiled 48 acknowledgements in real records in eight ways, and built products that skip the first proof, name the wrong hosts, or free nothing. The judge caught each.
 The flood stores the same files from its own process as it did before, and the last reading fetched all 2,700 of them.

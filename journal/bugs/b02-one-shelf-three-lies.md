@@ -21,4 +21,4 @@ Up to three group IDs in the record of a host that has lied. A host that lies ab
 `TestLiesAboutOneShelfCountOnce` in `internal/keeper`.
 
 ## Attacked
-A second reader undid the fix and saw its test fail, and found no way round it by reading.
+A second model undid the fix and saw its test fail, and found no way round it by reading.

@@ -24,4 +24,4 @@ None.
 makes the second race 200 times, and failed in every run without the fix.
 
 ## Attacked
-A second reader undid the limiter's check, and `TestAStoreWhoseTurnComesTooLateIsBusy` fails. Nothing else was tried.
+A second model undid the limiter's check, and `TestAStoreWhoseTurnComesTooLateIsBusy` fails. Nothing else was tried.

@@ -26,7 +26,7 @@ the race detector on starved cores, and the drill's flood starved the drill's ow
 | `TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` | It polled `status` for a loss that, since B205 was fixed, lasts for under a tenth of a second | It counts the deadline from the damage, and then has every slot proved |
 | `quorum` and `catalog` | Real etcd with the shortest timers elects no leader, or commits too late, on starved cores | `make race` runs them after the other packages |
 
-No limit, timing or seed was changed. A second reader checked the changes to which of the keeper's tests run side by side: no assertion was touched, and `make race` still runs every test that it ran.
+No limit, timing or seed was changed. A second model checked the changes to which of the keeper's tests run side by side: no assertion was touched, and `make race` still runs every test that it ran.
 
 ## Cost
 `make race` takes about a minute longer.

@@ -24,4 +24,4 @@ beyond those as lost. The write-off cause 2 is no longer written.
 `TestALostCopyIsStillRepairedAfterItsFileWasStoredAgain` failed before the fix. `TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf` checks the counts.
 
 ## Attacked
-A second reader saw the test fail on the code before the fix, and reran the first case on real processes. Nothing broke.
+A second model saw the test fail on the code before the fix, and reran the first case on real processes. Nothing broke.

@@ -34,5 +34,5 @@ The torn slot was already refused by `shelf/whole.go`.
 `host`: `TestOneRottenByteFailsADuplicateAndThenEveryProof`, and the tests of sharing and bounds in `check_test.go`.
 
 ## Attacked
-A second reader, with processes, rotted single bytes in every slot of two files, and in three slots of four with the last host paused and three `put --remove` at once: each file was sent again, and came back.
+A second model, with processes, rotted single bytes in every slot of two files, and in three slots of four with the last host paused and three `put --remove` at once: each file was sent again, and came back.
 The read-back of a batch could be taken out with no test failing, so `client` now has `TestEveryDuplicateOfABatchIsReadBack`.

@@ -32,5 +32,5 @@ None measured. A host's reply with one impossible index is refused whole.
 panic in 12 runs of 16.
 
 ## Attacked
-A second reader found that a panic in a read ended a gateway, that one in a look-up left every later reader of that file waiting, and that the drill looked for panics only in the logs
+A second model found that a panic in a read ended a gateway, that one in a look-up left every later reader of that file waiting, and that the drill looked for panics only in the logs
 of nodes that it had itself started; all three are mended. `TestNodesOutliveTheirPanics` fails without the guard on a keeper's tasks, goroutines or moves, but does not reach the one on a host's rebuild.

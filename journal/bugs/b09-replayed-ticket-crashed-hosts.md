@@ -27,4 +27,4 @@ None.
 `host`: `TestAnOldTicketPutsNothingOnAShelfThatIsBeingRebuilt`.
 
 ## Attacked
-A second reader ran the first attack again with processes, and none of 19 hosts crashed. The tests fail without each part of the fix.
+A second model ran the first attack again with processes, and none of 19 hosts crashed. The tests fail without each part of the fix.

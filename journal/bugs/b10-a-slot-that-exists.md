@@ -38,5 +38,5 @@ In `internal/keeper`: `TestSlotsInTheTrashAreRead`, `TestAFileIsRebuiltFromTheTr
 Also `TestTheKeepersAreAskedAgainBeforeTheTrashGivesUpRoom` in `host`, `TestAnAnswerFitsItsLimitHoweverManySourcesAGroupHas` in `lookup`, `TestAShelfThatHasJustLostItsSeatStaysASource` in `repair`, and `TestAShelfThatIsNeededKeepsItsRoomInTheTrash` in `shelf`.
 
 ## Attacked
-A second reader had former holders trickle, garble and delay as spares, which held up no read or rebuild. One keeper's word could still empty a needed trash ([B48](b48-stolen-key.md), mended),
+A second model had former holders trickle, garble and delay as spares, which held up no read or rebuild. One keeper's word could still empty a needed trash ([B48](b48-stolen-key.md), mended),
 and the trash of a short group could keep a rebuild out ([B105](b105-trash-holds-up-a-rebuild.md), mended).

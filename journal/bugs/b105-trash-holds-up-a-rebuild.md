@@ -22,4 +22,4 @@ In `internal/keeper`: `TestTrashThatNoSeatLacksGivesWayToARebuild`, which failed
 In `shelf`: `TestAUsefulShelfOutlastsItsWeekAndIsTheLastToGiveWay`.
 
 ## Attacked
-A second reader read the fix, and undid it to see its test fail. No way was found for a last copy to give up its room.
+A second model read the fix, and undid it to see its test fail. No way was found for a last copy to give up its room.

@@ -30,7 +30,7 @@ For what the attack found, `TestAHolderThatIsHeardDuringTheScanKeepsItsSeatThoug
 `keeper/scan_test.go`, and `TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan` in `keeper/repair`.
 
 ## Attacked
-A second reader read the fix, undid it to see its test fail, and lost and restored catalogs under load with hosts away. Every file was repaired.
+A second model read the fix, undid it to see its test fail, and lost and restored catalogs under load with hosts away. Every file was repaired.
 
 But the first version seated a rebuilt shelf during the scan if its group was below k. With
 `--faults keeper-all-old,keeper-all-lost,exodus-rollback,rollback,keeper-restart-all,host-leave,host-slow,churn` it broke `not-robbed` in 3 of the seeds 101 to 150.

@@ -24,6 +24,6 @@ Nothing is stored or repaired at the quota, as before: `status` says so, and the
 `TestACatalogThatIsTrulyFullGivesSessionsAfterARestart` in `keeper/catalog/quorum` fills a real etcd.
 
 ## Attacked
-A tester who wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.
+A model that wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.
 Another raised etcd's alarm through its own port on real processes, with one member and with three, and paused the keepers for six seconds. The three lost their sessions. One host was then killed, and another's shelves deleted.
 `status` counted over 20 lost slots and named the quota. After a restart all was repaired, and all 12 files passed `verify`. The database was not truly full.

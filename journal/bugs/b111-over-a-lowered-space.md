@@ -18,5 +18,5 @@ Where the shelves and the trash only just fit a lowered limit, one more shelf le
 `TestALoweredLimitCountsTheHostsOwnFiles`, in `internal/host/shelf`, fails without the fix.
 
 ## Attacked
-A tester who wrote none of the fix restarted real hosts nine times with a `--space` of two thirds of their shelves: exactly that, and 1 KiB more or less. After 35 seconds each was within its limit,
+A model that wrote none of the fix restarted real hosts nine times with a `--space` of two thirds of their shelves: exactly that, and 1 KiB more or less. After 35 seconds each was within its limit,
 trash and own files included, and all 50 files passed `verify`.

@@ -27,5 +27,5 @@ None to the product. Only every 500th simulator seed runs long enough for the tr
 `TestVerdicts` in `internal/drill/verdict` has stories on both sides of each rule.
 
 ## Attacked
-A second reader planted twelve faults in stories. One passed: a host that had been slow at any time since the crowd excused a later copy. It now does so only for a store that
+A second model planted twelve faults in stories. One passed: a host that had been slow at any time since the crowd excused a later copy. It now does so only for a store that
 begins before the host has been prompt for a grace.

@@ -20,5 +20,5 @@ Up to 16 more files are read at each check of such a group, until its seats are 
 `TestAFileThatHasKSlotsAgainIsRebuiltThoughAnotherOfItsGroupStaysLost` in `internal/keeper` failed 8 runs of 10 without the fix. Seed 94 passes with it.
 
 ## Attacked
-A second reader gave the file a hole and not a lost seat, with no free host, in four orders of events. Each time the hole was filled once the file had k slots again.
+A second model gave the file a hole and not a lost seat, with no free host, in four orders of events. Each time the hole was filled once the file had k slots again.
 With the fix undone, its test failed only one run of three there, so it does not always show the bug.

@@ -41,11 +41,11 @@ For the last stray, `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfIt
 For rescues, `keeper/rescue_test.go`, `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and the last three of `keeper/recovery/unlisted_test.go`.
 
 ## Attacked
-A second reader ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
+A second model ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
 was lost once its host had left, which is now mended.
-A third reader found that `untrash` failed on a host at its limit, and after a day destroyed one purged slot to make room for another. It now reserves no room
+A third model found that `untrash` failed on a host at its limit, and after a day destroyed one purged slot to make room for another. It now reserves no room
 (`TestAHostAtItsLimitBringsBackEveryPurgedSlot`).
 The last stray was spared in six more orders of events, with a late host, a restart or a second loss.
-A tester of recovery, who wrote none of this, reran both first cases on real processes. As written they stop at `purge`, which now wants the word. With `end-wait` first, nothing was purged, `host leave`
+A model that tested recovery, and wrote none of this, reran both first cases on real processes. As written they stop at `purge`, which now wants the word. With `end-wait` first, nothing was purged, `host leave`
 refused, and the file was whole once one host was back. The tests failed with the rescue, the demand for a whole copy, or the sparing of unrecorded slots taken out.
 `purge` did take the last slot of a file that had been struck out: [B251](b251-struck-file-never-listed-again.md).

@@ -25,5 +25,5 @@ A host that accepts pings and answers none has up to 11 open, not 4.
 `TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper`. Both of its cases failed before their fixes.
 
 ## Attacked
-A tester of repair, who wrote none of the code, saw the test fail with each half of the fix taken out. Hosts whose links came and went, and so answered late, were not declared gone for silence, but see [B241](b241-outages-count-as-failed-reads.md).
+A model that tested repair, and wrote none of the code, saw the test fail with each half of the fix taken out. Hosts whose links came and went, and so answered late, were not declared gone for silence, but see [B241](b241-outages-count-as-failed-reads.md).
 Seed 41005 was not run again, and no host that is always late was run as a process.

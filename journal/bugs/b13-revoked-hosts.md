@@ -22,4 +22,4 @@ Keepers and rebuilders dial the addresses of revoked hosts.
 `TestRevokedHostsAreRebuiltFrom` and `TestARevokedHostStaysASourceOnceItHasLostItsSeat` failed before the fix. `TestARevokedHostIsGoneAtOnce` fails without its first rule.
 
 ## Attacked
-A second reader revoked hosts while they were off, or had only trash, and brought them back after every holder had died, once across a keeper's restart. The file was read and rebuilt each time.
+A second model revoked hosts while they were off, or had only trash, and brought them back after every holder had died, once across a keeper's restart. The file was read and rebuilt each time.

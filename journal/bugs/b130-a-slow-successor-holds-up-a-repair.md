@@ -25,6 +25,6 @@ over until one of those seats moves ([B344](b344-two-hosts-wait-for-each-other.m
 `TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged` in `e2e`.
 
 ## Attacked
-A tester of repair, who wrote none of the code, ran 8 hosts as processes at 2 of 6, and three times killed two hosts just as two others came back with strays. A host kept both shelves ten times.
+A model that tested repair, and wrote none of the code, ran 8 hosts as processes at 2 of 6, and three times killed two hosts just as two others came back with strays. A host kept both shelves ten times.
 Every round healed within the deadline, no slot beyond n was left on any disk, and `verify` passed. Reading found no order of a stolen key's calls that makes one host the successor for two indexes.
 The tests fail without `Beside` in the order, and without the successor's check. Two hosts that each wait for the other did not come about.

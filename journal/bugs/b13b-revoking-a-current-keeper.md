@@ -21,4 +21,4 @@ The runbook now has the admin add a keeper first, and take the four steps of a c
 go on, after a member's removal, to `untrash` and to revoking the removed key.
 
 ## Attacked
-A second reader followed the steps for a stolen key on real processes, with a member and a host away, and then erased every keeper's disk. `revoke` refused the current keeper, and every file came back whole.
+A second model followed the steps for a stolen key on real processes, with a member and a host away, and then erased every keeper's disk. `revoke` refused the current keeper, and every file came back whole.

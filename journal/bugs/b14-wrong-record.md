@@ -26,4 +26,4 @@ Damage to another kind of record while etcd runs is only logged, and lasts until
 `keeper/damage_test.go`. The first runs real etcd.
 
 ## Attacked
-A second reader undid each of the three parts, and saw its test fail. The first case, run again on real processes, held.
+A second model undid each of the three parts, and saw its test fail. The first case, run again on real processes, held.

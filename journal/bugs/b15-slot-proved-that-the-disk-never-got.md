@@ -24,4 +24,4 @@ Only Linux is asked to forget: macOS and Windows rely on the record, and were no
 `shelf`: `TestARestartDoesNotForgetAFailedSync`, `TestAFailedSyncThatWasNotRecordedLeavesNoSlotToProve`, `TestARebuiltSlotInTheTrashOutlastsAPowerCut`.
 
 ## Attacked
-A second reader undid the record, the emptying of the cache and the sync before the trash, and a test fails for each. The first case, with a failing device, no longer shows; no new one was tried.
+A second model undid the record, the emptying of the cache and the sync before the trash, and a test fails for each. The first case, with a failing device, no longer shows; no new one was tried.

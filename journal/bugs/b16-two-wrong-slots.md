@@ -45,10 +45,10 @@ A file of up to 2 MiB is also hashed once more. A stripe that does not give its 
 The drill's `client-wrong-parity` and `operator-miscode` break the promise `placed` if they are acknowledged.
 
 ## Attacked
-A second reader's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
+A second model's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
 With slots 9 and 13 wrong, no right slot was written off in 30 checks under each of three codes.
-The search of every choice was only read by a tester, who found no fault: `holdfast` refuses to store such a file, so it was not run on real processes.
+The search of every choice was only read by a model, which found no fault: `holdfast` refuses to store such a file, so it was not run on real processes.
 
-A tester of the operator's tools then stored files on unchanged nodes with a client that was altered to spoil slots and skip its check: ten files each under 2 of 6, 4 of 10 and 4 of 12, with 2, n−k−1 or n−k slots wrong, by noise or in one same bit.
+A model that tested the operator's tools then stored files on unchanged nodes with a client that was altered to spoil slots and skip its check: ten files each under 2 of 6, 4 of 10 and 4 of 12, with 2, n−k−1 or n−k slots wrong, by noise or in one same bit.
 The holder of a slot that was wrong in all of them was killed. Every file was read right before and after, exactly the wrong slots were written off, and the sound files of the same group were repaired.
 In an earlier run that host left instead, so nothing had to be rebuilt. `stat` then still called the files `whole`, and `status` did not warn, some 35 s after they were stored.

@@ -20,7 +20,7 @@ A member waits five seconds for a locked database, where it waited one.
 `TestAMemberThatCannotOpenItsDiskKeepsIt`, in `keeper/catalog/quorum`. No test forces the fork.
 
 ## Attacked
-A second reader, who wrote none of the fix, made the database's check fail with "permission denied", as it would if the files had been restored under another owner. The member went on
+A second model, which wrote none of the fix, made the database's check fail with "permission denied", as it would if the files had been restored under another owner. The member went on
 without its data. That is mended, and is a case of the test. It was not tried with real file modes.
-A tester then took the permission to read the database, and then the log, from a real lone member. It served its files meanwhile, and went on with its own catalog afterwards, but `status` did not say why it had stopped (B302).
-Another tester showed on real processes that an I/O error that passes (B390), or a quota that is met as etcd starts (B391), still counted as damage.
+A model then took the permission to read the database, and then the log, from a real lone member. It served its files meanwhile, and went on with its own catalog afterwards, but `status` did not say why it had stopped (B302).
+Another model showed on real processes that an I/O error that passes (B390), or a quota that is met as etcd starts (B391), still counted as damage.

@@ -33,5 +33,5 @@ Status: fixed.
 `TestAnotherUsersWritersCannotBeRuledOut`, and `e2e/testdata/files.txtar`. The code for macOS and Windows is compiled, and not run.
 
 ## Attacked
-A second reader broke the fix in two ways, with processes, and both are mended (`bulk/parts_linux_test.go`). A restore that was killed as it named a file left its hidden part as a hard link,
+A second model broke the fix in two ways, with processes, and both are mended (`bulk/parts_linux_test.go`). A restore that was killed as it named a file left its hidden part as a hard link,
 through which a later restore overwrote that file's newer bytes; and `/proc/PID/root/DIR` was resolved to the `DIR` outside that container, where the files then went.

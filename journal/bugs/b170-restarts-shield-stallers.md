@@ -24,5 +24,5 @@ The other way round, a staller that also answers no ping within a keeper's life 
 `TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting` guards the other side.
 
 ## Attacked
-A tester of repair, who wrote none of the code, killed a lone keeper in every grace for 16 graces, with processes, and no seat moved. The tests fail with the saved wait for a challenge, the saved time of a read, or the date of a silence taken out.
+A model that tested repair, and wrote none of the code, killed a lone keeper in every grace for 16 graces, with processes, and no seat moved. The tests fail with the saved wait for a challenge, the saved time of a read, or the date of a silence taken out.
 Nothing tested that a host which stalls through a change of keeper is blamed. `TestAHostThatStallsThroughAChangeOfKeeperIsBlamed` now does, and fails without that rule. The seeds were not run again.

@@ -34,10 +34,10 @@ In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` an
 In `keeper`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
 
 ## Attacked
-A tester who wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.
+A model that wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.
 The author of the saved times restarted a lone keeper on real processes, with its clock put back by 45 s. A loss of 56 s showed as 54 s old, with the warning. Without the saved times it showed as 11 s old, with none.
 
-Another tester ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
+Another model ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
 
 ## Known issue
 If a keeper's clock is ahead when it finds a loss, and is later put right, time in which every keeper was down may be missing from the age that `status` shows. The warning of a late repair

@@ -21,7 +21,7 @@ Up to four more rounds in the last twenty seconds of a timeout.
 `TestARestoreUsesTheLastSecondsOfItsTimeout`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester paused the only keeper for 23 seconds. Lists of 40 files with timeouts of 28, 32 and 40 seconds were all restored, at 27, 29 and 33 seconds. With 25 seconds, 36 were.
+A second model paused the only keeper for 23 seconds. Lists of 40 files with timeouts of 28, 32 and 40 seconds were all restored, at 27, 29 and 33 seconds. With 25 seconds, 36 were.
 `put --timeout 28s` stored all its files.
 
-A second reader read the change to `check/judge.py` that came with this bug, and found it only stricter: it adds a rule for P18, and drops the excuse `disk-full`.
+A second model read the change to `check/judge.py` that came with this bug, and found it only stricter: it adds a rule for P18, and drops the excuse `disk-full`.

@@ -70,10 +70,10 @@ A host's saved state has a new field, and is written after each round of the scr
 `TestOneRottenByteOnALargeHostIsFoundWithinADeadline`, which is expected to fail.
 
 ## Attacked
-A second reader rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. That was before the scrub was made quicker.
-A third reader, who wrote none of the scrub, found on fake time that a host which never ran for a grace scrubbed nothing, and that a restart lost the scrubs that keepers had ordered. Both are mended
+A second model rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. That was before the scrub was made quicker.
+A third model, which wrote none of the scrub, found on fake time that a host which never ran for a grace scrubbed nothing, and that a restart lost the scrubs that keepers had ordered. Both are mended
 (`TestAHostThatNeverRunsForAGraceStillScrubsEveryShelf`, `TestAnOrderedScrubOutlastsARestart`).
-A tester overwrote 512 bytes at the same place in three slots of a 4 MiB file, one after another, on real processes. Each damaged slot was gone within four seconds, at a deadline of 30 s, and the file was read afterwards.
+A model overwrote 512 bytes at the same place in three slots of a 4 MiB file, one after another, on real processes. Each damaged slot was gone within four seconds, at a deadline of 30 s, and the file was read afterwards.
 
 ## Known issue
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,

@@ -23,5 +23,5 @@ Its shelf is then handed over as usual. A second loss of the catalog within a de
 `TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt` in `keeper/scan_test.go`. Both cases fail without the fix. Seed 656 passed with it.
 
 ## Attacked
-A tester of repair, who wrote none of the code, used processes: a lone keeper's disk was put back to an older copy, a host was killed, and the keeper was then killed every two thirds of a grace. Every file was whole again after 4.3 graces,
+A model that tested repair, and wrote none of the code, used processes: a lone keeper's disk was put back to an older copy, a host was killed, and the keeper was then killed every two thirds of a grace. Every file was whole again after 4.3 graces,
 and no look-up said `not_found`. The test fails with either half of the fix taken out. Seed 656 was not run again.

@@ -19,4 +19,4 @@ A shelf that every free host has refused is offered every two or three beats, wh
 `TestAShelfThatTheOnlyFreeHostKeepsRefusingHoldsUpNoOther`, in `keeper/repair/planner`. The test that showed it is unchanged.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. It was only read. No case was made for it on real processes.
+By a model that tested repair, and wrote none of the fix. It was only read. No case was made for it on real processes.

@@ -22,4 +22,4 @@ The header's format changed. Under another key a folder has no slots that could 
 `shelf`: `TestAPurgeOfASlotForgedInsideAProvedOneFreesNothing` tells this story, and `TestAWholeForgedSlotCoversNoTrueOne` the one with the forged slot outside.
 
 ## Attacked
-A second reader took out the tags, the scan, and the rule that only zeros are written over. Other tests fail without either of the first two, and the test of this story fails once all three are gone.
+A second model took out the tags, the scan, and the rule that only zeros are written over. Other tests fail without either of the first two, and the test of this story fails once all three are gone.

@@ -27,5 +27,5 @@ Stores, and reads of stored files, are as before. The generation's record has a 
 `keeper/word_test.go`. All but the expected failures fail if look-ups ignore the word.
 
 ## Attacked
-A second reader restored keepers on real processes, with and without `--restored` and with a host and a keeper away, and ran 30 random histories of restores, losses and cuts on fake time, with no false `not_found`.
+A second model restored keepers on real processes, with and without `--restored` and with a host and a keeper away, and ran 30 random histories of restores, losses and cuts on fake time, with no false `not_found`.
 One came from a keeper whose backup had run beside it, and is mended under [B21](b21-second-catalog.md).

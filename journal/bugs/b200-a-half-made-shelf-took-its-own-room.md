@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, the only free host had room for a lost shelf once, and not twice.
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, the only free host had room for a lost shelf once, and not twice.
 That host was restarted in the middle of the rebuild, and was never asked again. When the keeper was restarted instead, the host finished the shelf, and never
 got the seat. In both cases the slot was still lost after two and a half deadlines (P4). Without the restart it healed in seconds.
 
@@ -23,5 +23,5 @@ A full host that has too little of the shelf refuses an order once a beat, for a
 `TestAHostNeedsNoRoomForWhatItHasOfAShelf` and the three after it in `internal/keeper/repair/planner`, and `TestWhatThereIsOfAShelfCountsAsRoomForIt` in `internal/host/rebuild`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, the only free host and the keeper were both killed when the host had two thirds of the shelf. The file was whole 13 s after the loss, and the host kept to its limit.
+By a model that tested repair, and wrote none of the fix. On real processes, the only free host and the keeper were both killed when the host had two thirds of the shelf. The file was whole 13 s after the loss, and the host kept to its limit.
 But the fix went round that of B273: [B311](b311-a-full-host-that-is-mostly-down.md).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, one file of a group was overwritten on over n−k of its hosts.
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, one file of a group was overwritten on over n−k of its hosts.
 `stat` then said `lost` of the group's other files, while `verify` proved all n of their slots (P25). That lasted until enough of the shelves had been rebuilt.
 
 ## Cause
@@ -20,5 +20,5 @@ A `stat` of such a file makes up to n calls more, and waits a quarter of a call'
 `TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves` in `internal/keeper`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, one of three files was overwritten on three of its four hosts. In two runs it ended as `lost`, and its neighbours, one of them empty, were never called so.
+By a model that tested repair, and wrote none of the fix. On real processes, one of three files was overwritten on three of its four hosts. In two runs it ended as `lost`, and its neighbours, one of them empty, were never called so.
 Their hosts repaired the shelves within moments, so these runs may not have reached the new challenge.

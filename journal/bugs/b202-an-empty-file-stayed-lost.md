@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, every host started without its disk, and later with it again.
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, every host started without its disk, and later with it again.
 A group whose only file was empty stayed `lost` for three deadlines, with all its slots on the disks, and `status` warned of it (P4, P25, P48). With a file of one byte it healed in two seconds.
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestACheckOfEncodingsReadsAnEmptyFile` in `internal/gather`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, with three keepers and the regenerating code, every host started without its disk. When the disks came back, the keepers were restarted too, and one holder stayed away. The empty file was whole in 4 s.
+By a model that tested repair, and wrote none of the fix. On real processes, with three keepers and the regenerating code, every host started without its disk. When the disks came back, the keepers were restarted too, and one holder stayed away. The empty file was whole in 4 s.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, one file of a group was destroyed, and the group was repaired around it.
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, one file of a group was destroyed, and the group was repaired around it.
 One of its hosts then lowered `--space`. It stayed five times over its limit for the three deadlines that it was watched, while `host status` said that its shelves were moving (P53). Without the lost file the shelf moved at once.
 
 ## Cause
@@ -30,6 +30,6 @@ A new call, for each such shelf, to each keeper, once in a grace. A host of the 
 On real processes, a host that lowered `--space` to 1 MiB freed its shelf of such a group, and the previous release kept it.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, all four hosts of a group with a lost file lowered `--space` at once, in two runs. Every seat moved, the sound file could be read throughout, and the lost one stayed `lost`. Its one good slot stayed on its old host, outside the trash.
-The naming of holes came later. Another tester put the last good slot of a lost file in a host's trash, and lowered that host's `--space` below it, while the host and three keepers were killed in turn.
+By a model that tested repair, and wrote none of the fix. On real processes, all four hosts of a group with a lost file lowered `--space` at once, in two runs. Every seat moved, the sound file could be read throughout, and the lost one stayed `lost`. Its one good slot stayed on its old host, outside the trash.
+The naming of holes came later. Another model put the last good slot of a lost file in a host's trash, and lowered that host's `--space` below it, while the host and three keepers were killed in turn.
 In all four runs the trash went only with that slot back on its seat. In one the host was of the previous release, and in two a keeper was. A trashed shelf with nothing at the hole was freed.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, 24 hosts with a `--space` were given files until `put` took no more.
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, 24 hosts with a `--space` were given files until `put` took no more.
 `status` said that stores were taken, and had no warning. One host was then killed, and its slots were still lost after two deadlines (P54, P4). With the swarm four fifths full they healed in 15 s.
 
 ## Cause
@@ -24,5 +24,5 @@ Stores also wait while the trash or lost shelves take up that room. The rule goe
 `TestASwarmThatIsFullCanStillReplaceAHost` in `internal/keeper`, and `TestStoresLeaveRoomForRepairs` in `internal/keeper/view`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, 14 hosts of 40 MiB were filled until `put` was refused, and one was killed. After files of one size, sent one by one or by 35 clients at once, it healed in 6 s.
+By a model that tested repair, and wrote none of the fix. On real processes, 14 hosts of 40 MiB were filled until `put` was refused, and one was killed. After files of one size, sent one by one or by 35 clients at once, it healed in 6 s.
 With two large files among them it never did: [B310](b310-no-room-for-a-large-shelf.md). Many clients at once filled a few hosts to their limits, since a host's room is known only as of its last ping.

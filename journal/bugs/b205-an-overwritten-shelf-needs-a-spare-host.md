@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, a swarm had exactly n hosts, and the start of one shelf's file was overwritten, through its log
+Found by a model that tested the hosts and keepers, and wrote none of the code. On real processes, a swarm had exactly n hosts, and the start of one shelf's file was overwritten, through its log
 and its first slot's header. That slot was still lost after two and a half deadlines (P4), in three runs of three. With the log left alone it healed in 5 s.
 
 ## Cause
@@ -23,4 +23,4 @@ and `TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed`.
 The first case was run again on real processes, with zeros and with random bytes: the slot was whole within 9 s in both, and without the fix it was lost for all 72 s in both.
 
 ## Attacked
-A second tester overwrote the shelf of a host that was three quarters full. The copy went over `--space`: see [B371](b371-setting-bytes-aside-went-over-the-limit.md). `untrash` of such bytes was read, and not run.
+A second model overwrote the shelf of a host that was three quarters full. The copy went over `--space`: see [B371](b371-setting-bytes-aside-went-over-the-limit.md). `untrash` of such bytes was read, and not run.

@@ -57,9 +57,9 @@ The same wait follows a catalog that is lost under the same keys. The check's `c
 and for the wait that broke P28, `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway`.
 
 ## Attacked
-A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
+A second model changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
 a file that its backup had taken, and one keeper with two addresses counted as two: both are mended, and the partition is now a test.
-A third reader found that a lying keeper which named five addresses of its own was the only one that a reader in trouble asked, so a stored file was `unavailable`.
+A third model found that a lying keeper which named five addresses of its own was the only one that a reader in trouble asked, so a stored file was `unavailable`.
 The five are now counted by key (`TestAKeeperWithManyAddressesHidesNoFile`).
 A fourth, who wrote none of the witnesses' code, found four cases on fake time. A keeper denied a file that its backup took within seconds of starting, and one that its backup took in a swarm with no file.
 `end-wait` said that nothing was waiting while it dropped silent witnesses. Those three are mended. The fourth is the old keepers that go on storing, above.

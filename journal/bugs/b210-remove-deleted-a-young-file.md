@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 `put --remove --min-age 1h --rate 16mbit` was given 24 old files, and a program appended to each a second and a half later. In each of two runs, 14 were deleted within ten seconds.
 The deleted bytes had been stored, but a writer that comes back finds its file gone. That breaks P23.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 Up to 32 files were checked for their age at once, and then waited for one of as few as two turns. Nothing checked the age again.
@@ -20,4 +20,4 @@ One more look at each file.
 `TestAFileThatChangesWhileItWaitsForItsTurnIsNotRemoved`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester appended to 24 old files a second and a half into a `put --remove`, on real processes. None was deleted.
+A second model appended to 24 old files a second and a half into a `put --remove`, on real processes. None was deleted.

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 `get CID --timeout 4s | PROGRAM` was still running after 12 seconds if the program read nothing, and SIGTERM did not end it. So were `get -o` to a named pipe, `get` and `verify`
 with a list from a pipe, and `put`, `get --list` and `verify` with their lines going to a full one. That breaks P18.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 Opening, reading and writing a pipe cannot be called off. Only `put`'s input allowed for that.
@@ -22,5 +22,5 @@ A terminal that has been stopped, or a file system that hangs, can still hold a 
 `TestATimeoutEndsACommandWhosePipeDoesNotMove` and `TestWhatWasNotDoneIsStillPrintedAfterATimeout`, in `internal/app/cli`.
 
 ## Attacked
-A second tester tried a full pipe as standard output, as both outputs and as `/dev/stdout`, and named pipes that nobody opened. Each command ended within about four seconds of its timeout.
+A second model tried a full pipe as standard output, as both outputs and as `/dev/stdout`, and named pipes that nobody opened. Each command ended within about four seconds of its timeout.
 A pipe that moved slowly still held a command up: see [B295](b295-slow-pipe-outlasted-the-timeout.md).

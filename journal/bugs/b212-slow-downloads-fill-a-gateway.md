@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 With default settings, 250 slow downloads of parts of one large file took a gateway to 1,593 MiB. With 256 stalled downloads of different files and 64 uploads it reached 1,275 MiB. P52 allows 512.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 Each of 256 downloads read up to 6 MiB ahead of its reader, and Go's garbage collector lets the heap double.
@@ -22,5 +22,5 @@ The client has one more option, `WithMaxReadAhead`. Files of gigabytes, whose he
 `TestFetchesWithSlowWritersHoldLittleBeyondTheFirstFew`, in `internal/gather`. The resident size was measured by hand.
 
 ## Attacked
-A second tester had 125 slow readers fetch files of 30 MB from a gateway with no cache. It peaked at 356 MiB, and all got the right bytes.
+A second model had 125 slow readers fetch files of 30 MB from a gateway with no cache. It peaked at 356 MiB, and all got the right bytes.
 A still slower reader was cut off: see [B291](b291-gateway-broke-off-slow-downloads.md).

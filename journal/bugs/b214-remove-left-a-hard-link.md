@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 `put --remove a b`, where `a/x` and `b/x` were hard links to one file, exited 0 and left `b/x`, so no space was freed. That breaks P15.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 The second link was taken for the same argument given twice, and dropped.
@@ -19,4 +19,4 @@ Such a file has two equal lines in the list.
 `TestEachHardLinkIsRemovedOnce`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester removed 30 files with four links each, in three folders, one of which was named three times, once through a symbolic link. None was left, and the list restored them all.
+A second model removed 30 files with four links each, in three folders, one of which was named three times, once through a symbolic link. None was left, and the list restored them all.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 `GET /ipfs/CID/` and `/ipfs/CID/NAME` gave 404, which means that the swarm is sure that it never acknowledged the file. That breaks P16.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 No route matched, and 404 is the router's own answer.
@@ -19,4 +19,4 @@ None.
 `TestOnlyAWholeFileIsStoredOrServed`, in `internal/app/gateway`.
 
 ## Attacked
-A second tester reran the first case on real processes: `/ipfs/CID/` and `/ipfs/CID/NAME` give 400. Of 15 spellings, with GET and HEAD, only `/IPFS/CID` and `/ipfs%2FCID` gave 404, and those are not under `/ipfs/`.
+A second model reran the first case on real processes: `/ipfs/CID/` and `/ipfs/CID/NAME` give 400. Of 15 spellings, with GET and HEAD, only `/IPFS/CID` and `/ipfs%2FCID` gave 404, and those are not under `/ipfs/`.

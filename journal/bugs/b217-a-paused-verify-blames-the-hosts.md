@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 `verify --list` was stopped for 135 seconds in a healthy swarm. In two runs it then reported 121 and 120 of 201 files as short of slots. `put`, `get` and `stat` went on unharmed. That breaks P9.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 One challenge without an answer ended all of a host's challenges in that batch, whether the host had been silent, the connection had broken, or the time had run out during a pause.
@@ -20,5 +20,5 @@ A host that cannot be dialled is tried twice in each batch. A pause that ends wi
 `TestVerifyRepeatsAChallengeThatItsHostHadNoChanceToAnswer`, in `client`.
 
 ## Attacked
-A second tester stopped 42 runs of `verify`, with and without roots, `stat --read` and `get --list` for over 130 seconds, each at a different moment. All exited 0.
+A second model stopped 42 runs of `verify`, with and without roots, `stat --read` and `get --list` for over 130 seconds, each at a different moment. All exited 0.
 With few descriptors `verify` still failed sound files: see [B290](b290-client-ran-out-of-descriptors.md).

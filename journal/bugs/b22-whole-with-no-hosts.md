@@ -35,9 +35,9 @@ It exits 4 if that read fails. The file of roots grows by 33 bytes with each `pu
 So is `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse`. The file of roots is tested in `client/roots_test.go`.
 
 ## Attacked
-A second reader got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy
+A second model got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy
 of a file whose hosts were among the last tenth of the seats. Both are mended.
-A third reader had rotten shelves come back to hosts that a recovery had already heard. `stat` called none of them held.
+A third model had rotten shelves come back to hosts that a recovery had already heard. `stat` called none of them held.
 A fourth got `repairing`, on fake time, for an ID whose only copy was false and had one host away. `stat` now reads such a file too, at the same cost as a whole one
 (`TestPlainStatDoesNotSayThatAFalseCopyIsBeingRepaired`).
 A fifth killed every host of a real swarm, whose grace was 100 seconds. `stat` said `repairing` at once, as some hosts had been killed earlier, and `unavailable` after a minute. HEAD gave 503 for files in the gateway's cache.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. Three members were restarted in turn as the runbook says, each once `/readyz` of the last was 200. In ten rounds the quorum was lost and
+Found by a model that tested the admin's tools, and wrote none of the code. Three members were restarted in turn as the runbook says, each once `/readyz` of the last was 200. In ten rounds the quorum was lost and
 founded again five times, in each of two runs, and unknown files were `unavailable` for a grace after each. With three more seconds between restarts it was never lost. That breaks P75.
 
 A member whose port 7401 was cut both ways stayed ready for good, with no warning in `status` and no `MemberDown`. The loss of one other member then stopped all stores, which breaks P28.
@@ -22,4 +22,4 @@ A member is ready later, by the time that it takes to copy the catalog. Gossip h
 `TestAMemberWithNoVoteIsNotReadyAndIsWarnedOf`, in `e2e`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Three members, and then five, were restarted in turn for eight rounds under load, each as soon as the last was ready: by SIGTERM or SIGKILL, and with a whole, old or empty disk. The quorum was never founded again, and no answer was wrong.
+By a model that wrote none of the fix, on real processes. Three members, and then five, were restarted in turn for eight rounds under load, each as soon as the last was ready: by SIGTERM or SIGKILL, and with a whole, old or empty disk. The quorum was never founded again, and no answer was wrong.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. Four hosts handed their shelves over and were stopped. Their successors died, and the catalog was lost. `host leave` then said of each of the four:
+Found by a model that tested the admin's tools, and wrote none of the code. Four hosts handed their shelves over and were stopped. Their successors died, and the catalog was lost. `host leave` then said of each of the four:
 "the swarm needs nothing that this host has. You may delete" it. Once they were started, the file was read from their trash. With the catalog kept, the command said to keep them running. That breaks P42.
 
 ## Cause
@@ -19,4 +19,4 @@ The owner of a host that the keepers have forgotten, and that has trash, is told
 `TestWhatTheOwnerIsTold`, in `internal/app/volunteer`, and `TestAHostsTrashIsNeededUntilItHasBeenShown`, in `internal/keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. With a backup of the catalog from before the store, the hosts were told to keep running, and were safe once the file was repaired. With one from during the store, or after a strike, they were called safe too soon: [B280](b280-the-trash-and-a-backup.md) and [B281](b281-struck-out-and-in-the-trash.md).
+By a model that wrote none of the fix, on real processes. With a backup of the catalog from before the store, the hosts were told to keep running, and were safe once the file was repaired. With one from during the store, or after a strike, they were called safe too soon: [B280](b280-the-trash-and-a-backup.md) and [B281](b281-struck-out-and-in-the-trash.md).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. A keeper was removed. While the other was stopped, `keeper add` was run twice on a copy of the folder from before the removal, and exited 0.
+Found by a model that tested the admin's tools, and wrote none of the code. A keeper was removed. While the other was stopped, `keeper add` was run twice on a copy of the folder from before the removal, and exited 0.
 The swarm took up the new set, and the removed keeper had a session again. With the other keeper running, both commands were refused. That breaks P72, and the guide's word that an older copy is refused.
 
 ## Cause
@@ -19,4 +19,4 @@ To change the keepers while none runs takes `--offline`. The check is still only
 `TestNoSetIsSignedWhileNoKeeperAnswers`, in `internal/app/cli`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Of the commands that sign a set, only `keeper announce --overrule` asks no keeper to answer, and it then signs nothing (by reading). `operator revoke` had the same gap: [B283](b283-an-older-copy-revokes-a-keeper.md).
+By a model that wrote none of the fix, on real processes. Of the commands that sign a set, only `keeper announce --overrule` asks no keeper to answer, and it then signs nothing (by reading). `operator revoke` had the same gap: [B283](b283-an-older-copy-revokes-a-keeper.md).

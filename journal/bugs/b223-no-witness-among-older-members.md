@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. Against three members of 6f841ff every `put` of the newest program ended as `unavailable`, before an upgrade and after going back. The client of 6f841ff stored as usual.
+Found by a model that tested the admin's tools, and wrote none of the code. Against three members of 6f841ff every `put` of the newest program ended as `unavailable`, before an upgrade and after going back. The client of 6f841ff stored as usual.
 That breaks P75: old and new programs work together.
 
 ## Cause
@@ -19,4 +19,4 @@ One more call for each store, while members are old. A look-up also names shelve
 `TestAMemberOfAnEarlierVersionIsWitnessByALookUp`, in `internal/api`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Against three members of 6f841ff the newest client stored 3,000 small files in one command. With one member and one host killed it stored 600 more, and three that the swarm had already. None failed.
+By a model that wrote none of the fix, on real processes. Against three members of 6f841ff the newest client stored 3,000 small files in one command. With one member and one host killed it stored 600 more, and three that the swarm had already. None failed.

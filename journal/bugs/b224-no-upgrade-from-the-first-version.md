@@ -3,7 +3,7 @@
 Status: open. Effect: requests.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. The runbook's upgrade was tried from f0f747d. The new keepers, hosts and clients all refused their old keys and settings, and exited.
+Found by a model that tested the admin's tools, and wrote none of the code. The runbook's upgrade was tried from f0f747d. The new keepers, hosts and clients all refused their old keys and settings, and exited.
 With the old program back, the network was whole again, and no file was lost. That breaks P75. From 6f841ff, the upgrade and the way back both work.
 
 ## Cause

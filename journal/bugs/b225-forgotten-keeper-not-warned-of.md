@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. A member and a plain keeper were lost, and only the member was restored, with an empty disk. After `end-wait` unknown files stayed
+Found by a model that tested the admin's tools, and wrote none of the code. A member and a plain keeper were lost, and only the member was restored, with an empty disk. After `end-wait` unknown files stayed
 `unavailable`, since that takes two keepers' word, and the client pointed to `status`, which had no warning. With the member's disk kept, it warned. That breaks P49.
 
 ## Cause
@@ -19,6 +19,6 @@ A keeper that is added, and not started within a grace, is warned of too.
 `TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten`, in `internal/keeper`.
 
 ## Attacked
-A tester who wrote none of the fix lost the catalog of a member and two plain keepers, on real processes, and started only one plain keeper again, whose disk then filled. `status` named the other, until it was started. All files were read.
+A model that wrote none of the fix lost the catalog of a member and two plain keepers, on real processes, and started only one plain keeper again, whose disk then filled. `status` named the other, until it was started. All files were read.
 
-The tests' `firstWarning` now passes over this warning, since their network has keepers that never start. A second reader found its five tests as strict as before this fix: each fails if any other warning is put first.
+The tests' `firstWarning` now passes over this warning, since their network has keepers that never start. A second model found its five tests as strict as before this fix: each fails if any other warning is put first.

@@ -21,4 +21,4 @@ The summary's wording has changed.
 `TestTheExitCodeIsThatOfTheWorstFailure`, `TestAnEarlyEndHidesNoWorseFailure`, and the list `mixed` in `e2e/testdata/files.txtar`.
 
 ## Attacked
-A second reader undid the ranking, which fails its test, and verified a list of sound and unreadable files with processes. Nothing broke.
+A second model undid the ranking, which fails its test, and verified a list of sound and unreadable files with processes. Nothing broke.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester who checked the promises, and who wrote none of the code. A lone keeper acknowledged a file, its disk then filled, and it was restarted.
+Found by the model that checked the promises, and wrote none of the code. A lone keeper acknowledged a file, its disk then filled, and it was restarted.
 `get` said `unavailable` with every host running, until the disk had room. That breaks P3 and P50. It took an index whose next header needed a new block of the disk.
 
 ## Cause
@@ -20,4 +20,4 @@ While the index cannot be synced, the saved catalog stays as it was. A keeper th
 `TestAKeeperWhoseDiskFillsForgetsNoFileAtARestart` in `keeper/diskfull_test.go` fails without the fix. The first case, on real processes, failed in 3 runs of 3, and passed in 2 of 2 with it.
 
 ## Attacked
-A tester who wrote none of the fix filled the disks of real keepers before and during stores and restarts, and found B300, B301 and B304.
+A model that wrote none of the fix filled the disks of real keepers before and during stores and restarts, and found B300, B301 and B304.

@@ -27,6 +27,6 @@ Modes, times and empty folders are still not stored, which `put --help` and the 
 `TestADeliveryThatFailedIsNeverAnAcknowledgement`, and `e2e/testdata/files.txtar`.
 
 ## Attacked
-A second reader found that `get -o` appended to any file whose path began with `/proc/`, with exit 0, and that an interrupted `--replace` of a read-only file left a part that only root could open again.
+A second model found that `get -o` appended to any file whose path began with `/proc/`, with exit 0, and that an interrupted `--replace` of a read-only file left a part that only root could open again.
 Both are mended (`bulk/parts_linux_test.go`). The gateway refused bodies and chunks that were cut short.
-A third reader found that `get -o` still replaced an open file that was named by a link to `/dev/stdout`, or as `/dev/fd//1`. Such a file is now appended to (`TestSaveAppendsToAnOpenFileHoweverItIsNamed`).
+A third model found that `get -o` still replaced an open file that was named by a link to `/dev/stdout`, or as `/dev/fd//1`. Such a file is now appended to (`TestSaveAppendsToAnOpenFileHoweverItIsNamed`).

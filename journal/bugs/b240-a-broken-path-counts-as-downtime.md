@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code. With processes, one keeper's connections to five hosts of 16 were reset for 0.4 of a grace, with 0.15 between.
+Found by a model that tested repair, and wrote none of the code. With processes, one keeper's connections to five hosts of 16 were reset for 0.4 of a grace, with 0.15 between.
 Everyone else reached those hosts all the time. With three keepers 5 and 13 of 144 seats changed hands in two runs, and with one keeper 43 (P33). None did with the program from before the second fix of [B32](b32-mostly-down.md).
 
 ## Cause
@@ -22,5 +22,5 @@ More read probes of a host while its keeper alone misses it. A prober that lies 
 `TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking` in `internal/keeper`. Both cases fail without the fix. With processes, no seat moved in two runs with one keeper and two with three.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, two of three keepers had their connections to three hosts reset for 0.4 of a grace, with 0.15 between, for three deadlines. No seat moved.
+By a model that tested repair, and wrote none of the fix. On real processes, two of three keepers had their connections to three hosts reset for 0.4 of a grace, with 0.15 between, for three deadlines. No seat moved.
 A host that no other host could reach kept its seats in one run, with one keeper's path to it breaking, and `status` warned of it ([B172](b172-a-host-serves-only-keepers.md)). It lost them when each keeper's path broke in turn.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code. With processes, three hosts' links were down for 0.4 of a grace and up for 0.45, again and again, and packets to them got "host unreachable".
+Found by a model that tested repair, and wrote none of the code. With processes, three hosts' links were down for 0.4 of a grace and up for 0.45, again and again, and packets to them got "host unreachable".
 In four deadlines 16 and 8 of 144 seats changed hands, in two runs. In the first, two of those hosts were blamed for three failed reads each, and dismissed for a day (P8, P33).
 No seat moved with the program from before the second fix of [B32](b32-mostly-down.md).
 
@@ -22,7 +22,7 @@ A check of a host that hangs up can take six beats longer. One that goes silent 
 `TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. With the fix no seat moved in four runs.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, three hosts of twelve were frozen for 0.4 of a grace and ran for 0.45, for three deadlines. No seat moved. But 117 shelves went to the trash, in a swarm of 40, and `status` warned of that. That was not traced.
+By a model that tested repair, and wrote none of the fix. On real processes, three hosts of twelve were frozen for 0.4 of a grace and ran for 0.45, for three deadlines. No seat moved. But 117 shelves went to the trash, in a swarm of 40, and `status` warned of that. That was not traced.
 
 The fix had loosened both cases of `TestAHostCannotHideFromReadsInShortSilences`, from one complaint and one deadline to a complaint a minute and four. For a host that is up for a moment in each minute, the first form was wrong:
 it failed one run in 12 before the fix too, as a read can come in that moment. The new form fails without `MostlySilent`. The other case had no need of it, and has its first form again as `TestAHostThatGoesSilentAtEachReadIsReplacedInTime`.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code. With processes and three keepers, a host was cut off from its keeper for three graces, and was passed to another. Over a deadline later it was cut off
+Found by a model that tested repair, and wrote none of the code. With processes and three keepers, a host was cut off from its keeper for three graces, and was passed to another. Over a deadline later it was cut off
 from that one, and lost all its seats, though two keepers reached it (P33). That happened in three runs of four, and not without the second cut. Why the fourth run passed is not known.
 A plain reboot could use up the one change, if a prober reached the host before its keeper did.
 
@@ -20,4 +20,4 @@ A host's record has a new field. A hostile host can make a change of keeper, whi
 `TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt` in `internal/keeper` fails without the fix. With processes, the host kept its seats in two runs.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, a host was cut off from each of three keepers in turn, and from the first again, for three graces each and over a deadline apart. It was passed on twice, and no seat moved.
+By a model that tested repair, and wrote none of the fix. On real processes, a host was cut off from each of three keepers in turn, and from the first again, for three graces each and over a deadline apart. It was passed on twice, and no seat moved.

@@ -40,14 +40,14 @@ trying several entries at once, which divides it and the reader's link by the sa
 `TestFalseEntriesDoNotDelayAReaderThatKnowsOnlyTheID` is expected to fail.
 
 ## Attacked
-A second reader began a restore with a timeout while the only keeper was down, and it ended well once that was back; the tests fail without each of the first three fixes. Reads on a very slow link still fail: see [B76](b76-reads-gave-up-on-a-slow-link.md).
-A third reader, who wrote none of the fourth fix, found three gaps on fake time. All are mended:
+A second model began a restore with a timeout while the only keeper was down, and it ended well once that was back; the tests fail without each of the first three fixes. Reads on a very slow link still fail: see [B76](b76-reads-gave-up-on-a-slow-link.md).
+A third model, which wrote none of the fourth fix, found three gaps on fake time. All are mended:
 - `verify` of a file that lacked a slot went on to read every false entry. A file has one root under each code, so it now skips the others (`TestVerifyReadsNoFalseEntryOnceItHasProvedTheFile`).
 - A stolen keeper's key could mark false roots as genuine, and no keeper then read the true one. A file that is stored is now read unless its own root is marked, and the other marks
   are removed (`TestStoringAFileUndoesFalseMarksOfItsGenuineRoot`).
 - A keeper whose catalog was full read the true copy again at each search, which any look-up can start. It now remembers what it has read (`TestAKeeperThatCannotMarkAGenuineRootReadsItOnce`).
 
-A fourth tester killed 16 of a file's 24 hosts, on real processes, and paused one of the other eight for 25 seconds. `get` and `get --list --timeout 60s` both gave the file. False entries were not tried.
+A fourth model killed 16 of a file's 24 hosts, on real processes, and paused one of the other eight for 25 seconds. `get` and `get --list --timeout 60s` both gave the file. False entries were not tried.
 
 ## Known issue
 Many false entries under a file's content ID delay those who fetch it by that ID alone, by up to a second or more each, until a keeper has read the true copy. It does that when the file or its rivals are stored, so the

@@ -11,7 +11,7 @@ It remains a limit for guests, and so for an open network of them. A guest may b
 The sections below tell what came before that change.
 
 ## How it showed
-Found by a tester of recovery and the trash, who wrote none of that code. On real processes, five of nine hosts were off while the admin took the runbook's steps for a stolen key: remove it, erase the catalog,
+Found by a model that tested recovery and the trash, and wrote none of that code. On real processes, five of nine hosts were off while the admin took the runbook's steps for a stolen key: remove it, erase the catalog,
 `end-wait`, and revoke it. The hosts then came back. In two runs, four files and one of twelve could never be read again, with all their slots on running hosts. Without the revocation all were whole.
 With every host of the files away, six of twelve were `not_found` after their return.
 
@@ -40,12 +40,12 @@ A revoked key keeps the power to have unlisted files recorded, and junk that it 
 
 ## Tests
 `TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
-A second reader checked the tests that now lose the catalog twice. That of a file that was struck out still fails if such a file is never listed again.
+A second model checked the tests that now lose the catalog twice. That of a file that was struck out still fails if such a file is never listed again.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
+By a model that wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
 With 34,000 small files on four hosts, 14 of a sample of 40 were `not_found` after the hosts' return, since only 8,192 are recorded for a host. That is not fixed: any stranger could use more room, or a refusal to deny, as well.
-The list of hosts was run by its author, and then by another tester, on real processes with three members and five of nine hosts away. The catalog was erased or restored from a backup, the word given, a member removed,
+The list of hosts was run by its author, and then by another model, on real processes with three members and five of nine hosts away. The catalog was erased or restored from a backup, the word given, a member removed,
 and all keepers killed and started again, once with `--restored`. `revoke` refused throughout, and `purge --absent` named the five and struck out nothing. `revoke` passed within ten seconds of their return, and every file was whole.
 When they stayed away, revoking them and `purge --absent` let it pass, so the steps were never blocked for good. In these runs its refusal spoke of a short group and named no host: only `purge --absent` did.
 With one member of the three on 3a3fd73 the list was lost, as "Cost" says. `purge --absent` then struck out acknowledged files and `revoke` passed while the hosts were away, in two runs of two. In one of them two files were still in no list after their return. Upgrade every keeper before these steps.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of recovery and the trash, who wrote none of that code. On real processes, three of a file's four hosts were off. The admin revoked them, as the runbook says of hosts that hold up `purge --absent`, and struck the file out.
+Found by a model that tested recovery and the trash, and wrote none of that code. On real processes, three of a file's four hosts were off. The admin revoked them, as the runbook says of hosts that hold up `purge --absent`, and struck the file out.
 They came back, and nothing proved or repaired the file, with no warning. If `purge` had run meanwhile it had freed the fourth slot, and with one host back the file was `not_found`. Without the strike it was whole again.
 
 ## Cause
@@ -21,4 +21,4 @@ k revoked hosts with old labels can still add what they prove to such a group.
 `TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A file whose slots came back in the trash, of revoked hosts or others, was not listed again: [B281](b281-struck-out-and-in-the-trash.md).
+By a model that wrote none of the fix, on real processes. A file whose slots came back in the trash, of revoked hosts or others, was not listed again: [B281](b281-struck-out-and-in-the-trash.md).

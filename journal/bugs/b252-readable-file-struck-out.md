@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of recovery and the trash, who wrote none of that code. On real processes, three of a file's four hosts were revoked and went on running, and no other host had room yet.
+Found by a model that tested recovery and the trash, and wrote none of that code. On real processes, three of a file's four hosts were revoked and went on running, and no other host had room yet.
 `get` gave the file. `purge --absent` struck it out, and `get` then said `not_found`, in two runs of two.
 
 ## Cause
@@ -19,4 +19,4 @@ To revoke a thief's hosts no longer makes junk absent while they go on proving i
 `TestAFileThatRevokedHostsProveIsNotStruckOut` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Four hosts were killed and revoked just as they took over 30 files, while `purge --absent --yes` ran again and again. The shelves that had just gone to the trash counted, nothing was struck out, and all were repaired.
+By a model that wrote none of the fix, on real processes. Four hosts were killed and revoked just as they took over 30 files, while `purge --absent --yes` ran again and again. The shelves that had just gone to the trash counted, nothing was struck out, and all were repaired.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of recovery and the trash, who wrote none of that code. On real processes, three keepers lost their catalog while five of nine hosts were off. After `end-wait`, which counted those five as unheard,
+Found by a model that tested recovery and the trash, and wrote none of that code. On real processes, three keepers lost their catalog while five of nine hosts were off. After `end-wait`, which counted those five as unheard,
 `purge --absent` struck out 16 of 23 acknowledged files and named no host, and `slots_lost` fell to 0. They were listed again when the hosts came back. With the catalog kept, none was struck out.
 
 ## Cause
@@ -20,4 +20,4 @@ After a lost catalog, hosts that are gone for good must be revoked before junk w
 `TestAFileIsNotStruckOutWhileHostsOfALostCatalogAreAway` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. After a lost catalog the three dead hosts of a file were named, and it stayed listed until they were revoked. Hosts that have only trash are in no tally, so it was then struck out: [B281](b281-struck-out-and-in-the-trash.md).
+By a model that wrote none of the fix, on real processes. After a lost catalog the three dead hosts of a file were named, and it stayed listed until they were revoked. Hosts that have only trash are in no tally, so it was then struck out: [B281](b281-struck-out-and-in-the-trash.md).

@@ -23,4 +23,4 @@ acknowledged in that time is safe, but is `unavailable` after a restart until th
 `internal/keeper/diskfull_test.go`.
 
 ## Attacked
-A second reader ran the first case again, which held, and undid the fix to see its test fail. Nothing else was tried.
+A second model ran the first case again, which held, and undid the fix to see its test fail. Nothing else was tried.

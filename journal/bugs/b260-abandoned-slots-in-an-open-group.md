@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the stores, who wrote none of the code, on real processes. Six small files were stored over a grace apart, and a client was then killed with three of its four slots sent.
+Found by a model that tested the stores, and wrote none of the code, on real processes. Six small files were stored over a grace apart, and a client was then killed with three of its four slots sent.
 Three deadlines later the slots were still on the hosts, and `status` did not count them (P44). It showed in two runs of two. Without the first five files they were freed in under two graces.
 
 ## Cause
@@ -19,4 +19,4 @@ Where small stores are abandoned all the time, each open shared group lasts half
 `TestTheSlotsOfAVanishedClientAreFreedBesideATrickle` in `internal/keeper`, for both kinds of trickle.
 
 ## Attacked
-A tester who wrote none of the fix killed three clients with half of their slots sent, beside a trickle of stores, on real processes. A host kept restarting after one, and the keeper was restarted after another. The slots were freed within 21 s each time, at a deadline of 30 s.
+A model that wrote none of the fix killed three clients with half of their slots sent, beside a trickle of stores, on real processes. A host kept restarting after one, and the keeper was restarted after another. The slots were freed within 21 s each time, at a deadline of 30 s.

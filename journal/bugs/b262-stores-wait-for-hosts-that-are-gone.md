@@ -9,7 +9,7 @@ That was held back because a stranger's keys could use an outage, which [invited
 The sections below tell what came before that change.
 
 ## How it showed
-Found by a tester of the stores, who wrote none of the code, on real processes. At 3 of 9, seven of nine hosts died and seven new ones joined. The file that was lost could not be stored again (P27, P28):
+Found by a model that tested the stores, and wrote none of the code, on real processes. At 3 of 9, seven of nine hosts died and seven new ones joined. The file that was lost could not be stored again (P27, P28):
 `put` ended as `busy`, and would have for a day. Nothing that the admin could do changed that. It showed in three runs of three. With three older hosts left, the file was stored.
 The simulator showed it again at 6c635dc: seed 103340, where the catalog waited for older hosts that had left, and seed 101464, where one of the last k older hosts forged its proofs.
 
@@ -30,5 +30,5 @@ A host's record has one more field (B393). After `end-wait`, a swarm that has fe
 `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` in `internal/keeper`.
 
 ## Attacked
-A tester who wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.
+A model that wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.
 Another found that the word was dated by the wall clock, so if that was ahead, hosts that went later also counted as given up (B393).

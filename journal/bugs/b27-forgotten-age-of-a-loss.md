@@ -19,4 +19,4 @@ After a lost catalog, a loss that is truly new is warned of too, until it is rep
 The last two in `keeper/deadgroup_test.go`.
 
 ## Attacked
-A second reader read the fix, and undid it to see both tests fail. Nothing else was tried.
+A second model read the fix, and undid it to see both tests fail. Nothing else was tried.

@@ -20,5 +20,5 @@ A host that was down lately, and has come back, counts as silent until it answer
 `TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent` in `keeper`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, the only keeper was killed every 0.8 of a grace while a holder was dead and no host was free. Of 1,364 answers to `status`, each that came two graces or more after the death counted the loss or had a warning.
+By a model that tested repair, and wrote none of the fix. On real processes, the only keeper was killed every 0.8 of a grace while a holder was dead and no host was free. Of 1,364 answers to `status`, each that came two graces or more after the death counted the loss or had a warning.
 A deadline after a short absence, such restarts showed no false loss.

@@ -20,4 +20,4 @@ One optional field each in a host's status, in gossip and in the file `complaint
 `TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper` in `keeper`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. It was only read: no catalog was filled on real processes. Its date went by the old clock after a step, as in [B312](b312-silences-dated-by-an-old-clock.md).
+By a model that tested repair, and wrote none of the fix. It was only read: no catalog was filled on real processes. Its date went by the old clock after a step, as in [B312](b312-silences-dated-by-an-old-clock.md).

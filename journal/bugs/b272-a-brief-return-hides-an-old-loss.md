@@ -21,4 +21,4 @@ if that is over half a grace, so it forgets a spell of which no silence was ever
 `TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence` in `keeper`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, five hosts of six were away for over a deadline while the sixth was mostly down. When they were back, `status` warned of a loss as old as its first silence. A grace after it had come to stay, there was no warning.
+By a model that tested repair, and wrote none of the fix. On real processes, five hosts of six were away for over a deadline while the sixth was mostly down. When they were back, `status` warned of a loss as old as its first silence. A grace after it had come to stay, there was no warning.

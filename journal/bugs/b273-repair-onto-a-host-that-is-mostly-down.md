@@ -19,4 +19,4 @@ If such a host is the only one free, repair waits until it has answered for five
 `TestALostSlotIsNotRebuiltOnAHostThatIsMostlyDown` in `keeper`.
 
 ## Attacked
-By a tester of repair, who wrote none of the fix. On real processes, a mostly-down host that had room got no seat in eight returns, and got one 5 s after it stayed. One that was full got a seat at once: [B311](b311-a-full-host-that-is-mostly-down.md).
+By a model that tested repair, and wrote none of the fix. On real processes, a mostly-down host that had room got no seat in eight returns, and got one 5 s after it stayed. One that was full got a seat at once: [B311](b311-a-full-host-that-is-mostly-down.md).

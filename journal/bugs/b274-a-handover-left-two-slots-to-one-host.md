@@ -24,7 +24,7 @@ A stray that no inventory has recorded yet, of a seat whose loss is unnoticed to
 `TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat` in `keeper/handover`. The three seeds pass at 1f399a5 with the fix turned on just before the drop, so that each run is the same until then.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The aim was a handover that waits for ever. After each of two runs of churn with old disks and one host to spare (see [B340](b340-an-old-disk-keeps-out-its-own-shelf.md)), no shelf was left over, and `host leave` ended in seconds.
+By a model that wrote none of it, on real processes. The aim was a handover that waits for ever. After each of two runs of churn with old disks and one host to spare (see [B340](b340-an-old-disk-keeps-out-its-own-shelf.md)), no shelf was left over, and `host leave` ended in seconds.
 The first case needs a second copy of the keepers, and was not run on real processes. Nor was a purge.
 
 The fix changed `keepertest`'s fake host, which had claimed to have every shelf. That was wrong, and the tests are as strict: three faults planted in `handover.go` (no proof, no wait for the scan, no whole group)

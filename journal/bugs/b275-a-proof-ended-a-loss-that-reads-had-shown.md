@@ -22,7 +22,7 @@ A host that withholds only some stripes may pass, and is then found again by its
 `TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders` in `keeper`. The seed passes with the fix, and its trace shows such moves being refused.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. An honest host with one failed read on its record was the only free one for groups with files of 0 bytes to 3 MiB. A holder was killed, and all were whole again in 13 s, at a deadline of 60 s.
+By a model that wrote none of it, on real processes. An honest host with one failed read on its record was the only free one for groups with files of 0 bytes to 3 MiB. A holder was killed, and all were whole again in 13 s, at a deadline of 60 s.
 Not tried: a host that trickles. `unban` clears only a host that is banned or dismissed, so after one or two failed reads the probe stays for good.
 
-A second tester only read the change, and found nothing.
+A second model only read the change, and found nothing.

@@ -19,7 +19,7 @@ A slow, honest host that was blamed for a stall within two graces may get up to 
 `TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting` in `keeper`. With the fix, the seed's slowest repair takes 15½ minutes.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. An honest host with 70 shelves and a fresh stall on its record ran a quarter of the time, while its keeper restarted every 7 s, at a deadline of 60 s. It got no further offence, was never gone, and every file ended whole.
+By a model that wrote none of it, on real processes. An honest host with 70 shelves and a fresh stall on its record ran a quarter of the time, while its keeper restarted every 7 s, at a deadline of 60 s. It got no further offence, was never gone, and every file ended whole.
 Not tried: a slow link, or the first case, since a host whose disk was taken away was dismissed for failed reads first.
 
-A second tester only read the change, and found nothing.
+A second model only read the change, and found nothing.

@@ -21,9 +21,9 @@ does not displace a sound holder. Keepers that never run for a minute still end 
 `TestKeepersThatRestartInTurnShareTheTimeOfAScan` in `keeper/view`. With the fix, the seed's seats move twenty minutes after the scan began, and it passes.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. Three keepers went back to a backup and then restarted in turn, each every 7½ s, at a deadline of 60 s, and one of seven hosts was dead. All 14 files were whole after 46 s.
+By a model that wrote none of it, on real processes. Three keepers went back to a backup and then restarted in turn, each every 7½ s, at a deadline of 60 s, and one of seven hosts was dead. All 14 files were whole after 46 s.
 In a second run three more hosts were paused until after the scan, and all were whole 10 s after they resumed. No file was denied, and each read back right. Not tried: a wrong clock.
 
-A second tester found that the fix covered only a catalog that had gone back: [B450](b450-hosts-that-show-no-shelves-hold-up-each-restarted-keeper.md). With that fixed, three keepers lost their disks, or went back to a backup
+A second model found that the fix covered only a catalog that had gone back: [B450](b450-hosts-that-show-no-shelves-hold-up-each-restarted-keeper.md). With that fixed, three keepers lost their disks, or went back to a backup
 from before the first file, and then restarted in turn, each every 12 s. Five of nine hosts, or all nine, were paused until after the scan. None of the 20 files was ever denied, and each read back right and ended whole.
 (One run ended while a host was still paused, and was made again.) The case with lost disks passed with the build of `check/wrong-clocks` too. `end-wait` was not tried during such a scan.

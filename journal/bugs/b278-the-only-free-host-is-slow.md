@@ -23,10 +23,10 @@ Nothing was built for the restarts. The next keeper would have to take a move up
 `TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper`. Its case with restarts is an expected failure.
 
 ## Attacked
-Briefly, by a tester who wrote none of it, on real processes at a deadline of 60 s. The only free host ran for 0.1 s in every 4 s, and a dead holder's seat moved in 15 s, twice. With two such hosts, one of which
+Briefly, by a model that wrote none of it, on real processes at a deadline of 60 s. The only free host ran for 0.1 s in every 4 s, and a dead holder's seat moved in 15 s, twice. With two such hosts, one of which
 then stopped for good, it moved in 19 s and 23 s. These runs were not repeated without the fix, and no keeper restarted.
 
-A second tester made both free hosts run for 0.15 s in every 3 s, at a deadline of 120 s, and paused the first that began the shelf. The file was whole on the other 27 s and 32 s after its holder's death.
+A second model made both free hosts run for 0.15 s in every 3 s, at a deadline of 120 s, and paused the first that began the shelf. The file was whole on the other 27 s and 32 s after its holder's death.
 
 ## Known issue
 If the only free host takes minutes for each answer, and the keepers restart every few minutes too, a lost shelf is not rebuilt until one of those ends. Add a host.

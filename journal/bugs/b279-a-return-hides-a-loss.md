@@ -20,10 +20,10 @@ A host that serves the stripe that is drawn, and withholds others, is found by r
 
 ## Tests
 `TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper`, for a host that trickles and one that garbles. Both fail without the fix.
-A second reader checked the changed test. Both cases fail with the fix undone.
+A second model checked the changed test. Both cases fail with the fix undone.
 
 ## Attacked
 By its author, with the case on real processes. The loss stayed counted and kept its age, and ended once the proxy let reads through. A host that was only slow was good again after its 17 s read.
 
-A tester who wrote none of it brought honest hosts back on real processes, at a deadline of 30 s, with 2 to 100 shelves, replies up to 2 s late, and short pauses. Each that came back under the previous release did so with the fix, a few seconds later at most.
+A model that wrote none of it brought honest hosts back on real processes, at a deadline of 30 s, with 2 to 100 shelves, replies up to 2 s late, and short pauses. Each that came back under the previous release did so with the fix, a few seconds later at most.
 Under both, a host with 60 shelves and replies 0.3 s late stayed gone while it was paused for 0.7 s in every 5 or 6, though such a host stays good if it never goes. Each silence made it owe all its proofs again: [B670](b670-short-silences-kept-a-host-gone.md).

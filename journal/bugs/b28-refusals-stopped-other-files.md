@@ -22,4 +22,4 @@ On a swarm that refuses everything, a folder of 10,000 files of random sizes mak
 `TestFilesThatAreRefusedStopNoSmallerOne` and `TestStoresThatShareALowRateLeaveNoHostWaiting`.
 
 ## Attacked
-A second reader undid the rule of sizes and the early write, and a test fails for each. Twelve duplicates that were read back under `--rate 500kbit --remove` all passed, and none was stored again.
+A second model undid the rule of sizes and the early write, and a test fails for each. Twelve duplicates that were read back under `--rate 500kbit --remove` all passed, and none was stored again.

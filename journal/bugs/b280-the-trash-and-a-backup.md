@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester who attacked the fixes of the admin's tools, and wrote none of them. On real processes, the keeper's disk was copied during a store. The file's four hosts later handed their shelves over
+Found by a model that attacked the fixes of the admin's tools, and wrote none of them. On real processes, the keeper's disk was copied during a store. The file's four hosts later handed their shelves over
 and were stopped, the successors died, and the copy was restored. With the four running again the file was `not_found`, and `host leave` told each that its folder could be deleted, in two runs of two.
 With a copy from before the store, or no restore, it was repaired. That breaks P11, P16 and P42.
 
@@ -21,5 +21,5 @@ That inventory describes every shelf in the trash, with its list, and reads a st
 `TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. With a backup that listed one of the group's ten files, and the four hosts back one at a time, all ten were repaired, the empty one too.
+By a model that wrote none of the fix, on real processes. With a backup that listed one of the group's ten files, and the four hosts back one at a time, all ten were repaired, the empty one too.
 Files were lost if the shelves had no current keeper's list and their hosts were leaving, or if their labels were revoked: [B360](b360-trash-that-did-not-come-back.md).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester who attacked the fixes of the admin's tools, and wrote none of them. On real processes, hosts whose shelves had a revoked keeper's labels were killed while they showed them, or had over 32,768 such files.
+Found by a model that attacked the fixes of the admin's tools, and wrote none of them. On real processes, hosts whose shelves had a revoked keeper's labels were killed while they showed them, or had over 32,768 such files.
 The keeper recovered from 81 and 386 panics, and `status` warned of a bug in Holdfast.
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestAShelfOfAGroupWithNoRecordThatIsNotDescribedFailsTheInventory` in `recovery`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. After a lost catalog, four hosts with revoked labels were killed and started 60 times as they showed their shelves, in two runs. No keeper panicked, and every file was read.
+By a model that wrote none of the fix, on real processes. After a lost catalog, four hosts with revoked labels were killed and started 60 times as they showed their shelves, in two runs. No keeper panicked, and every file was read.

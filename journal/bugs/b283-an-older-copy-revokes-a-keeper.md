@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester who attacked the fixes of the admin's tools, and wrote none of them. On real processes, `operator revoke` was given the key of a keeper that a newer copy of the folder had added, while the other keeper was paused for five seconds.
+Found by a model that attacked the fixes of the admin's tools, and wrote none of them. On real processes, `operator revoke` was given the key of a keeper that a newer copy of the folder had added, while the other keeper was paused for five seconds.
 It exited 0, and that voids for good all that the key has signed. With no pause it was refused.
 
 ## Cause
@@ -19,5 +19,5 @@ One more call for each try. An older copy still does not know of a keeper that w
 `TestAnOldCopyOfTheFolderRevokesNoKeeperThatWasAddedSince` in `admin`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. With the member paused and only a removed keeper answering, the command was refused. It was not if the older copy had signed a set of its own
+By a model that wrote none of the fix, on real processes. With the member paused and only a removed keeper answering, the command was refused. It was not if the older copy had signed a set of its own
 ([B361](b361-a-forked-copy-revokes-a-keeper.md)), or had overruled the newer one ([B363](b363-an-overruled-keeper-is-revoked-unchecked.md)).

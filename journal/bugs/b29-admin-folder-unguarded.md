@@ -20,4 +20,4 @@ The second of two such commands waits two seconds, and then fails. `dev` does no
 `TestCommandsThatChangeANetworksFolderLockIt` and `TestDevRefusesANetworkThatItDidNotMake`.
 
 ## Attacked
-A second reader ran two `init`s at once, `dev` over another network's host, and `operator add` onto files that exist. Nothing was replaced, and the tests fail without the fixes.
+A second model ran two `init`s at once, `dev` over another network's host, and `operator add` onto files that exist. Nothing was replaced, and the tests fail without the fixes.

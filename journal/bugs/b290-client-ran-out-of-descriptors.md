@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 In a healthy swarm of 48 hosts, under `ulimit -n 256`, `get --list` of 1,500 small files restored 1,073 and exited 1 with "too many open files". Under 128, `verify` of the same files exited 4.
 Under 100, `put --rate 6mbit` failed 3 of 6 large files, and blamed their hosts. Under 1,024 nothing that was tried failed. That breaks P3 and P15.
-Found by a tester of the fixes to the clients (B210 to B218).
+Found by a model that tested the fixes to the clients (B210 to B218).
 
 ## Cause
 A client opened as many connections as its calls wanted, and kept them for the next. They took the descriptors that its files and its other calls needed.
@@ -21,4 +21,4 @@ A client at its limit makes more handshakes. To store, restore and verify the 1,
 `TestAClientCallsMorePeersThanItHasDescriptors` in `internal/rpc`, and `TestLargeStoresDoNotWaitForEachOthersConnections` in `client`.
 
 ## Attacked
-A second tester paused 8 hosts of 24. Under `ulimit -n 128`, 410 files were restored, and `verify` proved the same 16 slots of each of 40 as with no such limit. Under 40, large files were fetched, but storing one hung: see [B373](b373-a-large-store-hung-with-few-descriptors.md).
+A second model paused 8 hosts of 24. Under `ulimit -n 128`, 410 files were restored, and `verify` proved the same 16 slots of each of 40 as with no such limit. Under 40, large files were fetched, but storing one hung: see [B373](b373-a-large-store-hung-with-few-descriptors.md).

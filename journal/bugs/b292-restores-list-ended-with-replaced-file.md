@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 A list gave one path to a file, to a second, and to the first again. `get --list --json` restored the first. The list that it printed restored the second, in three runs of three. Both exited 2. That breaks P20.
-Found by a tester of the fix of B215.
+Found by a model that tested the fix of B215.
 
 ## Cause
 Lines were printed as files ended, so that of a replaced file could come after that of the file restored. A path's last line counts.
@@ -19,4 +19,4 @@ None.
 `TestTheListThatARestorePrintsEndsEachPathWithTheFileRestored`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester restored 60 random lists with repeated paths, several spellings of one path, unknown IDs and `--latest`, and then the lists that those printed. Each pair gave the same files.
+A second model restored 60 random lists with repeated paths, several spellings of one path, unknown IDs and `--latest`, and then the lists that those printed. Each pair gave the same files.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of [B230](b230-a-full-disk-forgets-a-saved-file.md)'s fix, on real processes. One member of three had a full disk while 40 files were stored and their groups indexed.
+Found by a model that tested [B230](b230-a-full-disk-forgets-a-saved-file.md)'s fix, on real processes. One member of three had a full disk while 40 files were stored and their groups indexed.
 The other two were then killed. All 40 files were `unavailable`, with every host running (P3, P29). With room on the disk, all were read.
 
 ## Cause
@@ -21,6 +21,6 @@ A keeper that is restarted on a full disk, and finds no quorum, still knows only
 `TestAKeeperWithAFullDiskKeepsAListThatAnotherHasIndexed` in `keeper/catalog` fails without the fix. With it, the first case read all 40 files.
 
 ## Attacked
-The tester who finished this fix then had the keeper miss the stores, and found B305.
+The model that finished this fix then had the keeper miss the stores, and found B305.
 
-A second tester filled one member's disk of three, stored 100 files, restarted the other two in between, and then killed them. All 110 files were read from that member: while it was full, once it had room, and after it was killed and restarted alone.
+A second model filled one member's disk of three, stored 100 files, restarted the other two in between, and then killed them. All 110 files were read from that member: while it was full, once it had room, and after it was killed and restarted alone.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B230's fix, and shown on real processes. One member of three was restarted on a full disk. All three were then killed, and that one was started again.
+Found by a model that tested B230's fix, and shown on real processes. One member of three was restarted on a full disk. All three were then killed, and that one was started again.
 It named no hosts, so all ten files were `unavailable`, with every host running (P3, P29). It took a saved catalog that ended within 500 bytes of the end of a disk block.
 
 ## Cause
@@ -20,4 +20,4 @@ The record has one more field, which an earlier program skips. A bad sector now 
 `TestAFlushThatIsCutShortChangesNothing` in `keeper/catalog` cuts a flush at every byte, and fails without the fix. With it, the first case read all ten files.
 
 ## Attacked
-A second tester cut 1, 300, 900 and 2,500 bytes off a saved catalog, and started its member alone each time. All 110 files were read. An earlier program read them from the new format too.
+A second model cut 1, 300, 900 and 2,500 bytes off a saved catalog, and started its member alone each time. All 110 files were read. An earlier program read them from the new format too.

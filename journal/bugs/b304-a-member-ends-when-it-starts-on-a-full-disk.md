@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B230's and B43's fixes, on real processes. A lone member was restarted while every write failed, by a limit on the size of files. It exited with status 1,
+Found by a model that tested B230's and B43's fixes, on real processes. A lone member was restarted while every write failed, by a limit on the size of files. It exited with status 1,
 so no file could be read, and it did not come back with the disk (P3, P50). It showed in three runs of three. Hosts started under the same limit, and served their slots.
 
 ## Cause
@@ -20,6 +20,6 @@ A member whose etcd folder has the wrong owner keeps starting itself again, and 
 `TestAMemberThatCannotWriteAsItStartsFailsWithoutEndingItsKeeper` in `keeper/catalog/quorum` fails without the fix. With it, the first case read every file, and stored again once the limit was lifted.
 
 ## Attacked
-A second tester started one member of three with etcd's folder read-only, under load. It kept starting itself again, no store or read failed, and `status` had no warning once the folder was writable.
+A second model started one member of three with etcd's folder read-only, under load. It kept starting itself again, no store or read failed, and `status` had no warning once the folder was writable.
 With the whole folder read-only, a keeper still exited: see [B370](b370-no-keeper-on-a-read-only-disk.md).
-A tester who wrote none of the fix had the calls on etcd's own files fail for the first three seconds of a lone member. The keeper crashed (B392), or lost its catalog (B390, B391).
+A model that wrote none of the fix had the calls on etcd's own files fail for the first three seconds of a lone member. The keeper crashed (B392), or lost its catalog (B390, B391).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes, by the tester who finished B300's fix. One member of three was down while 40 files were stored, and came back with a full disk. It had a session for 20 seconds, and the other two were then killed.
+Found on real processes, by the model that finished B300's fix. One member of three was down while 40 files were stored, and came back with a full disk. It had a session for 20 seconds, and the other two were then killed.
 All 40 files were `unavailable`, with every host running (P3, P29). With room on the disk, all were read.
 
 ## Cause
@@ -19,5 +19,5 @@ The memory of B300, under the same limit.
 `TestAKeeperWithAFullDiskKeepsAListThatItHasFetched` in `keeper/catalog` fails without the fix. With it, the first case read all 40 files.
 
 ## Attacked
-A tester who wrote none of the fix brought a member back with a full disk, on real processes, after 60 small and large stores, and made 20 more. With the other two killed it served all 80 files:
+A model that wrote none of the fix brought a member back with a full disk, on real processes, after 60 small and large stores, and made 20 more. With the other two killed it served all 80 files:
 while full, once it had room, and after a restart by itself. The limit on memory was not reached.

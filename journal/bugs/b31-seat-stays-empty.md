@@ -46,6 +46,6 @@ tried them again about once a grace. No honest host was kept waiting, so that st
 sources too, and `clock_test.go` has the rules above. `TestManyExtraRepairsLeaveFirstOnesMostOfTheLink` in `link` and `TestAnExtraRebuildKeepsNoFirstOneAway` in `rebuild` have the hosts' part.
 
 ## Attacked
-A tester of repair, who wrote none of the code, read the planner and ran swarms of processes in which hosts were killed, paused and cut off in rounds, with two to ten hosts free. No seat was seen to stay empty.
+A model that tested repair, and wrote none of the code, read the planner and ran swarms of processes in which hosts were killed, paused and cut off in rounds, with two to ten hosts free. No seat was seen to stay empty.
 Tests in `planner` fail with the third step cut to one host, with steps as long as a turn, and with steps that do not shorten. The case of slow rebuilders passes with processes: the last slot took 0.59 deadlines.
 No lying rebuilder was run as a process, and no large storm.

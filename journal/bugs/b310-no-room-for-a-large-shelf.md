@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code. On real processes, 14 hosts of 40 MiB took two files with slots of 8 MiB, and then files with slots of 1 MiB until `put` was refused.
+Found by a model that tested repair, and wrote none of the code. On real processes, 14 hosts of 40 MiB took two files with slots of 8 MiB, and then files with slots of 1 MiB until `put` was refused.
 A holder of a large file was killed. In two runs of two, its slot was still lost after two deadlines (P54, P4). Without the large files it healed in 6 s.
 
 ## Cause
@@ -20,5 +20,5 @@ A shelf that has been purged counts until the keeper restarts. A file that just 
 `TestASwarmThatIsFullCanStillMoveItsLargestShelf` in `internal/keeper`.
 
 ## Attacked
-By a tester of fixes, who wrote none of it. On real processes, 8 hosts of 40 MiB took three files with slots of 8 MiB, and then small ones until `put` was refused. A host with two of the large shelves was killed, and all healed in 6 s.
+By a model that tested fixes, and wrote none of it. On real processes, 8 hosts of 40 MiB took three files with slots of 8 MiB, and then small ones until `put` was refused. A host with two of the large shelves was killed, and all healed in 6 s.
 The room could be taken in two other ways: [B410](b410-stores-at-once-took-the-room-for-repairs.md) and [B412](b412-short-outages-filled-the-hosts-with-trash.md).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code. On real processes, a host lost its seat for being mostly down, and that shelf took up its room. When the slot was lost again,
+Found by a model that tested repair, and wrote none of the code. On real processes, a host lost its seat for being mostly down, and that shelf took up its room. When the slot was lost again,
 the host got the seat back in a brief return, in two runs of two, and `status` then counted no loss (P46). With room to spare it got none.
 
 ## Cause
@@ -19,5 +19,5 @@ That of B273.
 `TestAHostThatIsMostlyDownGetsNoSeatForWhatItHasOfAShelf` in `keeper/repair/planner`.
 
 ## Attacked
-A tester of fixes, who wrote none of it, repeated the first case on real processes. The host got no seat in eight brief returns, `status` counted the loss, and the file was whole 6 s after the host stayed.
+A model that tested fixes, and wrote none of it, repeated the first case on real processes. The host got no seat in eight brief returns, `status` counted the loss, and the file was whole 6 s after the host stayed.
 By reading, every search for a new host goes through `maySeat`, but a holder's repair in place does not. No new case was tried.

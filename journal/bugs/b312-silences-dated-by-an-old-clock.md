@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code, on processes that were built with a `time` package that steps every clock once. It was not shown on the unchanged program, which needs the machine's clock to be set.
+Found by a model that tested repair, and wrote none of the code, on processes that were built with a `time` package that steps every clock once. It was not shown on the unchanged program, which needs the machine's clock to be set.
 After a step forward of an hour, a host was killed. Three seconds later `status` warned of a loss that was an hour old (P74). After a step back, it warned at once that the repair might be late. With no step it did neither.
 
 ## Cause
@@ -19,4 +19,4 @@ A silence that began before the step keeps its date, as other losses do: see [B1
 `TestASilenceIsDatedByTheClockAsItIsNow` in `keeper/members`.
 
 ## Attacked
-Only by reading, by a tester of fixes: no clock was set. It followed the keeper's other conversions of a steady time to milliseconds, and found none that is read as a date.
+Only by reading, by a model that tested fixes: no clock was set. It followed the keeper's other conversions of a steady time to milliseconds, and found none that is read as a date.

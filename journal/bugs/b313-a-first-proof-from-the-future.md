@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of repair, who wrote none of the code, with the build of [B312](b312-silences-dated-by-an-old-clock.md). A file was stored, and the clocks were set back by an hour.
+Found by a model that tested repair, and wrote none of the code, with the build of [B312](b312-silences-dated-by-an-old-clock.md). A file was stored, and the clocks were set back by an hour.
 `stat` then dated its slots' last proofs nearly an hour ahead (P25, P74).
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestATimeIsDatedByTheClockAsItIsNow` in `keeper/recent`.
 
 ## Attacked
-Only by reading, by a tester of fixes: no clock was set. A lead, not tried: the steady clock stops while a machine is suspended, so a proof from before that would be dated too late.
+Only by reading, by a model that tested fixes: no clock was set. A lead, not tried: the steady clock stops while a machine is suspended, so a proof from before that would be dated too late.

@@ -32,7 +32,7 @@ In `internal/keeper`: `TestHostsThatAreMostlyDownLoseTheirSeats`, `TestAHostileH
 `TestASlowHostIsNeverDown` and `TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime`.
 
 ## Attacked
-A tester of repair, who wrote none of the code, found that the second fix took seats from honest hosts in two ways: [B240](b240-a-broken-path-counts-as-downtime.md) and [B241](b241-outages-count-as-failed-reads.md).
+A model that tested repair, and wrote none of the code, found that the second fix took seats from honest hosts in two ways: [B240](b240-a-broken-path-counts-as-downtime.md) and [B241](b241-outages-count-as-failed-reads.md).
 With processes, no seat moved when hosts were killed for 0.8 of a grace in each 1.7, or had their packets dropped for 0.4 in each 0.85. Nor did one when a lone keeper was paused, or cut off from all hosts, for most of the time.
 The first case passes: a host that was frozen for 15 s in each 17 lost its seat after 100 and 118 s, at a deadline of 120.
 The tests fail if silences that probers reach never count, or if failed reads do not add up. None failed when a gone host's silence stopped counting, so `TestAHostThatIsGoneCannotWorkOffItsDowntimeInBriefReturns` was added.

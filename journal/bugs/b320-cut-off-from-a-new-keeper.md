@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: requests.
 
 ## How it showed
-Found by the tester who checked the promises. `check/run --scenario laggards --seed 61023` still broke P8 and P33 at 189b823, which has the fix of [B242](b242-a-host-changes-keepers-only-once.md).
+Found by the model that checked the promises. `check/run --scenario laggards --seed 61023` still broke P8 and P33 at 189b823, which has the fix of [B242](b242-a-host-changes-keepers-only-once.md).
 Two slow hosts were each passed to another keeper, and were cut off from that one 24 s later, at a deadline of 60 s. Each was then declared gone, and its shelves were moved, while two keepers reached it.
 In the same run, each cut of a host that had not been passed within a deadline ended in a change of keeper, and moved no seat. No slot was lost.
 
@@ -29,5 +29,5 @@ A host that is cut off from its keeper is passed to another. If it is cut off fr
 moved after five to ten minutes, though other keepers reach it. That costs repair traffic. No file is lost, and the host is not banned.
 
 ## Attacked
-By a tester of fixes, who wrote none of it. On real processes with three keepers, a host was cut off from each new keeper a second or two after it was passed to it. It was passed 17 times in two and a half deadlines, and no seat moved.
+By a model that tested fixes, and wrote none of it. On real processes with three keepers, a host was cut off from each new keeper a second or two after it was passed to it. It was passed 17 times in two and a half deadlines, and no seat moved.
 In another such run one of its slots was overwritten, and was repaired in 6 s. No host that lies was tried.

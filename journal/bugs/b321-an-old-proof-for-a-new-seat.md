@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester who checked the promises, once, in `check/run --scenario denial --seed 62020` at 6f3d31e. A `stat` that ran just as a shelf moved named the new host, with a last proof that was 56 s old, at a period of 40 s (P13).
+Found by the model that checked the promises, once, in `check/run --scenario denial --seed 62020` at 6f3d31e. A `stat` that ran just as a shelf moved named the new host, with a last proof that was 56 s old, at a period of 40 s (P13).
 That was the time of the store. The slot had been proved in its turn on the old host, and a moment earlier on the new one, so only the date was wrong.
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestANewHostsProofIsKnownBeforeItsSeatIsWritten` in `keeper/repair` fails without the fix. The moment is so short that a run of the check which passes shows little: the same seed is in [its results](../runs-of-the-check.md#the-last-series).
 
 ## Attacked
-A tester of fixes, who wrote none of it, killed three hosts in turn on real processes, and ran `stat` without pause while their shelves moved. None of 193 answers about a new seat had a proof from before the kill. As the moment is short, that shows little.
+A model that tested fixes, and wrote none of it, killed three hosts in turn on real processes, and ran `stat` without pause while their shelves moved. None of 193 answers about a new seat had a proof from before the kill. As the moment is short, that shows little.

@@ -25,4 +25,4 @@ goes back in time, as it would if that member were down. A keeper that uses anot
 `internal/keeper/catalog/quorum/sick_test.go`, on real etcd.
 
 ## Attacked
-A second reader ran the three first cases again, which held, and undid the rule for stalled members to see the test of a member that cannot call out fail. Nothing else was tried.
+A second model ran the three first cases again, which held, and undid the rule for stalled members to see the test of a member that cannot call out fail. Nothing else was tried.

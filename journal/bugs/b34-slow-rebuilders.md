@@ -21,4 +21,4 @@ The extra traffic in an ordinary storm has not been measured.
 `TestASlowRebuildGetsASecondHostBeforeItsTurnIsOver` in `internal/keeper`.
 
 ## Attacked
-A second reader undid the fix and saw its test fail. In one more run of the first case the last slot healed at 0.59 deadlines, and no sound slot was taken.
+A second model undid the fix and saw its test fail. In one more run of the first case the last slot healed at 0.59 deadlines, and no sound slot was taken.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, on real processes. A host lost its seat, and later took another seat of the same group. Its disk was then put back from a backup that had its first shelf and not
+Found by a model that tested the hosts and keepers, on real processes. A host lost its seat, and later took another seat of the same group. Its disk was then put back from a backup that had its first shelf and not
 its second. With n sound hosts running and no other free, the slot was still lost three deadlines later (P4). With an empty disk it healed in a second. Random churn in a swarm of n+1 hosts met it too.
 
 ## Cause
@@ -19,5 +19,5 @@ None.
 `TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree` in `keeper`. On real processes the same case heals in 2 s.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The first case healed in 1 s. Then two runs of random churn, 48 steps in all, at 2 of 4 on five hosts: a host died, and up to two others got back a disk from any earlier step.
+By a model that wrote none of it, on real processes. The first case healed in 1 s. Then two runs of random churn, 48 steps in all, at 2 of 4 on five hosts: a host died, and up to two others got back a disk from any earlier step.
 Each step healed in 4 s at most, by `stat` and by the disks. Not tried: a host with no room for both shelves.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, on real processes. In a swarm of n hosts, one host's disk could not be opened for a few graces, and it was dismissed for failing its readers. The disk came back
+Found by a model that tested the hosts and keepers, on real processes. In a swarm of n hosts, one host's disk could not be opened for a few graces, and it was dismissed for failing its readers. The disk came back
 whole, and `host status` said that it could start afresh in a day. Well after that day it was still `gone`, `stat` called its slots lost (P25), and every store was refused (P28). Where a router that refused new connections had brought the dismissal about, `holdfast unban` ended it at once.
 
 ## Cause
@@ -19,5 +19,5 @@ A host that starves its readers, and whose seats nobody could take, counts as go
 `TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The first case passed: the host was good again after its day. One break: the fix also holds a host that earned its dismissal while it was leaving, and `unban` did not lift that
+By a model that wrote none of it, on real processes. The first case passed: the host was good again after its day. One break: the fix also holds a host that earned its dismissal while it was leaving, and `unban` did not lift that
 ([B401](b401-a-dismissal-that-unban-did-not-lift.md)). Not tried: a host that still starves its readers when the day ends.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, on real processes. Three of a file's four slots were overwritten, and another file of its group stayed whole. `stat` showed the three as `lost`,
+Found by a model that tested the hosts and keepers, on real processes. Three of a file's four slots were overwritten, and another file of its group stayed whole. `stat` showed the three as `lost`,
 each with a last proof of half a minute or more after the damage, though no disk had them (P25). That misleads whoever wants to know when a file was last whole.
 
 ## Cause
@@ -19,5 +19,5 @@ None.
 `TestStatDatesNoProofOfASlotThatItsShelfLacks` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The first case passed. Then `stat` was asked about 1,000 times in two minutes, while the holders of a lost file's three missing slots were killed, paused and had their shelves deleted,
+By a model that wrote none of it, on real processes. The first case passed. Then `stat` was asked about 1,000 times in two minutes, while the holders of a lost file's three missing slots were killed, paused and had their shelves deleted,
 and the keeper restarted. It dated no proof of those slots after the damage.

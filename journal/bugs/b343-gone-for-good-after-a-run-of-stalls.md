@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, on real processes. In a swarm of n hosts with 40 groups, one host's disk could not be opened for a deadline, and then came back whole. Three deadlines later the host was still `gone`,
+Found by a model that tested the hosts and keepers, on real processes. In a swarm of n hosts with 40 groups, one host's disk could not be opened for a deadline, and then came back whole. Three deadlines later the host was still `gone`,
 its slots were not repaired (P4), and every store was refused (P28). `holdfast unban` did not help. A restart of the keeper ended it in seconds.
 
 ## Cause
@@ -20,5 +20,5 @@ A host that goes on stalling is good again once it has lost every shelf, where i
 `TestAHostThatStalledOnEveryShelfIsGoodAgainThoughItsSeatsCannotMove` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The first case passed. Then a disk with 20 shelves stayed away for 55 deadlines in a swarm of n hosts. `status` counted and warned of all 20 slots from the third second on, and `stat` called no file whole,
+By a model that wrote none of it, on real processes. The first case passed. Then a disk with 20 shelves stayed away for 55 deadlines in a swarm of n hosts. `status` counted and warned of all 20 slots from the third second on, and `stat` called no file whole,
 though the host's standing was `good` for most of that time. They healed once the disk was back. The host was never seen as `gone` in that run, so it tried the fix's cost more than the fix.

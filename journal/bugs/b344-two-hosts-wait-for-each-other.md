@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, on real processes. Under random churn with one to three hosts to spare, `status` went on counting leftover shelves two deadlines after every group was whole, up to 50 of them.
+Found by a model that tested the hosts and keepers, on real processes. Under random churn with one to three hosts to spare, `status` went on counting leftover shelves two deadlines after every group was whole, up to 50 of them.
 In a directed run at 2 of 8, two hosts came back with strays just as both of their successors died, and each took the other's old seat. A third host, which had a stray for one of those seats, then ran `host leave`.
 That failed after three deadlines with no progress, and `status` gave no warning. When the second successor lived a little longer, it ended in seconds. No slot was lost.
 
@@ -33,10 +33,10 @@ On real processes, at 2 of 8, a ring of two was undone in 5 s; the previous rele
 The simulator's judge first took an undone ring for a robbery: [B620](b620-the-judge-took-an-exchange-for-a-robbery.md).
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, with a ring of three at 2 of 8. It was undone in all five runs: with one keeper and with three, with the ring's hosts on the previous release,
+By a model that wrote none of the fix, on real processes, with a ring of three at 2 of 8. It was undone in all five runs: with one keeper and with three, with the ring's hosts on the previous release,
 and with its hosts and the keepers killed at random. That took 2 to 3 s without kills, and every slot was whole afterwards.
 Lying hosts and a stolen key were only traced through the code, which showed no new way to make one host the successor for two shelves of a group.
 
-A tester of the operator's tools found an easier trigger in the previous release: `untrash` after five of seven hosts had been away in turn, at 2 of 5 with 30 groups. Each redrawn seat goes to a host
+A model that tested the operator's tools found an easier trigger in the previous release: `untrash` after five of seven hosts had been away in turn, at 2 of 5 with 30 groups. Each redrawn seat goes to a host
 that has a stray, so rings form with nothing lost. Two deadlines later 52 and 66 shelves were left over, and `host leave` never ended. That case was run once with this fix, on real processes, by someone
 who did not write it: no shelf was left over, and `host leave` ended in a second. The planner still makes such rings, and the keeper undoes them.

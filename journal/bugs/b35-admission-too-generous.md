@@ -20,4 +20,4 @@ A swarm that is near its limit refuses stores from a loss on, as it then has few
 `TestTheForecastIsForALossThatComesAllAtOnce` in `planner`, and `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo` in `internal/keeper`.
 
 ## Attacked
-A second reader undid the fix and saw its test fail, and checked the tests whose figures it changed. No storm was run.
+A second model undid the fix and saw its test fail, and checked the tests whose figures it changed. No storm was run.

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 Another user's program had a file open, and had paused for two minutes. `put --remove` ran as root with Docker's default capabilities, in a process namespace of its own.
 In both runs it deleted the file and exited 0, and what the program wrote next was lost. The machine's own root left the file alone. That breaks P23.
-Found by a tester of the clients, who wrote none of the code.
+Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 Root and a file's owner were taken to see all of its writers. But root gets a lease on another user's file only with `CAP_LEASE`, and the search of `/proc` that stands in for a lease shows no other container.
@@ -20,7 +20,7 @@ Wherever no lease can be had, and on those file systems, `--remove` needs `--min
 `TestAnotherUsersWritersCannotBeRuledOut`, in `internal/app/bulk`. It shows this bug only when it runs as root.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, reran the case with and without the container, and the file was kept both times. So it was on ext4 when a writer held only a mapping.
+A second model that tested the clients, and wrote none of the fix, reran the case with and without the container, and the file was kept both times. So it was on ext4 when a writer held only a mapping.
 On an overlay that file was deleted (B424). A folder that was swapped for a link during the run led `--remove` out of its folder (B420). The tests of `bulk` pass as another user than root. FUSE and network file systems were not tried.
 
-A second reader checked the changed test. It keeps both of its old cases, and fails if writers are always, or never, taken to be ruled out, as root and as another user.
+A second model checked the changed test. It keeps both of its old cases, and fails if writers are always, or never, taken to be ruled out, as root and as another user.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 3,000 connections, each with an unfinished request of 3,800 short header fields, took a gateway with default settings to 1,348 MiB. 19,900 that rested after one request took it to 402 MiB.
-That breaks P52 and P67. Found by a tester of the gateway, who wrote none of the code.
+That breaks P52 and P67. Found by a model that tested the gateway, and wrote none of the code.
 
 ## Cause
 Transfers were bounded, and connections were not. And 20 KiB of short fields take over 400 KiB once they are parsed.
@@ -21,5 +21,5 @@ A request with over 8 KiB of headers gets 431.
 `TestUnfinishedRequestsAreBoundedInNumberAndSize` and `TestConnectionsThatRestKeepNoOtherWaiting`, in `internal/app/gateway`.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, found that 3,000 connections at rest kept nobody waiting, but that silent ones did, for far longer than this entry said (B421).
+A second model that tested the clients, and wrote none of the fix, found that 3,000 connections at rest kept nobody waiting, but that silent ones did, for far longer than this entry said (B421).
 520 that pipelined requests and read no reply kept nobody waiting. No such run took the gateway over 52 MiB. The tests pass as another user than root.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-In a healthy swarm, a router limited what the client received. The files had 256 KiB each. Found by a tester of the clients, who wrote none of the code. It breaks P24 and P8.
+In a healthy swarm, a router limited what the client received. The files had 256 KiB each. Found by a model that tested the clients, and wrote none of the code. It breaks P24 and P8.
 
 | link | files | before | after |
 |---|---|---|---|
@@ -26,5 +26,5 @@ A silent host costs at least two timeouts in each batch of files, where it cost 
 `TestVerifyProvesEverySlotOverASlowLink`, `TestARepeatedChallengeAsksForTheSameCells` and `TestVerifyRepeatsAReadThatItsOtherReadsCrowdOut`, in `client`.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, verified 20 files of 256 KiB at 1 Mbit/s. All were proved, in 92 s. With two hosts paused, `verify` exited 1 after 124 s, and named those two hosts' 40 slots and no others.
+A second model that tested the clients, and wrote none of the fix, verified 20 files of 256 KiB at 1 Mbit/s. All were proved, in 92 s. With two hosts paused, `verify` exited 1 after 124 s, and named those two hosts' 40 slots and no others.
 Its tests pass as another user than root. No hostile host was tried.

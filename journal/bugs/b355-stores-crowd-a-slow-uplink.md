@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-In a healthy swarm, a router limited what the client sent. The senders used BBR. Found by a tester of the clients, who wrote none of the code. It breaks P28.
+In a healthy swarm, a router limited what the client sent. The senders used BBR. Found by a model that tested the clients, and wrote none of the code. It breaks P28.
 
 | uplink, and its queue | files | before | after |
 |---|---|---|---|
@@ -29,5 +29,5 @@ A pipe got no second try, and neither did a store through a gateway or the Go pa
 `TestStoresThatCrowdEachOtherOutAreMadeAgainTwoAtATime`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, stored two files at 250 kbit/s, in 59 s, with all slots proved; the cases above were not rerun. Eight at once through a gateway still failed (B423).
+A second model that tested the clients, and wrote none of the fix, stored two files at 250 kbit/s, in 59 s, with all slots proved; the cases above were not rerun. Eight at once through a gateway still failed (B423).
 The second try also began B42's count of copies anew (B422). The test passes as another user than root.

@@ -39,7 +39,7 @@ Two other ways to the same end are open: [B171](b171-late-answers-put-off-challe
 `TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. `TestOnlyTheKeepersOwnTroubleStopsTheWaitForAnAnswer` in `judge`.
 
 ## Attacked
-A tester of repair, who wrote none of the code, looked with processes for needless rebuilds after a keeper's outage. No seat moved when three keepers were cut off from all hosts for four graces, or when the whole swarm was killed for three, each several times over.
+A model that tested repair, and wrote none of the code, looked with processes for needless rebuilds after a keeper's outage. No seat moved when three keepers were cut off from all hosts for four graces, or when the whole swarm was killed for three, each several times over.
 One cost was not listed above. A lone keeper that is cut off from under a third of its hosts for between 1½ and 2 graces replaces the shelves whose challenges fell early in the cut: 8 of 144 seats in three cuts of 1.7 graces, where none moved before.
 A longer cut always cost those hosts all their seats. The keeper cannot tell them from stallers that answer probers, and a longer wait would miss the deadline.
 The case of the host that withholds large files passes. The tests fail if a silent host is not challenged, if the wait rebuilds nothing, and if a reader does not wait.

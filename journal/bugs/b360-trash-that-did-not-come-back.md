@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. On real processes, four hosts left and were stopped, a keeper was removed, the successors died, and the catalog was lost or restored.
+Found by a model that tested the admin's tools, and wrote none of the code. On real processes, four hosts left and were stopped, a keeper was removed, the successors died, and the catalog was lost or restored.
 With the four running again, up to four files were `not_found` or `unavailable` for good, and `host leave` told each host that its folder could be deleted. That happened in three runs of four.
 With the leaving cancelled, all were repaired. If the removed key had been revoked too, files were lost whether the hosts were leaving or not. That breaks P11, P16 and P42.
 
@@ -24,6 +24,6 @@ A leaving host that still runs 6f841ff goes on refusing. Its files are then unli
 `TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving`, `TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack` and `TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf` in `keeper`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. It held with the catalog lost, with hosts that returned ten seconds apart, and with 30 kills of the hosts and the keeper as they returned.
+By a model that wrote none of the fix, on real processes. It held with the catalog lost, with hosts that returned ten seconds apart, and with 30 kills of the hosts and the keeper as they returned.
 It did not hold for a backup that listed some of a group's files, or for leaving hosts on 6f841ff, whose files were `not_found`: [B380](b380-trash-of-a-group-that-a-backup-lists.md), which also has an empty group's shelf asked for again.
 What is left of the costs above is [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) and [B382](b382-unsealed-trash-on-an-earlier-version.md). Trash with a damaged head was not run.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. On real processes, with versions mixed at random, `host leave` made no progress in three runs of six. It repeats by storing files, taking the keeper
+Found by a model that tested the admin's tools, and wrote none of the code. On real processes, with versions mixed at random, `host leave` made no progress in three runs of six. It repeats by storing files, taking the keeper
 back to 6f841ff as the runbook allows, and having a host leave. The keeper logged `shelf dropped` at every inventory, and the shelves stayed. With the keeper left as it was, the host left. That breaks P75.
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestAnEarlierVersionCanNameALabelThatHasAJoinDate` in `host`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. In one run under load, three hosts left while the keeper was killed in mid-move and came back as 6f841ff, as this version, and as 6f841ff again. Every file was whole afterwards. A purge by the earlier version was not run.
+By a model that wrote none of the fix, on real processes. In one run under load, three hosts left while the keeper was killed in mid-move and came back as 6f841ff, as this version, and as 6f841ff again. Every file was whole afterwards. A purge by the earlier version was not run.

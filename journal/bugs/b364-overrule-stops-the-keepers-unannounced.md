@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the admin's tools, who wrote none of the code. On real processes, a network went from one member to three, and an older copy of its folder then overruled that, as the guide says.
+Found by a model that tested the admin's tools, and wrote none of the code. On real processes, a network went from one member to three, and an older copy of its folder then overruled that, as the guide says.
 The command exited 0 and listed the keepers. All three stopped their work, and `put` ended as `unavailable` until their settings were replaced and they were restarted. Only `status` said why. That breaks P78.
 
 ## Cause
@@ -19,4 +19,4 @@ None.
 `TestOverrulingAChangeOfMembersPrintsTheSteps` in `cli`.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. It printed the steps when one member had been replaced by another, and they worked. It printed none if its announcement timed out: [B384](b384-overrule-unconfirmed-prints-no-steps.md).
+By a model that wrote none of the fix, on real processes. It printed the steps when one member had been replaced by another, and they worked. It printed none if its announcement timed out: [B384](b384-overrule-unconfirmed-prints-no-steps.md).

@@ -21,4 +21,4 @@ observed silence, and not one. Keepers that run for well under a minute at a tim
 `TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting` in `internal/keeper`.
 
 ## Attacked
-A second reader undid the fix and saw its test fail, and found no way round it by reading.
+A second model undid the fix and saw its test fail, and found no way round it by reading.

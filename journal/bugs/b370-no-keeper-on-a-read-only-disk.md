@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B304's fix, on real processes. A lone member was restarted with its folder mounted read-only, as a failing disk often is. It exited with `truncate …/index/headers: invalid argument`,
+Found by a model that tested B304's fix, on real processes. A lone member was restarted with its folder mounted read-only, as a failing disk often is. It exited with `truncate …/index/headers: invalid argument`,
 so none of 12 files could be read, and it did not come back with the disk (P3, P29, P50).
 
 ## Cause
@@ -20,5 +20,5 @@ A keeper whose index has the wrong owner stays up, unfit for work, where it exit
 So did one member of three, under load.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A keeper still exited if its index lacked its files, or a run: see [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md).
+By a model that wrote none of the fix, on real processes. A keeper still exited if its index lacked its files, or a run: see [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md).
 With that fixed too, one member of three had a read-only index while stores went on, and was then left alone. It served all 33 files, and denied none: before the disk came back, after it, and after a kill.

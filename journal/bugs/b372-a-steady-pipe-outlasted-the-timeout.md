@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B295's fix. `verify --json --timeout 1s` of a list of 100,000 lines printed to a program that read 4 KiB every 8 ms. It ran for 71 seconds, through a SIGTERM at 40 (P18).
+Found by a model that tested B295's fix. `verify --json --timeout 1s` of a list of 100,000 lines printed to a program that read 4 KiB every 8 ms. It ran for 71 seconds, through a SIGTERM at 40 (P18).
 At 30 ms a read it ended after 4.5 s.
 
 ## Cause
@@ -19,5 +19,5 @@ Such a reader misses the last lines of a command that was cut short. The command
 `TestAPipeThatTakesEachLinePromptlyIsNotWaitedForWithoutEnd` in `internal/app/bulk` fails without the fix. With it, the first case ended after 11.6 s.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. With `--timeout 5s` and a list of 100,000 lines, both outputs went to one pipe that took 4 KiB every 7 ms.
+By a model that wrote none of the fix, on real processes. With `--timeout 5s` and a list of 100,000 lines, both outputs went to one pipe that took 4 KiB every 7 ms.
 `verify --json` ended after 15.7 s and `get` after 6.5 s, both with exit status 4. Nothing was found.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Shown on real processes by a tester of the clients' fixes, from another's lead. `--config` named a symbolic link to a config in the folder that was being stored. The config was passed over,
+Shown on real processes by a model that tested the clients' fixes, from another's lead. `--config` named a symbolic link to a config in the folder that was being stored. The config was passed over,
 and its `.keepers` and `.roots` files were stored and deleted (P23). The first may be the only record of where the keepers are.
 
 ## Cause
@@ -19,5 +19,5 @@ None.
 `e2e/testdata/files.txtar` fails without the fix. With it, the first case left all three files.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The files were left with a link to a link to the config, with a link to its folder, and with the folder stored together with another.
+By a model that wrote none of the fix, on real processes. The files were left with a link to a link to the config, with a link to its folder, and with the folder stored together with another.
 Those beside a link in the middle of a chain were taken: see [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md).

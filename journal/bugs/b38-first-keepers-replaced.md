@@ -22,4 +22,4 @@ Every question that a client asks brings the list up to date, and the dashboard 
 `TestAHostFindsItsAddressByEveryKeeperThatItHasHeardOf` in `host`, and `TestAConfigThatIsOnlyUsedForReportsLearnsOfNewKeepers` in `client`.
 
 ## Attacked
-A second reader ran both first cases again, which held, and undid both parts: the client's test still passed, and is now strict enough to fail. One keeper at two addresses in the list counted twice towards `not_found`: see [B21](b21-second-catalog.md).
+A second model ran both first cases again, which held, and undid both parts: the client's test still passed, and is now strict enough to fail. One keeper at two addresses in the list counted twice towards `not_found`: see [B21](b21-second-catalog.md).

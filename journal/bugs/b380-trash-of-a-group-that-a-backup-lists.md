@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B360](b360-trash-that-did-not-come-back.md), who wrote none of it. On real processes, four hosts left, the keepers that had sealed their groups were removed, the successors died,
+Found by a model that tested the fix to [B360](b360-trash-that-did-not-come-back.md), who wrote none of it. On real processes, four hosts left, the keepers that had sealed their groups were removed, the successors died,
 and the catalog was restored from a backup that had only the first files of those groups. With the four running again, 10 and 12 of 20 files were `not_found` in two runs of three, and `host leave` told each host
 that its folder could be deleted. With no keeper removed, all were repaired. With the keys revoked, 6 were `not_found`. With leaving hosts on 6f841ff, 14 were after a lost catalog, and
 after a backup that had the groups empty, 4 still were once the hosts had been upgraded. Shelves that were never sealed showed it in a test, but in none of five real runs. That breaks P11, P16 and P42.
@@ -25,6 +25,6 @@ Junk that a removed key sealed, and that is still in the trash, is kept again af
 ## Attacked
 By its author: in a rerun of each case above, and in one with 30 kills of the hosts and the keeper, every file was read. All were repaired but those under a revoked key ([B250](b250-revoked-while-hosts-were-away.md)).
 
-By a tester who wrote none of it, on real processes. With both heads overwritten in the trash of two hosts of four, after a restore and after a lost catalog, every file was repaired. So it was when the shelves had moved twice since the backup.
+By a model that wrote none of it, on real processes. With both heads overwritten in the trash of two hosts of four, after a restore and after a lost catalog, every file was repaired. So it was when the shelves had moved twice since the backup.
 Trash with fewer than k sound heads was not tried. Three cases broke it: trash that was unreadable at first ([B470](b470-trash-that-was-unreadable-at-first.md)),
 unsealed trash under a revoked label ([B471](b471-unsealed-trash-under-a-revoked-label.md)), and in a test, seats that moved before the first inventory ([B472](b472-seat-moved-before-the-first-inventory.md)).

@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: requests.
 
 ## How it showed
-Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a tester of that fix. On real processes, a keeper's key was revoked and the catalog lost while four leaving hosts were off. They came back, and every file was stored again.
+Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a model that tested that fix. On real processes, a keeper's key was revoked and the catalog lost while four leaving hosts were off. They came back, and every file was stored again.
 `host leave` still ended with "no progress" in three runs of three, and `purge` had nothing to free. With the keeper removed but not revoked, the hosts left. No file is harmed. That breaks P78.
 
 ## Cause
@@ -27,12 +27,12 @@ A host that stays keeps them, and they take its room.
 ## Tests
 `TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` and `TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
 Expected failures: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` and `TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave` in `keeper`.
-A second reader checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
+A second model checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked
 In its author's rerun on real processes, four hosts each had three such shelves. `host leave` did not end before the files had been stored again, and then did at once. All 12 files were read with those hosts off.
 
-A tester who wrote none of it, also on real processes, could not have a needed host called safe: not with one file of its group still to be stored again, nor with three of the five new hosts paused.
+A model that wrote none of it, also on real processes, could not have a needed host called safe: not with one file of its group still to be stored again, nor with three of the five new hosts paused.
 The command of 3a3fd73 still read the account. But if the hosts had gone off while stores were under way, `host leave` never ended, because of empty shelves or the slots of those stores.
 Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 

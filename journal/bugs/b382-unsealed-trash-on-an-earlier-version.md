@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a tester of that fix. On real processes, two hosts were off while their groups were sealed and repaired, and then came back and left. All the other holders died,
+Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a model that tested that fix. On real processes, two hosts were off while their groups were sealed and repaired, and then came back and left. All the other holders died,
 and the catalog was lost or restored. With the two running 6f841ff, 3 to 7 files were `unavailable` in three runs of three, and were repaired once the two were upgraded. In a test they are `not_found` after `end-wait`. That breaks P16 and P75.
 
 ## Cause

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by reading by a tester of the admin's tools, and run by another. On real processes, `untrash` was run once with the date a year ahead, and the catalog was then lost. With the right date, `untrash` exited 0 and
+Found by reading by a model that tested the admin's tools, and run by another. On real processes, `untrash` was run once with the date a year ahead, and the catalog was then lost. With the right date, `untrash` exited 0 and
 no shelf came back, in two runs of two. With the right date both times, they came back. That breaks P31, P71 and P74.
 
 ## Cause
@@ -20,5 +20,5 @@ One more file. It does not help if the folder was read-only, is an older copy, o
 
 ## Attacked
 Its author reran the case.
-A tester who wrote none of it then ran, once on real processes: a number a year ahead written in the file, then random bytes in the file, then a lost catalog and four orders at once. The shelf came back each time. No clock was changed.
+A model that wrote none of it then ran, once on real processes: a number a year ahead written in the file, then random bytes in the file, then a lost catalog and four orders at once. The shelf came back each time. No clock was changed.
 A file that cannot be parsed is replaced without a word.

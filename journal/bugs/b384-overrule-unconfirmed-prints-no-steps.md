@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to B364, who wrote none of it. On real processes, an older copy of the folder overruled a change of members while the hosts were paused, and the command ended as `unavailable`.
+Found by a model that tested the fix to B364, and wrote none of it. On real processes, an older copy of the folder overruled a change of members while the hosts were paused, and the command ended as `unavailable`.
 The keepers had taken the set and stopped their work. A second run exited 0. Neither printed the steps, and `put` failed, in two runs of two. With the hosts running it printed them. That breaks P78.
 
 ## Cause
@@ -20,5 +20,5 @@ None. Its JSON has `announced`, as that of `keeper remove` has.
 
 ## Attacked
 Its author reran the case.
-A tester who wrote none of it then ran each of these once on real processes, with the hosts paused. After SIGINT it printed the steps and exited 4. With `--json` a timeout gave `"announced":false` and the error.
+A model that wrote none of it then ran each of these once on real processes, with the hosts paused. After SIGINT it printed the steps and exited 4. With `--json` a timeout gave `"announced":false` and the error.
 After SIGKILL neither that run nor the next printed them, but `put` and `status` said to copy `keeper.toml` and restart. That made the swarm store again in all three runs.

@@ -29,9 +29,9 @@ The files of a trickle can be in an open group for six hours, where it was five 
 `TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper`. It passes over the first four files, so its earlier form is kept as an expected failure, `TestTheFirstFilesOfATrickleShareAGroup`.
 
 ## Attacked
-A second reader undid the bound on challenges and saw its test fail, and ran nothing else against it.
+A second model undid the bound on challenges and saw its test fail, and ran nothing else against it.
 
-A tester of the stores, who wrote none of the code, lost the catalog and five hosts of a file in a group that had stayed open, on real processes at 3 of 9. Every file was read and repaired.
+A model that tested the stores, and wrote none of the code, lost the catalog and five hosts of a file in a group that had stayed open, on real processes at 3 of 9. Every file was read and repaired.
 But such a group kept the slots of a vanished client: see [B260](b260-abandoned-slots-in-an-open-group.md). The trickle's test fails without the limit on idle seals.
 
 ## Known issue

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B160's fix, on real processes. A lone member was restarted, and for three seconds `strace` made one kind of call on etcd's files fail with an I/O error: opening the database, reading it, or listing its folder.
+Found by a model that tested B160's fix, on real processes. A lone member was restarted, and for three seconds `strace` made one kind of call on etcd's files fail with an I/O error: opening the database, reading it, or listing its folder.
 Each time the member founded an empty catalog, and deleted the sound one. The files came back from the shelves. Bans and usage cannot, and `not_found` waited for the admin. With no error it kept its catalog.
 
 ## Cause
@@ -20,5 +20,5 @@ A member whose data is damaged starts that much later. An error that lasts longe
 `TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses` in `keeper/catalog/quorum` fails without the fix. With it, the member kept its catalog in all three first cases, and when reads of its log failed.
 
 ## Attacked
-By another tester, on real processes. A lone member met three seconds of errors in `mmap`, locks, `stat`, and listing and opening its log, and errors in every second or third read, listing, open or `stat`.
+By another model, on real processes. A lone member met three seconds of errors in `mmap`, locks, `stat`, and listing and opening its log, and errors in every second or third read, listing, open or `stat`.
 It was also stopped or killed while it read again. It kept its catalog each time. One of three members, with read errors that outlasted its wait, took the catalog from another. Every file was read. Errors that outlast a lone member's wait were not tried.

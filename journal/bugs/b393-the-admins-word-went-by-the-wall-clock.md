@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by reading B262's fix, and shown on real processes by another tester, with a build whose clock could be put ten minutes ahead. The admin ran `end-wait` under that clock, with every host up, and the clock was put right.
+Found by reading B262's fix, and shown on real processes by another model, with a build whose clock could be put ten minutes ahead. The admin ran `end-wait` under that clock, with every host up, and the clock was put right.
 Five of six hosts then died, and five new keys came. They were given a whole file, which B44's fix is there to prevent (P74). With a right clock the store was refused.
 
 ## Cause
@@ -20,5 +20,5 @@ One write for each such host. The mark replaces a field of the generation's reco
 With the fix, the first case refused the store, and took it after another `end-wait`.
 
 ## Attacked
-By another tester, on real processes, with right clocks. `end-wait` was run while five of six hosts were paused, while they were gone, just after one of three keepers died, and just after a lone keeper restarted.
+By another model, on real processes, with right clocks. `end-wait` was run while five of six hosts were paused, while they were gone, just after one of three keepers died, and just after a lone keeper restarted.
 All hosts were then up, five died, and five new keys came. Each time the store was refused, and taken after another `end-wait`.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by reading B303's fix, and shown on real processes by another tester. A copy of a running host logged the same warning at each try to join, every two beats. No data was at risk.
+Found by reading B303's fix, and shown on real processes by another model. A copy of a running host logged the same warning at each try to join, every two beats. No data was at risk.
 
 ## Cause
 A host logs a problem once, and any ping ended the problem. The keeper pings the copy before it refuses it.
@@ -18,4 +18,4 @@ None.
 `TestAHostThatIsRefusedSaysSoUntilItHasJoined` in `internal/host` fails without the fix. With it, the copy in the first case warned once.
 
 ## Attacked
-By another tester, on real processes. A copy and its original were each refused in turn, and each joined once the other was killed. Each refusal was logged once, and `host status` dropped its warning after the join.
+By another model, on real processes. A copy and its original were each refused in turn, and each joined once the other was killed. Each refusal was logged once, and `host status` dropped its warning after the join.

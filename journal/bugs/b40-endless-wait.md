@@ -25,4 +25,4 @@ A group's record has a new field. The files of a group that is given up are `not
 `keeper/deadgroup_test.go`, and `TestAWaitEndsThoughTheKeeperRestartsDuringIt` in `keeper/scan_test.go` for the first case.
 
 ## Attacked
-A second reader ran the first cases again, and lost and restored catalogs with hosts and keepers away. Every wait ended once the hosts were back, or at `end-wait`.
+A second model ran the first cases again, and lost and restored catalogs with hosts and keepers away. Every wait ended once the hosts were back, or at `end-wait`.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fixes, from another's lead, on real processes. In a swarm of n hosts, both copies of a shelf's head were damaged, one in its version byte. Each repair in place failed with
+Found by a model that tested the fixes, from another's lead, on real processes. In a swarm of n hosts, both copies of a shelf's head were damaged, one in its version byte. Each repair in place failed with
 `written by a later version`, and the slot was still lost after three deadlines (P4), in four runs of five. In the fifth the head stayed damaged too, but `stat` ended on `whole`; why was not traced. With the next byte damaged instead, it healed in seconds.
 
 ## Cause

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B341](b341-a-dismissal-never-ended.md), on real processes. In a swarm of n hosts, one failed three reads while it was leaving, stayed after all, and was later off for a few graces.
+Found by a model that tested the fix to [B341](b341-a-dismissal-never-ended.md), on real processes. In a swarm of n hosts, one failed three reads while it was leaving, stayed after all, and was later off for a few graces.
 It came back whole, but stayed `gone`, its slots were not repaired (P4), and stores were refused (P28). `unban --all` said that no host was left to be unbanned (P61). Without B341's fix, or without the failed reads, the host was back in seconds.
 
 ## Cause

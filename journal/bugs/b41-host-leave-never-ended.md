@@ -28,6 +28,6 @@ This entry covers three causes: a shelf that cannot be opened, a lost key, and a
 `cli`: `TestAHostMakesNoNewKeyForOldShelves`.
 
 ## Attacked
-A second reader put another host's key in the place of the lost one, and `host leave` again never ended. Such a host now refuses to start too; a folder with shelves of two hosts still starts.
+A second model put another host's key in the place of the lost one, and `host leave` again never ended. Such a host now refuses to start too; a folder with shelves of two hosts still starts.
 The stray shelf was not tried.
-A third reader found that a folder with only trash passed for any key's, though none of its slots could then be read. The trash now names its owner too (`TestTheTrashNamesItsOwner` in `shelf`).
+A third model found that a folder with only trash passed for any key's, though none of its slots could then be read. The trash now names its owner too (`TestTheTrashNamesItsOwner` in `shelf`).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of fixes, from a lead in the attack on [B204](b204-stores-left-no-room-for-repairs.md). On real processes, 60 clients each put a file of 2 MiB at once, into 8 hosts of 20 MiB at 2 of 4.
+Found by a model that tested fixes, from a lead in the attack on [B204](b204-stores-left-no-room-for-repairs.md). On real processes, 60 clients each put a file of 2 MiB at once, into 8 hosts of 20 MiB at 2 of 4.
 The fullest host was then killed. In two runs of two, slots were still lost after two deadlines (P54, P4). When the files came one by one, it healed in 6 s.
 
 ## Cause
@@ -22,5 +22,5 @@ The figure follows the shelves that the swarm has. So it is too small until the 
 `TestUploadsLeaveTheRoomThatIsKeptForRepairs` in `internal/host`. `TestStoresThatComeAtOnceLeaveRoomForRepairs` in `internal/keeper` failed in 6 runs of 10 without the fix, and in none of 20 with it.
 
 ## Attacked
-By a tester of fixes, who wrote none of this one. On real processes, the 60 clients put their files into an empty swarm, and in another run into one with three keepers. The fullest host was killed, and both healed in 6 s.
+By a model that tested fixes, and wrote none of this one. On real processes, the 60 clients put their files into an empty swarm, and in another run into one with three keepers. The fullest host was killed, and both healed in 6 s.
 Not tried: a crowd of files that are each larger than any shelf so far, and hosts of an earlier version.

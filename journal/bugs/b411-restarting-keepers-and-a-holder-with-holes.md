@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of repair saw it in the simulator: in seed 31006 at 9ed16f3, two lying hosts kept a hole each for 44 minutes. A tester of fixes traced it, and showed it on real processes with an honest host.
+A model that tested repair saw it in the simulator: in seed 31006 at 9ed16f3, two lying hosts kept a hole each for 44 minutes. A model that tested fixes traced it, and showed it on real processes with an honest host.
 That host had a shelf with a hole, and could write no more. With the keeper restarting every 1.2 graces, the slot was still lost after two deadlines, with two hosts free (P4). With a steady keeper it was back in 24 s, at a deadline of 60.
 
 ## Cause
@@ -20,7 +20,7 @@ A shelf with old holes may be moved after one step, where its holder would have 
 `TestAHolderDoesNotKeepItsHolesWhileTheKeeperKeepsRestarting` in `keeper/repair/planner`. Two tests there of the holder's two graces dated their holes in 1970. They now date them at their start, and pass with and without the fix.
 
 ## Attacked
-By a tester of fixes, who wrote none of this one, and was the second reader of the two changed tests. The first case was run again on real processes, and healed in 6 s. The rest was measured on the planner alone.
+By a model that tested fixes, and wrote none of this one, and was the second model of the two changed tests. The first case was run again on real processes, and healed in 6 s. The rest was measured on the planner alone.
 
 A slow honest holder can now lose a seat that has old holes. At the default deadline, a new keeper gives it 10 minutes for holes up to 5 minutes old, 5 for those of 10 minutes, and about 95 s for those of 14 minutes or more.
 Just before the deadline that falls further, to 20 s at 29 minutes. Another host is then asked beside it, and the first to pass its proof has the seat. One abandoned repair counts as failing, whoever's link was at fault.

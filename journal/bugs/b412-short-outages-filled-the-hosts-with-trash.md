@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of repair saw 117 shelves go to the trash when hosts were frozen again and again. A tester of fixes repeated that on real processes with a `--space`: 12 hosts, three fifths full, at 2 of 4.
+A model that tested repair saw 117 shelves go to the trash when hosts were frozen again and again. A model that tested fixes repeated that on real processes with a `--space`: 12 hosts, three fifths full, at 2 of 4.
 Three at a time were frozen for 0.4 of a grace, ten times. Every host was then full. One was killed, and in two runs of two, slots were still lost after two deadlines: 1 and 10 (P4). With no freezes it healed in 7 s.
 
 ## Cause
@@ -22,6 +22,6 @@ The outages still cost their traffic and their trash. Stores wait while that tra
 `TestShortOutagesLeaveRoomForRepairs` in `internal/keeper`.
 
 ## Attacked
-By a tester of fixes, who wrote none of this one, on real processes. With shelves of 1 MiB and twelve freezes it healed in 5 s. With shelves of 256 KiB the overshoot broke P4:
+By a model that tested fixes, and wrote none of this one, on real processes. With shelves of 1 MiB and twelve freezes it healed in 5 s. With shelves of 256 KiB the overshoot broke P4:
 [B491](b491-small-early-rebuilds-took-the-room-for-losses.md), which is fixed. Freezes of over a grace still fill every host: [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md).
 A lead, from reading: during a scan a lost shelf counts as only at risk (`duringScan`), so in a full swarm its rebuild may wait for the scan to end.

@@ -38,11 +38,11 @@ though a later try within its timeout might have succeeded. An offer has one mor
 We first kept `busy` there, so that hostile hosts could not decide how widely a file is spread. But a late repair may exceed a region's share too, and the limits on machines, invitations and guests do not move.
 
 ## Attacked
-The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
+The bound was eight under any code. A second model had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
 The first test also passed half the time without the fix, and now fails every time.
-A third reader found that the bound holds against n−k such hosts at n of 12, 18 and 20. But they outlasted a store with no timeout, which has since been mended.
+A third model found that the bound holds against n−k such hosts at n of 12, 18 and 20. But they outlasted a store with no timeout, which has since been mended.
 
-A tester of the stores, who wrote none of the code, had three real hosts of ten lose what was written to their shelves during uploads, at 3 of 6. Eight large files were acknowledged, each in one copy with six sound slots.
+A model that tested the stores, and wrote none of the code, had three real hosts of ten lose what was written to their shelves during uploads, at 3 of 6. Eight large files were acknowledged, each in one copy with six sound slots.
 With hosts and keepers killed and paused at random, 455 stores of 455 were acknowledged, left 460 copies, and each had n sound slots on distinct hosts when the load ended. No host there told keepers and clients apart.
 Four parts of the fix were taken out in turn, and a test failed for three. That spoiled tries do not use up the eight had none, and now has `TestTriesThatLeftACopyDoNotUseUpThoseOfAStoreWithNoDeadline`.
 

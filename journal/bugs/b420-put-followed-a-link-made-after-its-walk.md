@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 While `put --remove` stored the first files of a folder, a later folder in it was swapped for a link to another place. In both runs `put` stored the file of the same name there, deleted it, and exited 0.
-A file that was swapped for a link had its target stored, and not deleted. So whoever can write to the folder could have any file of `put`'s user published. "A link in a folder is not followed" was untrue. Found by a tester of the clients, who wrote none of the code.
+A file that was swapped for a link had its target stored, and not deleted. So whoever can write to the folder could have any file of `put`'s user published. "A link in a folder is not followed" was untrue. Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 The walk passed over links, but each file was later opened and removed by its whole path.
@@ -19,7 +19,7 @@ One more method in the Go package, and one more call to open each folder on a fi
 `TestALinkMadeAfterTheWalkDoesNotLeadOutOfTheFolder` and `TestALinkMadeAfterTheStoreDoesNotLeadTheRemovalOutOfTheFolder`, in `internal/app/bulk`.
 
 ## Attacked
-By a tester of the fixes, who wrote none of them, on real processes.
+By a model that tested the fixes, and wrote none of them, on real processes.
 - A link that stayed inside the folder had the config stored and deleted, and a pipe in a file's place hung `put`: B460.
 - `put --remove` and `get --list` gave back the same tree for nine spellings of one folder (`.`, a link to it, `link/../t`, doubled and trailing slashes, an absolute path).
   It had 300 levels, hard links, an empty file, and names with a newline, a backslash, bytes that are not UTF-8, and 255 bytes. That was with B460's fix. Before it, only `put`'s exit and the removals were checked.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A stranger opened connections once, and left them. Then came an upload with the token, and a download. The fix of B351 caused this, and it breaks P12. Found by a tester of the gateway, who wrote none of the code.
+A stranger opened connections once, and left them. Then came an upload with the token, and a download. The fix of B351 caused this, and it breaks P12. Found by a model that tested the gateway, and wrote none of the code.
 
 | connections | wait before | after |
 |---|---|---|
@@ -27,7 +27,7 @@ and requests that wait in vain for a turn keep their places for five. A public g
 `TestConnectionsThatStallOutsideATransferMakeWay` and `TestASlowTransferDoesNotMakeWay`, in `internal/app/gateway`.
 
 ## Attacked
-By a tester of the fixes, who wrote none of them, on real processes.
+By a model that tested the fixes, and wrote none of them, on real processes.
 - Downloads of a small file that announced a body kept every turn, which this fix caused: B462.
 - Behind 1,100 uploads with no token and no body, or 1,100 callers that sent many requests and read nothing, an upload and a download took 3 s at most.
 - With B462's fix and 3,000 silent connections, a chunked upload that paused for 3 s at a time came whole. So did two downloads of 6 MB that paused for 2.5 s, and a short range.

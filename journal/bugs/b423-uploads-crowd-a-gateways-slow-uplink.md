@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 In a healthy swarm, a router limited what a gateway sent to 250 kbit/s. Of eight uploads of 100 kB at once, seven got 503, after 331 to 405 s. No answer was wrong, but it breaks P28.
-With `--max-uploads 2`, and callers that tried again after a 503, all eight were stored in 116 s. Found by a tester of the gateway, who wrote none of the code.
+With `--max-uploads 2`, and callers that tried again after a 503, all eight were stored in 116 s. Found by a model that tested the gateway, and wrote none of the code.
 
 ## Cause
 That of B355, whose fix is in `put` alone. The client limits stores by memory and processor, and not by its link.
@@ -32,7 +32,7 @@ When the fault is the swarm's, stores that were under way together can take thre
 `TestStoresAtOnceAllPassOverASlowUplink` and `TestTurnsThatDoNotHelpEndTheLineAndNoLaterOne`, in `client`.
 
 ## Attacked
-At first only by its author. A tester read the change and found no fault, but did not run it.
+At first only by its author. A model read the change and found no fault, but did not run it.
 
-A tester of the operator's tools ran it once on real processes, at 250 kbit/s and a deadline of 30 minutes. Nine uploads of 100 kB began at once, two of them of the same file. Two callers hung up, after 100 and 200 s, and two more came at 200 and 300 s.
+A model that tested the operator's tools ran it once on real processes, at 250 kbit/s and a deadline of 30 minutes. Nine uploads of 100 kB began at once, two of them of the same file. Two callers hung up, after 100 and 200 s, and two more came at 200 and 300 s.
 All nine that waited were stored, the last after 634 s. Each read back right and passed `verify`, the repeated file was counted once, and a lone upload afterwards took 13 s.

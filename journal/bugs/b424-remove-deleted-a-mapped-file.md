@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A program mapped a file for writing, and closed its descriptor. On an overlay, which is what a container's own files are on, `put --remove` deleted the file. On ext4 it left it alone. That breaks P23. Found by a tester of the clients, who wrote none of the code.
+A program mapped a file for writing, and closed its descriptor. On an overlay, which is what a container's own files are on, `put --remove` deleted the file. On ext4 it left it alone. That breaks P23. Found by a model that tested the clients, and wrote none of the code.
 
 ## Cause
 The mapping holds the file beneath the overlay, and the lease is on the one above, so it was granted.
@@ -19,7 +19,7 @@ Only the processes that `put` may look at are searched, so another user's mappin
 `TestAFileThatIsMappedForWritingIsNotAtRest`, in `internal/app/bulk`. It shows this bug only where it may mount an overlay.
 
 ## Attacked
-By a tester of the fixes, who wrote none of them, on a real overlay and on ext4.
+By a model that tested the fixes, and wrote none of them, on a real overlay and on ext4.
 - Three kinds of mapping were still missed on the overlay: B461. A private mapping rightly does not keep a file.
 - A file was deleted while it was mapped directly in the overlay's upper folder, whose use the kernel leaves undefined.
 - Where `put` gets no lease (another user's file, and no `CAP_LEASE`), a mapping is not looked for on any file system, and with `--min-age 1m` an old mapped file was deleted. There `--remove` asks for a `--min-age`, as the operators' guide says.

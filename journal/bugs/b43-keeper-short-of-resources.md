@@ -34,6 +34,6 @@ A failed open takes the same path, and has no test on real processes: `TestAKeep
 `TestAStarvedKeeperDoesNoHarm` in `internal/keeper` delays all of a keeper's messages; it needed no fix.
 
 ## Attacked
-A second reader read the first two fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.
-A tester gave real keepers 12 descriptors, limits on the size of files, full disks, kills and pauses, at random and under load, in one run with one member and one with three. No keeper exited, no file was denied, and all 512 were read and verified.
+A second model read the first two fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.
+A model gave real keepers 12 descriptors, limits on the size of files, full disks, kills and pauses, at random and under load, in one run with one member and one with three. No keeper exited, no file was denied, and all 512 were read and verified.
 Other cases found B302, B303 and B304.

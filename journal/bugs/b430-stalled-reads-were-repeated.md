@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-In a draft unit test by a tester of repair, and traced by the tester who checked the promises. The host held every read open, and ignored pings for a little over half of the time. It had its seat after a deadline in 11 runs of 12 (P4, P56).
+In a draft unit test by a model that tested repair, and traced by the model that checked the promises. The host held every read open, and ignored pings for a little over half of the time. It had its seat after a deadline in 11 runs of 12 (P4, P56).
 It was not shown with processes: in the one try, hosts that sent no large reply and were frozen in snatches lost their seats in 45 s, at a deadline of 60 s.
 
 ## Cause

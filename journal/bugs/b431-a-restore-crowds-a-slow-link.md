@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester who checked the promises, in `check/run --scenario thin-reader --seed 63001`. At 0.25 Mbit/s, with k hosts left, 19 of 20 files of 150 kB had come when `--timeout 300s` ended (P3). Their bytes need 96 s.
+Found by the model that checked the promises, in `check/run --scenario thin-reader --seed 63001`. At 0.25 Mbit/s, with k hosts left, 19 of 20 files of 150 kB had come when `--timeout 300s` ended (P3). Their bytes need 96 s.
 In two more runs all 20 came in about 240 s, with n−k hosts dead and with none. No wrong byte was given.
 
 ## Cause
@@ -30,9 +30,9 @@ one more each second. Two files from slow hosts could hold up the next for a min
 
 ## Tests
 `TestARestoreHasFewFetchesInFlightOnASlowLink` and `TestARestoreWidensWhenItsLinkIsNotWhatItWaitsFor`, in `internal/app/bulk`.
-A second reader checked the changed test. It fails if the window holds back no fetch.
+A second model checked the changed test. It fails if the window holds back no fetch.
 
 ## Attacked
-By a tester who wrote none of it, on real processes, with 100 small files on healthy hosts at the end of a list. Behind 60 files whose hosts were off, all came within a timeout of 10 s, as with 3a3fd73.
+By a model that wrote none of it, on real processes, with 100 small files on healthy hosts at the end of a list. Behind 60 files whose hosts were off, all came within a timeout of 10 s, as with 3a3fd73.
 Behind ten files whose hosts were paused they took 3.2 s, and 0.2 s with 3a3fd73. Behind ten files of 1.5 MB whose hosts each sent 100 kbit/s they took 121 s, and 0.2 s with 3a3fd73: the holds under "Cost" add up.
 Behind 60 files whose hosts were paused, neither version fetched any in 30 s. Each case was run once, and none on a thin link. The last two are [B695](b695-slow-hosts-held-up-a-restore.md) and [B696](b696-sixteen-stuck-files-stop-a-restore.md).

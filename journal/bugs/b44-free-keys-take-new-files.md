@@ -54,12 +54,12 @@ On whole swarms: `TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm`, `TestGuestsTa
 `TestNewKeysTakeNoFileOnAnOpenNetworksFirstDay` is the expected failure.
 
 ## Attacked
-A second reader ran twice as many boasting keys as honest hosts, each on its own address, against a day-old swarm of real processes at 3 of 9. With an address for each honest host no file was lost;
+A second model ran twice as many boasting keys as honest hosts, each on its own address, against a day-old swarm of real processes at 3 of 9. With an address for each honest host no file was lost;
 with all twelve on one address the keys took 7 seats, and 20 of 25 files were lost, which is why older hosts are now owed k seats (the keys then took 6, and none was lost).
-A third reader tried 1,200 random swarms. At 12 of 16, newcomers' labels could raise the limit for one older machine over n−k, and more often since those k seats were owed. It now stays at n−k
+A third model tried 1,200 random swarms. At 12 of 16, newcomers' labels could raise the limit for one older machine over n−k, and more often since those k seats were owed. It now stays at n−k
 if a group can be filled so (`TestNewcomersLabelsGiveNoMachineMoreSeatsThanAFileCanSpare`). A repair that finds no host still loosens it.
 
-A tester of the stores, who wrote none of the code, ran the first case again on real processes (0 of 20 files lost). Then twice as many boasting keys as honest hosts, each on its own address, joined a swarm that had stored files, at 3 of 9, and were all killed at once.
+A model that tested the stores, and wrote none of the code, ran the first case again on real processes (0 of 20 files lost). Then twice as many boasting keys as honest hosts, each on its own address, joined a swarm that had stored files, at 3 of 9, and were all killed at once.
 **No file was lost in any of eight variants,** with 21 to 40 files each. The keys had at most 3 seats beside twelve honest hosts, beside nine, after all keepers restarted, after a lost catalog, when some keys left in waves,
 and after the honest hosts had been away in turn (in two ways). They had up to 6 when eight of the twelve were paused for longer than a grace. All these keys came after the first store, and left within their first day.
 An honest network that had lost nearly all its older hosts could not store for a day: see [B262](b262-stores-wait-for-hosts-that-are-gone.md).

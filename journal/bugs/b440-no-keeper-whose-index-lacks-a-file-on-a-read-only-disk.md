@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Shown on real processes by a tester of B370's fix, from its author's lead. A lone member was restarted with its folder read-only, once without the index's `rows` and `headers`, and once
+Shown on real processes by a model that tested B370's fix, from its author's lead. A lone member was restarted with its folder read-only, once without the index's `rows` and `headers`, and once
 with 140,000 files and without their run. Both times it exited with `open the index: … read-only file system`, and so did not come back with the disk (P9, P76). Without `rows` and `headers` on a writable disk, it started.
 
 ## Cause

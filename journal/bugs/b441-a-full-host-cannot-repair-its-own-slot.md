@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: repair.
 
 ## How it showed
-Shown on real processes by a tester of B371's fix, from its author's lead. A swarm had exactly n hosts. One had `--space 28MiB` and a slot of 20 MiB, whose first page was overwritten.
+Shown on real processes by a model that tested B371's fix, from its author's lead. A swarm had exactly n hosts. One had `--space 28MiB` and a slot of 20 MiB, whose first page was overwritten.
 Every rebuild failed with `no room left`, and the slot was still lost after two and a half deadlines (P4), in two runs of two. With `--space 100MiB`, or with a fifth host, it healed within a deadline.
 
 ## Cause
@@ -27,10 +27,10 @@ A host that has too little room finds that out only after it has fetched the slo
 `TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare` in `internal/keeper`, and `patch_test.go` in `host/shelf`.
 On real processes, the case that showed the bug healed within a second of being found, and the previous release still had the slot lost after a deadline.
 Expected failure: `TestANearlyFullHostRepairsASlotThatIsWrongThroughout`.
-A second reader checked the test that no longer waits to see the loss. With the fix undone, both its check of `status` and its `verify` fail.
+A second model checked the test that no longer waits to see the loss. With the fix undone, both its check of `status` and its `verify` fail.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A host was killed in 186 repairs of junk, zeros, a lost header or a file cut short, most of them while it wrote to the shelf.
+By a model that wrote none of the fix, on real processes. A host was killed in 186 repairs of junk, zeros, a lost header or a file cut short, most of them while it wrote to the shelf.
 In about half, it ran the previous release before the kill or after it. No good page was lost, and every slot healed.
 On a nearly full disk the fix needed more room than the previous release: [B590](b590-a-repair-in-place-counts-its-pages-twice.md), now fixed.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Shown on real processes by a tester of B371's fix, from its author's lead. A host with `--space 22MiB` had an unlisted slot of 15 MiB on a shelf with a seat. During `purge --yes` its folder
+Shown on real processes by a model that tested B371's fix, from its author's lead. A host with `--space 22MiB` had an unlisted slot of 15 MiB on a shelf with a seat. During `purge --yes` its folder
 grew to 30 MiB, and was back at 15 when the command ended (P53). It went over in two runs of two, and not without `--yes`.
 
 ## Cause
@@ -23,10 +23,10 @@ going back just after a crash in a purge leaves that slot half moved until the n
 ## Tests
 `TestAPurgeAndItsUndoingStayWithinTheLimit` and `TestSlotsThatMoveInPiecesComeBackWhereverTheMoveIsCutShort` in `host/shelf`. The second cuts the power, or fails a write, at every call to the disk.
 On a real file system, a slot of 15 MiB was purged and brought back under a limit of 22 MiB, and the folder never had over 17. The case was not run again on real processes.
-A second reader checked the test that replaced the expected failure. Its three cases fail with the fix undone.
+A second model checked the test that replaced the expected failure. Its three cases fail with the fix undone.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, with a slot of 15 MiB under `--space 24MiB`. The host was killed 91 times while the slot was in transit, in a purge or in `untrash`.
+By a model that wrote none of the fix, on real processes, with a slot of 15 MiB under `--space 24MiB`. The host was killed 91 times while the slot was in transit, in a purge or in `untrash`.
 Its disk was filled 31 times, which stopped the move in 9. The slot came back whole every time, and the folder had at most 17 MiB when it was cut short.
 A purge that was cut short and done again by the previous release could not be undone: [B591](b591-untrash-drops-half-of-a-slot-purged-twice.md), now fixed.
 

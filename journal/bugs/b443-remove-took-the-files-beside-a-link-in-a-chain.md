@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B374's fix, on real processes. `--config` named a link to a second link, which led to the config. The second was in the folder that was being stored, and had been used as a config itself.
+Found by a model that tested B374's fix, on real processes. `--config` named a link to a second link, which led to the config. The second was in the folder that was being stored, and had been used as a config itself.
 Its `.keepers` and `.roots` files were stored and deleted (P23). With one link, or with the config itself in the folder, they were left.
 
 ## Cause

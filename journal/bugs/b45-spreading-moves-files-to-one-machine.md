@@ -22,5 +22,5 @@ Groups spread to new machines after a day, where it was a quarter of one.
 `TestALabelTakesNoGoodShelfAway`, `TestSpreadingMovesNoGoodShelfToANewcomer` and `TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts`.
 
 ## Attacked
-A second reader found that new keys with an address each still drew over n−k slots of old files from honest hosts that shared one address; spreading now passes over newcomers.
+A second model found that new keys with an address each still drew over n−k slots of old files from honest hosts that shared one address; spreading now passes over newcomers.
 Keys that stay for a day can still do so to a swarm on fewer than k subnets, which is [B54](b54-one-owner-many-hosts.md).

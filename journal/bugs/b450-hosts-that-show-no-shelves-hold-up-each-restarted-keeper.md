@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B277](b277-keepers-that-restart-in-turn-never-end-a-scan.md), on real processes, with k = 2 and a deadline of 60 s. Three keepers started again from their own disks.
+Found by a model that tested the fix of [B277](b277-keepers-that-restart-in-turn-never-end-a-scan.md), on real processes, with k = 2 and a deadline of 60 s. Three keepers started again from their own disks.
 Two hosts that held nothing answered pings, but could not read their data folders. The keepers then restarted in turn, each every 15 s, and a holder was killed.
 Its shelf had no new seat after 100 s, and got one only after the restarts had stopped (P4). It was the same if the restarts began after the scan had ended. `status` warned.
 With sound hosts, or with no restarts, the repair took under 20 s.

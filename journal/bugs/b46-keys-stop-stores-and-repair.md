@@ -25,4 +25,4 @@ Keys on many subnets can still delay a host with no seat, by two graces for each
 `TestKeysMoveNoFigureOfTheHonestHosts` and `TestStrangersCannotHoldUpARecovery`.
 
 ## Attacked
-A second reader reran the three cases of slow and boasting keys on real processes, and saw the tests fail without the median by shelves, and without the limit on unproven inventories. Nothing broke.
+A second model reran the three cases of slow and boasting keys on real processes, and saw the tests fail without the median by shelves, and without the limit on unproven inventories. Nothing broke.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 The config lay in the folder that was being stored. After the walk, another folder in there was swapped for a link to the config's. `put --remove` stored the config with its key, deleted it, and exited 0. That breaks P23.
-A file that was swapped for such a link had the config stored. One that was swapped for a pipe hung `put` past its `--timeout`. With no swap, all went well. Found by a tester of B420's fix, who wrote none of the code.
+A file that was swapped for such a link had the config stored. One that was swapped for a pipe hung `put` past its `--timeout`. With no swap, all went well. Found by a model that tested B420's fix, and wrote none of the code.
 
 ## Cause
 An `os.Root` refuses only links that lead out of it, and the config was passed over only during the walk.

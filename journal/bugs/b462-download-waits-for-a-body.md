@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 A stranger sent 200 requests for a file of five bytes. Each announced a body, and sent none. Another download then got 503. That breaks P12.
-The fix of B421 caused this for small files: without its flush, the download came at once. Found by a tester of that fix, who wrote none of the code.
+The fix of B421 caused this for small files: without its flush, the download came at once. Found by a model that tested that fix, and wrote none of the code.
 
 ## Cause
 The server reads a request's body before it sends the first byte of the answer, for up to a minute. Since B421 a small file too is sent within its turn.

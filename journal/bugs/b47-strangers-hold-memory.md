@@ -23,5 +23,5 @@ A node may hold 512 MiB of large messages, where it held 256. A host that is ref
 `TestAStrangerCanAnnounceOnlyASmallRequest`, `TestCallersThatStallLargeMessagesShutOutOnlyThemselves` and `TestJoinsThatWaitForTheirCallBacksAreBounded`.
 
 ## Attacked
-A second reader reran the idle connections on real processes, and saw the tests fail without the bound on joins, and without the hang-up. Nothing broke, but by the code no host has seats
+A second model reran the idle connections on real processes, and saw the tests fail without the bound on joins, and without the hang-up. Nothing broke, but by the code no host has seats
 after a lost catalog, so a stranger who calls from about 2,048 addresses can then take all the room for joins.

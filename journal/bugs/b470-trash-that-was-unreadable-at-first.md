@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), who wrote none of it. On real processes, four hosts left, their successors died, and the catalog was restored from a backup that had 8 of 20 files.
+Found by a model that tested the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), who wrote none of it. On real processes, four hosts left, their successors died, and the catalog was restored from a backup that had 8 of 20 files.
 The four came back without permission to open the files in their trash, which was put right 24 s later. The other 12 files stayed `not_found`, and each host was called safe to switch off, in two runs of two.
 With readable trash, all 20 were repaired. That breaks P11, P16 and P42.
 
@@ -27,10 +27,10 @@ Free keys can make the admin run `end-wait` once more after each restore.
 
 ## Tests
 In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
-A second reader checked the changed test. All three cases fail if a host's unread trash is ignored.
+A second model checked the changed test. All three cases fail if a host's unread trash is ignored.
 
 ## Attacked
 By its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. The file was `unavailable`, where it had been `not_found`, and was read once they could open it.
 
-A tester who wrote none of it ran that case with one keeper and with three, of which each was killed in turn. The file stayed `unavailable`, no host was called safe, and the file was read once the trash could be.
+A model that wrote none of it ran that case with one keeper and with three, of which each was killed in turn. The file stayed `unavailable`, no host was called safe, and the file was read once the trash could be.
 With a backup that did not know the group, the file was `not_found` ([B610](b610-unread-trash-of-an-unknown-group.md)).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), who wrote none of it. On real processes, two hosts were off while their groups were sealed, and then came back and left. Four of five keepers were revoked,
+Found by a model that tested the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), who wrote none of it. On real processes, two hosts were off while their groups were sealed, and then came back and left. Four of five keepers were revoked,
 the other holders died, and the catalog was restored from a backup that had those groups empty or in part. With the two running again, 4 to 7 files were `not_found` in four runs of seven.
 With the keepers removed but not revoked, every file was read in two runs of two. That breaks P16.
 

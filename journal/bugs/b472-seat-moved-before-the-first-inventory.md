@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), in a test that holds back two hosts' inventories. It did not show in three runs on real processes.
+Found by a model that tested the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), in a test that holds back two hosts' inventories. It did not show in three runs on real processes.
 A backup listed some of a group's files, and had its seats on hosts that had since moved their unsealed shelves to the trash. Repair read the listed files from there and moved the seats. The other files were then `not_found`. That breaks P16.
 
 ## Cause

@@ -67,11 +67,11 @@ In `internal/keeper`: `TestATheftHealsByItself`, `TestATheftThatHasHealedStillCo
 Expected failure: `TestSeatsThatAKeyTookLongBeforeItsRemovalStayWithItsHosts`. At 0f04413 it also showed in simulator seeds 325, where the key's label moves an honest host's seat to another honest host, and 20, where a shelf that it had handed to a host with no seat is missed only at the next challenge. Their saved plans have since passed under eight schedules each, and were deleted.
 
 ## Attacked
-A second reader had the thief answer hosts while the honest keeper was away or had no quorum, and the last copies of slots left the trash, since one answer was enough.
+A second model had the thief answer hosts while the honest keeper was away or had no quorum, and the last copies of slots left the trash, since one answer was enough.
 It now takes two (`TestAThiefsWordDoesNotEmptyTheTrash`, which failed before).
-A third reader had the thief name itself 256 times as the working keepers, after which a host had forgotten every keeper that its invitation did not name, and one answer was enough again.
+A third model had the thief name itself 256 times as the working keepers, after which a host had forgotten every keeper that its invitation did not name, and one answer was enough again.
 Each keeper is now remembered once (`TestAKeeperCannotHaveAnotherForgotten` in `api`, which failed before), and two answers are also needed whenever the signed set has several members.
-A tester of recovery, who wrote none of this, took the runbook's steps on real processes with hosts away, and with no thief. Step 4 lost files: [B250](b250-revoked-while-hosts-were-away.md).
+A model that tested recovery, and wrote none of this, took the runbook's steps on real processes with hosts away, and with no thief. Step 4 lost files: [B250](b250-revoked-while-hosts-were-away.md).
 In a swarm with no free host, `untrash` gave a host that had left its shelf back, and its `host leave` then waited for a new draw; the runbook now says so.
 The tests failed with the new draw, the suspended word, or the check before a revocation taken out.
 

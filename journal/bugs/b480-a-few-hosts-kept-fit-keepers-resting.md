@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of B395's fix, on real processes. Five of twelve hosts dropped the packets of two keepers, which gave up their work. Two hosts went on doing so, and the third keeper's disk filled.
+Found by a model that tested B395's fix, on real processes. Five of twelve hosts dropped the packets of two keepers, which gave up their work. Two hosts went on doing so, and the third keeper's disk filled.
 All three were then called unfit, so the third kept its share (P50), in four runs of four. With one such host, the other two took over. No store failed, and no repair was seen to be late.
 
 ## Cause

@@ -31,6 +31,6 @@ A host that takes over four fifths of a grace for each call may now miss the end
 `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and `TestAShelfTakesAVacantSeatOnlyOnceItHasProvedASlot` in `keeper/recovery`.
 
 ## Attacked
-A second reader found that a shelf which had taken a vacant seat unproved made `stat` say `whole`. That is mended under [B22](b22-whole-with-no-hosts.md).
-A tester of recovery, who wrote none of this, saw the tests fail with the sample or the rescue taken out. On real processes, with five of nine hosts off through a lost catalog and the word, all files were whole after their return.
+A second model found that a shelf which had taken a vacant seat unproved made `stat` say `whole`. That is mended under [B22](b22-whole-with-no-hosts.md).
+A model that tested recovery, and wrote none of this, saw the tests fail with the sample or the rescue taken out. On real processes, with five of nine hosts off through a lost catalog and the word, all files were whole after their return.
 No hostile host was run there, so no junk had a true file's place.

@@ -3,7 +3,7 @@
 Status: limit.
 
 ## How it showed
-Found by a tester of fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.
+Found by a model that tested fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.
 Three at a time were frozen for one and a half graces: six times in one run, and three times in another. Every host was then full. One was killed, and in both runs 12 slots were still lost after two deadlines (P4).
 With no freezes it healed in 4 s. `status` warned of the lack of room before the kill.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of fixes, from a cost that [B412](b412-short-outages-filled-the-hosts-with-trash.md) names. On real processes, 12 hosts of 20 MiB held shelves of 256 KiB, at 2 of 4.
+Found by a model that tested fixes, from a cost that [B412](b412-short-outages-filled-the-hosts-with-trash.md) names. On real processes, 12 hosts of 20 MiB held shelves of 256 KiB, at 2 of 4.
 Three at a time were frozen for half a grace or a little less, again and again, and then one host was killed. At a deadline of 24 s, 2 slots were still lost after two deadlines. At one of 72 s, 30 were after 1.2 deadlines (P4).
 
 ## Cause

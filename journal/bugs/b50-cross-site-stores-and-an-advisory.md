@@ -23,4 +23,4 @@ A web page can store only with a token.
 `TestNoWebPageCanStoreThroughAnOpenGateway`. The library's version has no test.
 
 ## Attacked
-A second reader sent a cross-site store and one with `Origin: null`, and both were refused. The test fails without the fix.
+A second model sent a cross-site store and one with `Origin: null`, and both were refused. The test fails without the fix.

@@ -19,4 +19,4 @@ Such a host is of no further use until its folder is moved, or its limit is take
 `shelf`: `TestADiskWithoutHolesTakesNothingNewUnderALimit`.
 
 ## Attacked
-A second reader undid the fix, and its test fails. No real file system without holes was tried.
+A second model undid the fix, and its test fails. No real file system without holes was tried.

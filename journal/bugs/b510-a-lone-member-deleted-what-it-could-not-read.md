@@ -17,8 +17,8 @@ That copy takes room until the admin deletes it, or a later one replaces it. The
 
 ## Tests
 `TestALoneMemberKeepsACopyOfWhatItCouldNotRead` in `keeper/catalog/quorum` fails without the fix.
-A second reader checked the change to `disk_test.go`, which only passes the new argument.
+A second model checked the change to `disk_test.go`, which only passes the new argument.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Reads of a lone member's files failed until it started without them. The copy was kept, and outlasted a restart.
+By a model that wrote none of the fix, on real processes. Reads of a lone member's files failed until it started without them. The copy was kept, and outlasted a restart.
 After six more stores, the runbook's way back denied no file, and all eleven were whole. A nearly full disk was not tried.

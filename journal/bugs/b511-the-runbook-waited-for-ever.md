@@ -16,7 +16,7 @@ None.
 
 ## Tests
 The runbook's commands are run as a test, with every host there. No test waits the twenty minutes.
-A second reader checked that the test is as strict: it gives up after four minutes, long before the loop does.
+A second model checked that the test is as strict: it gives up after four minutes, long before the loop does.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The catalog was lost while two hosts of nine were away for good. The loop, cut to 40 turns, ended in 44 s with the keepers unsure, and all 20 files were read. After `end-wait` they were sure, and every file was whole.
+By a model that wrote none of the fix, on real processes. The catalog was lost while two hosts of nine were away for good. The loop, cut to 40 turns, ended in 44 s with the keepers unsure, and all 20 files were read. After `end-wait` they were sure, and every file was whole.

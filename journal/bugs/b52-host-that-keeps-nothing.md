@@ -54,10 +54,10 @@ None.
 ## Tests
 Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`. The attempts are
 `TestNoTimeLimitTellsAHollowHostFromADistantOne`, `TestHoldingBackCatchesAHollowHostOnlyByFailingReaders` and `TestADecoyCatchesOnlyAHostThatCannotTellItFromAFile`.
-A second reader checked that `holdNothing` does what it did before it was split.
+A second model checked that `holdNothing` does what it did before it was split.
 
 ## Attacked
-A second reader went through these ways before they were built, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
+A second model went through these ways before they were built, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
 
 ## Known issue
 A hostile host can delete its slots, and answer each challenge by reading the file from the other hosts. `stat`, `status` and `verify` then count slots that

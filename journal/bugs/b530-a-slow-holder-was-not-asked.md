@@ -22,11 +22,11 @@ A holder that is really away is still given the hole, and repairs it in place wh
 `TestASlowHolderIsAskedBeforeItIsTakenToLackAFile` in `recovery`. With the fix added to 1f399a5 the seed passes: the file is listed 165 s later, and the host keeps its seat.
 
 ## Attacked
-Only read, by a tester who wrote none of the fix, and who saw no way to break it.
+Only read, by a model that wrote none of the fix, and saw no way to break it.
 
 Another ran it on real processes, at a deadline of 30 s. A restored catalog lacked a file, and one holder's replies were 0.7, 1.5 or 3 s late. The file was listed each time, and every `get` succeeded meanwhile.
 The holder kept its seat at 0.7 and 1.5 s, once by a repair in place. At 3 s it was gone, as under the previous release, and the file was listed about 5 s later than there.
 The previous release kept the seat at 1.5 s too, so these runs look for harm from the fix, and do not show the bug.
 
-A tester of the operator's tools restored a catalog that lacked four files, under a 2-of-5 code, while three of their five holders were paused for 1 to 3 s at a time. Five seconds later those went on so, stayed paused, or were killed: one run each.
+A model that tested the operator's tools restored a catalog that lacked four files, under a 2-of-5 code, while three of their five holders were paused for 1 to 3 s at a time. Five seconds later those went on so, stayed paused, or were killed: one run each.
 Each time the files were listed within a second of `end-wait`, every `get` succeeded, and all five slots came back. One shelf moved in the run whose holders went on answering; why was not traced.

@@ -23,8 +23,8 @@ Failed reads that end before a host is gone count as before, since it could othe
 `TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed` in `keeper`. With the fix added to 3a3fd73 the seed passes.
 
 ## Attacked
-By a tester who did not write it. On real processes, a host that was paused nine tenths of the time for over two deadlines, under readers, was good again within seconds. But no failed read was recorded, so that run did not reach the fix.
+By a model that did not write it. On real processes, a host that was paused nine tenths of the time for over two deadlines, under readers, was good again within seconds. But no failed read was recorded, so that run did not reach the fix.
 From the code alone: a host's count of failed reads is never cleared, so one of any age keeps the next from being recorded, and the host is then not made a last choice. Its new shelves are still read before they take a seat.
 
-A tester of the operator's tools kept three, and then four, of five hosts paused or killed for about nine tenths of five deadlines, under three readers, with no host free. Failed reads were recorded this time, and no host showed more than one.
+A model that tested the operator's tools kept three, and then four, of five hosts paused or killed for about nine tenths of five deadlines, under three readers, with no host free. Failed reads were recorded this time, and no host showed more than one.
 None was dismissed, and every file was whole afterwards. In the second run one host, with a failed read and two stalls, still counted as slow 30 s after its last outage, as a penalty should make it. The log does not say whether the fix spared a read.

@@ -69,10 +69,10 @@ One more call for each store, or batch of small files, and mostly a read from et
 Expected failures: `TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnItsOwnHosts` there, and `TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup` in `internal/keeper/placement`.
 
 ## Attacked
-A second reader found the argument sound, and the price too high for a small network: the months are for old files in a large one. New files are at risk after a day, and so are old ones
+A second model found the argument sound, and the price too high for a small network: the months are for old files in a large one. New files are at risk after a day, and so are old ones
 in a swarm on fewer than k subnets, since spreading moves their shelves to whoever brings more.
 
-A tester of the stores, who wrote none of the code, ran the witness on real processes: through 1, 3, 5, 3, 1 and 3 members, and through the replacement of all three, with no store failing in 232.
+A model that tested the stores, and wrote none of the code, ran the witness on real processes: through 1, 3, 5, 3, 1 and 3 members, and through the replacement of all three, with no store failing in 232.
 A client with an old config could not store while the only witness rested: see [B261](b261-a-resting-witness-was-unknown.md). The test fails without the witness, for new files and for duplicates. No stolen key was run on real processes.
 
 ## Known issue

@@ -46,9 +46,9 @@ In `internal/keeper`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile
 
 ## Attacked
 This was before the fix above, when `end-wait` took one more inventory of every host and then let keepers say `not_found`.
-A second reader found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
+A second model found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
 word at every restart, as said above.
-A tester of recovery, who wrote none of this, reran B20's three cases of a denied file on real processes, and they held. The test of case 4 failed with the last inventory taken out; that case was not run on real processes.
+A model that tested recovery, and wrote none of this, reran B20's three cases of a denied file on real processes, and they held. The test of case 4 failed with the last inventory taken out; that case was not run on real processes.
 With 24,000 small files, a removed keeper and a lost catalog, none of 200 files drawn after the word was denied. But after the word a file could stay denied though its hosts came back, if a keeper's key
 had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 

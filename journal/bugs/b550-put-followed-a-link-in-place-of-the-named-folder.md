@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of [B420](b420-put-followed-a-link-made-after-its-walk.md)'s fix swapped the folder that was named for a link, during the run. A file behind the link was stored and deleted.
+A model that tested [B420](b420-put-followed-a-link-made-after-its-walk.md)'s fix swapped the folder that was named for a link, during the run. A file behind the link was stored and deleted.
 A developer of the client then showed, with real processes, that this could be the config, which breaks P23. In tests, so could a file that took a walked file's name, and a link in place of a named file had the config stored.
 No bytes were deleted that had not been stored, since a removal reads the file again.
 
@@ -24,5 +24,5 @@ renumbers files which the kernel has not used for a while, such as FAT, a long r
 
 ## Attacked
 In its author's rerun with real processes, the same swap now leaves the config unstored and in its place.
-A tester who wrote none of it ran 18 commands with odd names: links to files and folders, `.` and `..`, `/dev/stdin`, `/dev/fd` and `/proc/self/fd`, pipes, and a file named twice with `--remove`.
-Each ended as it does with 3a3fd73, so none was refused by mistake. That tester tried no new swap, and no file system that renumbers files.
+A model that wrote none of it ran 18 commands with odd names: links to files and folders, `.` and `..`, `/dev/stdin`, `/dev/fd` and `/proc/self/fd`, pipes, and a file named twice with `--remove`.
+Each ended as it does with 3a3fd73, so none was refused by mistake. That model tried no new swap, and no file system that renumbers files.

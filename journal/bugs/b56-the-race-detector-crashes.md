@@ -18,4 +18,4 @@ whichever thread receives from it, so two threads can use that context at once. 
 `TestManyGoroutinesCanFireExpiredTimersAtOnce` in `internal/sim/simtest` crashes without the patch, and passed 10 runs of 10 with it.
 
 ## Attacked
-A second reader planted eight data races on fake time, around sleeps, timers that had expired, and contexts. Each was reported as often with the patch as without, and `make race` failed.
+A second model planted eight data races on fake time, around sleeps, timers that had expired, and contexts. Each was reported as often with the patch as without, and `make race` failed.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the core, on real processes. One keeper of three could not reach one host, which the other keepers and all hosts could. When that was the only free host and a holder died,
+Found by a model that tested the core, on real processes. One keeper of three could not reach one host, which the other keepers and all hosts could. When that was the only free host and a holder died,
 5 of 12 files were still short of a slot after three deadlines (P4). With hosts to spare, the host lost 4 of 18 new seats, though it was honest and `good` (P33).
 
 ## Cause
@@ -30,8 +30,8 @@ Reads that a keeper makes under a new key were not relayed, which was [B692](b69
 ## Tests
 The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
 A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
-A second reader saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
-A third reader found that this second case has the broken link and both assertions of the test at 3a3fd73, and that the first case is kept. Both fail if the warning is altered.
+A second model saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
+A third model found that this second case has the broken link and both assertions of the test at 3a3fd73, and that the first case is kept. Both fail if the warning is altered.
 
 On real processes with the same cut, all 12 files were repaired, none of 24 new seats moved, and all 12 stores that needed the host were taken. `host leave` ended in three runs of three.
 At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf was not tried again for hours ([B690](b690-a-leaving-host-waited-hours-after-one-late-move.md)).
@@ -40,7 +40,7 @@ At first a call that was already waiting was left to fail. `host leave` then did
 First by its author, on real processes. Three of twelve hosts kept changing which two keepers of three they dropped, while files were stored, a holder died, and then a keeper and another holder.
 Every store was taken, both losses were repaired within the deadline, and no keeper gave up its work. No host ran changed code.
 
-Then by a tester, on real processes, who found two faults in it. Both are fixed: a stolen key could use a relay to reach any service ([B660](b660-a-relay-joined-a-stolen-key-to-any-service.md)),
+Then by a model, on real processes, which found two faults in it. Both are fixed: a stolen key could use a relay to reach any service ([B660](b660-a-relay-joined-a-stolen-key-to-any-service.md)),
 and a paused relay could earn a host a stall ([B661](b661-a-host-was-blamed-for-a-paused-relay.md)). These held:
 
 - A link that refuses at once, in place of one that drops: a repair, `host leave`, 12 stores and 25 new seats, once each.
@@ -51,5 +51,5 @@ and a paused relay could earn a host a stall ([B661](b661-a-host-was-blamed-for-
 
 By reading only: a relay can neither forge nor replay a call, and a call that is sent again was already allowed to arrive twice.
 
-The fix also cures what a tester of the core found in the previous release: with one broken link between two keepers of three, one of them tried no move at all, since it heard nothing of the other's hosts.
+The fix also cures what a model that tested the core found in the previous release: with one broken link between two keepers of three, one of them tried no move at all, since it heard nothing of the other's hosts.
 That showed in 4 of 5 runs, and in 1 of 3 later ones. With the fix it showed in none of 8, four with all ports cut and four with only gossip's, and nor did the false warning of overdue proofs that went with it.

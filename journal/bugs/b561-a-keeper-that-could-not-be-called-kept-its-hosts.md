@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes. A second keeper was added and started while its port was closed. It had a session, was ready, and took half of the hosts, which were then `silent`
+Found by a model that tested the operator's tools, on real processes. A second keeper was added and started while its port was closed. It had a session, was ready, and took half of the hosts, which were then `silent`
 to the first. With the spare host among them, 13 and 31 of 31 files still lacked a slot after three deadlines (P4, P50). With a firewall on one member of three, `host leave` did not end.
 
 ## Cause
@@ -24,11 +24,11 @@ The rule cannot tell who is at fault if keepers have sessions and are split into
 
 ## Tests
 `TestAKeeperThatCannotBeCalledLeavesItsHostsToTheOthers` and `TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem` in `internal/keeper` fail without the fix.
-A third reader checked the warning that the second of these now also wants. Only that check was added, and the test fails without the rule. It did not exist at 3a3fd73.
+A third model checked the warning that the second of these now also wants. Only that check was added, and the test fails without the rule. It did not exist at 3a3fd73.
 `TestAKeeperDoesNotLeaveItsWorkToOneThatCanMakeNoCalls` is for the opposite mistake. On real processes, all hosts were `good` in both first cases, losses were repaired in 7 and 8 s, and `host leave` ended.
 
 ## Attacked
-By a tester, on real processes. The fix left out the opposite fault, a keeper that can be called and can call no other ([B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md)).
+By a model, on real processes. The fix left out the opposite fault, a keeper that can be called and can call no other ([B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md)).
 
 One keeper's port was closed, another keeper was killed once it rested, and then a holder. The last keeper repaired the loss, and the first took its work back when its port was opened.
 

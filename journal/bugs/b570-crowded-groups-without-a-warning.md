@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the core, on real processes at 2 of 6 (P45). In a nearly full swarm, five small hosts died one after another, and repair put five slots of a file on the one
+Found by a model that tested the core, on real processes at 2 of 6 (P45). In a nearly full swarm, five small hosts died one after another, and repair put five slots of a file on the one
 machine that had room. No warning said so, and with that machine off the file could not be read. And when a swarm that began on one machine gained eight others,
 the warning ended at once, while all six slots stayed where they were for a day.
 
@@ -24,9 +24,9 @@ Nothing moves a good shelf out of a region, since a label is a host's own word, 
 
 ## Tests
 `keeper`: `TestStatusWarnsOfAMachineThatCouldTakeAFileWithIt`, `TestStatusWarnsOfARegionThatCouldTakeAFileWithIt`.
-A second reader checked that the older test of spreading only gained a check.
+A second model checked that the older test of spreading only gained a check.
 
 ## Attacked
-By a tester who did not write it, on real processes at 2 of 6. Eighteen hosts on nine machines gave no such warning while `status` was polled through a restart of the keepers and of every node,
+By a model that did not write it, on real processes at 2 of 6. Eighteen hosts on nine machines gave no such warning while `status` was polled through a restart of the keepers and of every node,
 a machine's death and return, four new hosts and a `host leave`. Six hosts on five machines were warned of once twelve others had been there for a day, and that warning ended when the slots had moved.
 Hosts with no `--region` count as one region, as they do for placement. So those six were also said to be "in one region, and would be lost with it", which may be untrue, and which no move ends. That is [B721](b721-hosts-with-no-label-were-called-a-region.md), now fixed.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the clients, on real processes (P26). Twenty small files were stored and one of their hosts was killed. The next `put` of the folder rightly made a second copy.
+Found by a model that tested the clients, on real processes (P26). Twenty small files were stored and one of their hosts was killed. The next `put` of the folder rightly made a second copy.
 Each further one made another: `status` went from 20 files to 133. In a group with one lost file, the other files were sent again at every run, for good.
 
 ## Cause
@@ -21,6 +21,6 @@ An offer of a batch reads the record of each copy that it passes over. Copies th
 `keeper`: `TestABatchIsNotStoredAgainIfALaterCopyIsWhole`, `TestALostFileDoesNotHaveItsNeighboursStoredAgain`. `seats`: `TestAFileIsHeldInFullOnlyIfNoSeatIsInDoubtAboutIt`.
 
 ## Attacked
-By a tester who did not write it, on real processes at 2 of 6 with one keeper and with three. A growing folder of small files was put 78 times in three runs, while holders were killed, left, had their space lowered,
+By a model that did not write it, on real processes at 2 of 6 with one keeper and with three. A growing folder of small files was put 78 times in three runs, while holders were killed, left, had their space lowered,
 had their shelves cut short or had bytes flipped. After each `put`, `inspect` found six good slots of one copy of every file on six running hosts. A `put` that was repeated at once never added a copy.
 Lying hosts and mixed versions were not tried.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the core, on real processes (P26). One holder ran `host leave`, `stat` said `whole`, and a second `put` of the file sent all of it to a new group, for good.
+Found by a model that tested the core, on real processes (P26). One holder ran `host leave`, `stat` said `whole`, and a second `put` of the file sent all of it to a new group, for good.
 
 ## Cause
 A copy counted as a duplicate only if its group needed no work at all, and a good shelf whose host is leaving or has lowered its space needs a move.

@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: repair.
 
 ## How it showed
-Found by a tester of the core, on real processes (P54). A swarm that was full at about 15 MB acknowledged twelve files of 6 MB that were put at once, and then forecast that a storm
+Found by a model that tested the core, on real processes (P54). A swarm that was full at about 15 MB acknowledged twelve files of 6 MB that were put at once, and then forecast that a storm
 would take 4.1 times the deadline. One at a time, the third was refused.
 
 ## Cause
@@ -25,7 +25,7 @@ within its quota. With no quota it can keep five eighths of what is left, or nea
 `keeper`: `TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal`. `TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits` is expected to fail.
 
 ## Attacked
-By a tester who did not write it, on real processes. One operator's slow uploads kept another out of an empty swarm with three keepers. A quota counted once for each keeper
+By a model that did not write it, on real processes. One operator's slow uploads kept another out of an empty swarm with three keepers. A quota counted once for each keeper
 ([B650](b650-a-small-quota-kept-other-operators-out.md), fixed), and an operator with no quota can still do it ([B651](b651-unused-tickets-keep-other-operators-out.md), partly fixed).
 With B650's fix the first case still holds: the swarm took one of the twelve files, and refused the rest.
 

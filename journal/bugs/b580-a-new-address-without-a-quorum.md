@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes. At 2 of 5, two keepers of three were killed, and four hosts restarted at new addresses. A deadline later `get` exited 4 for every file,
+Found by a model that tested the operator's tools, on real processes. At 2 of 5, two keepers of three were killed, and four hosts restarted at new addresses. A deadline later `get` exited 4 for every file,
 with every host running. That breaks P29. The same restarts did no harm at the same addresses, or with a quorum. Nothing was lost.
 
 ## Cause
@@ -22,6 +22,6 @@ A keeper without a quorum makes one call back for each change of address, and on
 `TestHostsThatChangeTheirAddressesWithoutAQuorumAreReadFrom` in `keeper`. The case above now reads every file, on real processes.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. With one keeper of three left, and with two of five, all five hosts changed their addresses. The keepers were then restarted. The hosts swapped addresses,
+By a model that wrote none of the fix, on real processes. With one keeper of three left, and with two of five, all five hosts changed their addresses. The keepers were then restarted. The hosts swapped addresses,
 went back to the recorded ones, took each other's, and moved eight times in a few seconds. In another run they moved while one keeper was cut off, while a second was paused too, and before all but the stale keeper were killed.
 Every `get` and `verify` passed within seconds of each step, and stores went on once the quorum was back. Copies of a folder that run at once, and a full catalog, were not tried.

@@ -3,7 +3,7 @@
 Status: open. Effect: requests.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes. A `put` was killed when one host of four had its slot, and that host restarted. The keeper was later started with empty data, heard every host,
+Found by a model that tested the operator's tools, on real processes. A `put` was killed when one host of four had its slot, and that host restarted. The keeper was later started with empty data, heard every host,
 and was given `end-wait`. From then on `status` warned of a file in no packing list, `purge` showed nothing, `host leave` failed on that host, and `operator revoke` refused a removed keeper's key.
 That breaks P44, P48 and P78. No data is lost. Without the loss of the catalog, `purge` frees the slot.
 
@@ -32,7 +32,7 @@ None.
 Expected failure: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
 
 ## Attacked
-The runbook's steps were followed by a tester who did not write them, on real processes. The host also had one of the last k slots of an acknowledged file, whose other hosts were off. `host leave` named both shelves, and the steps said to move all that it names.
+The runbook's steps were followed by a model that did not write them, on real processes. The host also had one of the last k slots of an acknowledged file, whose other hosts were off. `host leave` named both shelves, and the steps said to move all that it names.
 That ended the second file's warning too, `get` called it `not_found`, and the host was told that its folder could be deleted. When another of its hosts came back, the file could not be read until the shelf was moved back.
 The runbook now says to move only the shelves of the file that the operators were asked about, and out of the host's folder. With only that shelf moved, the other file kept its warning, and was read once its host was back.
 

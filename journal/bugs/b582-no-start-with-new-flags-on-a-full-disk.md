@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools. On a full disk, `holdfast host --space LESS` exited 1 with "no space left on device", so the limit could not be lowered when that was most wanted (P42, P78).
+Found by a model that tested the operator's tools. On a full disk, `holdfast host --space LESS` exited 1 with "no space left on device", so the limit could not be lowered when that was most wanted (P42, P78).
 Under a supervisor that gives the flag, the host would never have started, and would have lost its seats.
 
 ## Cause
@@ -19,5 +19,5 @@ Until they are saved, `host status` shows the old limit, and a start without the
 `TestAHostThatCannotSaveItsFlagsStartsWithThem` in `e2e`. On real processes a host now starts on a full tmpfs and hands over its surplus. It also starts on a read-only ext4, and with `--count` on a full disk.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A single host started on a full disk with a higher `--space`, and with `--space 0`. It saved the higher one once there was room, and kept it through a restart.
+By a model that wrote none of the fix, on real processes. A single host started on a full disk with a higher `--space`, and with `--space 0`. It saved the higher one once there was room, and kept it through a restart.
 A folder with `--count` started too, but lost the flag at its next start: [B680](b680-flags-of-a-count-never-saved.md).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools. On a disk that had gone read-only, `host leave` exited 1 with "read-only file system; run this as the user who runs the host". No user could, and nothing said how to leave.
+Found by a model that tested the operator's tools. On a disk that had gone read-only, `host leave` exited 1 with "read-only file system; run this as the user who runs the host". No user could, and nothing said how to leave.
 
 ## Cause
 Every failure to write the request was given that advice.
@@ -19,5 +19,5 @@ None.
 `TestLeavingOnAReadOnlyDiskIsNotBlamedOnTheUser` in `cli`. On real processes, with a read-only ext4, the steps that the error names ended with "safe to switch off", and every file was whole.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. On a read-only ext4 the advice was given whether the host was running or not, and also for `--cancel`.
+By a model that wrote none of the fix, on real processes. On a read-only ext4 the advice was given whether the host was running or not, and also for `--cancel`.
 After a copy by `tar`, the host left, and every file was whole. On a full disk the request was written, and could be cancelled.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools. After `cp --sparse=never`, which is what tar, scp and rsync do by default, a host gave up seats, and kept those shelves in its trash.
+Found by a model that tested the operator's tools. After `cp --sparse=never`, which is what tar, scp and rsync do by default, a host gave up seats, and kept those shelves in its trash.
 It took 16.6 MB of a `--space` of 9.3 MB, with no warning in `host status`. That breaks P53.
 
 ## Cause
@@ -21,7 +21,7 @@ If those are still too much, the host gives up seats as before, and is over its 
 `TestACopyThatFilledTheHolesIsMadeSparseAgain` in `shelf`, and `TestWhatTheOwnerIsTold` in `volunteer`. On real processes the copied folder was back at its old size at once, and kept its seats.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A filled copy of ten shelves, with files of zeros among their slots, was started over its limit on ext4 with blocks of 4 and 1 KiB, on ext2, and on a full and a read-only disk.
+By a model that wrote none of the fix, on real processes. A filled copy of ten shelves, with files of zeros among their slots, was started over its limit on ext4 with blocks of 4 and 1 KiB, on ext2, and on a full and a read-only disk.
 It was also started with punching refused, with every second read failing or ending early, and with kills between punches. Each shelf was then compared with the original. Wherever they were compared page by page, no byte of a slot had changed, and no page had become zeros.
 The host rewrote some heads and log pages, as it does after failed reads with no limit too. In one early run, which compared only whole files, they differed with no fault at all. Repeats did not show why; a scrub's second copy of a log page would do it.
 The folder was back at its old size wherever the disk allowed, and every file was read afterwards. FAT, macOS, Windows and a true power cut were not tried.

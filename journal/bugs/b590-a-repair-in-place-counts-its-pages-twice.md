@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of B441's fix, which caused it. A swarm had exactly n hosts. One had a slot of 20 MiB cut short after its first MiB, and 46 MiB free on its disk.
+Found on real processes by a model that tested B441's fix, which caused it. A swarm had exactly n hosts. One had a slot of 20 MiB cut short after its first MiB, and 46 MiB free on its disk.
 Every rebuild failed with `no room left`, and the slot was still lost after two and a half deadlines (P4). The previous release healed it at once, and so did this one with 70 MiB free.
 
 ## Cause
@@ -20,5 +20,5 @@ None.
 `TestARepairNeedsNoMoreOfTheDiskThanItWrites` in `host/shelf`. On real processes, the case that showed the bug healed at once.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, while small files were being stored. With 18 MiB of a slot overwritten, it healed with 21 and 22 MiB free, and with that part cut off, with 40.
+By a model that wrote none of the fix, on real processes, while small files were being stored. With 18 MiB of a slot overwritten, it healed with 21 and 22 MiB free, and with that part cut off, with 40.
 With 12 and 30 MiB free it did not, left no `.repair` file, and healed once there was room. The try with 12 MiB left only 8 KiB of the disk free for a moment. Two repairs at once were not tried.

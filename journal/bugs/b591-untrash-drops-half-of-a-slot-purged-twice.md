@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of B442's fix, which caused it. A host was killed while it purged a slot of 15 MiB. It was started on the previous release, where the admin purged again, and then upgraded.
+Found on real processes by a model that tested B442's fix, which caused it. A host was killed while it purged a slot of 15 MiB. It was started on the previous release, where the admin purged again, and then upgraded.
 After `untrash` the slot was damaged and the trash was empty, in two runs of two. The runbook says that `untrash` brings back what was purged. Without the downgrade it did.
 
 ## Cause
@@ -21,5 +21,5 @@ The copy stays in the trash until the shelf is synced. If the two make no whole 
 `TestASlotThatWasPurgedInTwoPartsComesBackWhole` in `host/shelf`, with the files in either order. On real processes, the case that showed the bug brought the slot back whole.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. A whole copy completed a slot with a page of zeros, but was deleted if that page had wrong bytes: [B643](b643-untrash-deleted-a-whole-copy.md), now fixed.
+By a model that wrote none of the fix, on real processes. A whole copy completed a slot with a page of zeros, but was deleted if that page had wrong bytes: [B643](b643-untrash-deleted-a-whole-copy.md), now fixed.
 Seen in the code, and not run: of a slot in three parts, which takes two downgrades, the second part is deleted, since two parts make no whole slot.

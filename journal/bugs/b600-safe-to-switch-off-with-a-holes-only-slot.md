@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes, in four runs of four. At 2 of 4, a leaving host handed its shelf over and was stopped. Then two hosts died, and one file's slot rotted on a third.
+Found by a model that tested the operator's tools, on real processes, in four runs of four. At 2 of 4, a leaving host handed its shelf over and was stopped. Then two hosts died, and one file's slot rotted on a third.
 Repair rebuilt the group's other file, and left holes for this one. From then on `host leave` said that the stopped host's folder could be deleted, and deleting it lost the file (P42, P11). Starting the host healed the file in a second.
 
 ## Cause
@@ -18,8 +18,8 @@ One read of the host for each such shelf, each time that a leaving host is asked
 If it has a part of such a slot that repair cannot use, it is not called safe until the file is stored again.
 
 ## Tests
-`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` fails without the fix. In the tester's case, `host leave` now exits 1 and says to keep the host running.
+`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` fails without the fix. In the model's case, `host leave` now exits 1 and says to keep the host running.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The stopped host was not called safe, and once started it was safe only after the file had healed.
+By a model that wrote none of the fix, on real processes. The stopped host was not called safe, and once started it was safe only after the file had healed.
 While reads of its trash failed it was called safe, and a file was lost ([B611](b611-a-read-error-made-trash-seem-needless.md)).

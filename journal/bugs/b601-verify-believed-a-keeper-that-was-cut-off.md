@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the clients, on real processes. With one keeper of three cut off from the other two, about one `verify` in three exited 4, for files that were stored or repaired since the cut (P9, P28). `get` and `stat` were right.
+Found by a model that tested the clients, on real processes. With one keeper of three cut off from the other two, about one `verify` in three exited 4, for files that were stored or repaired since the cut (P9, P28). `get` and `stat` were right.
 
 ## Cause
 A keeper answers a look-up with or without a quorum. `verify` took the first answer, and judged the file by that keeper's old seats.
@@ -16,13 +16,13 @@ One more field in the look-up; an earlier keeper ignores it, and can still misle
 So does a read that needs a second page of locations, or those under one root.
 
 ## Tests
-`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix, and `TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout` in `client` without its second part. In the tester's case, all 24 runs of `verify` now pass.
+`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix, and `TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout` in `client` without its second part. In the model's case, all 24 runs of `verify` now pass.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, at deadlines of 1 and 30 minutes. Just after the cut and 15 s later, all 48 runs of `verify` passed. Against keepers of the previous release, 7 of 24 exited 4, as the cost says.
+By a model that wrote none of the fix, on real processes, at deadlines of 1 and 30 minutes. Just after the cut and 15 s later, all 48 runs of `verify` passed. Against keepers of the previous release, 7 of 24 exited 4, as the cost says.
 With a second keeper paused, so that there was no quorum, every `get` passed at once. `verify` took up to 7 and 12 s, so at the longer deadline `--timeout 8s` failed.
 Half its runs then called a file `unavailable` that was stored since the cut, as they did before the fix: with no quorum it still took the first answer.
 Both were then mended, by the fix's second part.
 
-Another tester reran that case at both deadlines, and every run passed, with `--timeout 8s` too. With no quorum, 600 files that were stored since the cut passed, in 24 and 40 s. A file that was never stored was `unavailable`,
+Another model reran that case at both deadlines, and every run passed, with `--timeout 8s` too. With no quorum, 600 files that were stored since the cut passed, in 24 and 40 s. A file that was never stored was `unavailable`,
 and one with a dead holder did not pass. With a keeper paused, shorter timeouts still run out: 2 s at a deadline of 1 minute, and 4 s at 30 minutes.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools. A keeper whose database could not be paged in, and a keeper and a host that met one read error on their settings, all exited with status 2, and ran well when started again.
+Found by a model that tested the operator's tools. A keeper whose database could not be paged in, and a keeper and a host that met one read error on their settings, all exited with status 2, and ran well when started again.
 The units did not restart a node after status 2 (P9, P76). The statuses were measured; systemd itself was not run.
 
 ## Cause
@@ -19,7 +19,7 @@ A node with a bad flag is started again every five seconds, and logs its error e
 `TestAUnitStartsItsNodeAgainWhateverItsExitStatus` in `e2e` reads the units, and fails without the fix. No test runs them under systemd.
 
 ## Attacked
-A tester who did not write it read the units, and `systemd-analyze verify` found no fault in their settings. They were not run under systemd.
+A model that did not write it read the units, and `systemd-analyze verify` found no fault in their settings. They were not run under systemd.
 
-A tester of the operator's tools then ran the three units under systemd 252, with only their log and their limit on open files overridden. Each node got SIGQUIT, SIGKILL and SIGABRT twice, under stores and fetches, in each of two runs.
+A model that tested the operator's tools then ran the three units under systemd 252, with only their log and their limit on open files overridden. Each node got SIGQUIT, SIGKILL and SIGABRT twice, under stores and fetches, in each of two runs.
 SIGQUIT and SIGABRT end it with status 2. Every node was started again each time, and no file was lost. Stores, repair, `host status` and `host leave` worked within the units' restrictions.

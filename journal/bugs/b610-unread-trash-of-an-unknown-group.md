@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B470](b470-trash-that-was-unreadable-at-first.md), on real processes. The catalog was restored from a backup that was older than a file's group, and the admin ran `end-wait`.
+Found by a model that tested the fix to [B470](b470-trash-that-was-unreadable-at-first.md), on real processes. The catalog was restored from a backup that was older than a file's group, and the admin ran `end-wait`.
 Then k hosts came back without permission to open their trash, which had the file's last slots. The file stayed `not_found`, and `status` gave no warning (P11, P16). With a backup that knew the group, it was `unavailable`.
 
 ## Cause
@@ -16,9 +16,9 @@ Any shelf in the trash that cannot be examined is noted, and an inventory that f
 A passing error also puts a shelf on that record, until the host's next inventory that succeeds. If k hosts go for good in between, the admin must run `end-wait` once more.
 
 ## Tests
-`TestUnreadTrashOfAnUnknownGroupWithholdsNotFound` in `keeper` fails without the fix. In the tester's case the file is now `unavailable`, with the warning, and is read once the hosts can open their trash.
+`TestUnreadTrashOfAnUnknownGroupWithholdsNotFound` in `keeper` fails without the fix. In the model's case the file is now `unavailable`, with the warning, and is read once the hosts can open their trash.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. The file stayed `unavailable`, with the warning, after a catalog that was lost altogether. It also did when the hosts then went and the keeper was restarted.
+By a model that wrote none of it, on real processes. The file stayed `unavailable`, with the warning, after a catalog that was lost altogether. It also did when the hosts then went and the keeper was restarted.
 With read errors in place of missing permissions it was `not_found` ([B671](b671-read-errors-made-trash-count-as-lost.md)).
 It was also `not_found`, with no warning, when the shelves that the hosts could not open were not in the trash. A host left those out of its inventory ([B711](b711-unreadable-shelves-left-out-of-an-inventory.md)). The file was read once they could be opened.

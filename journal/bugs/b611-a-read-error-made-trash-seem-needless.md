@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md), on real processes, in two runs of two. In that bug's case, the leaving host was running, and reads of its trash failed with `EIO` for some seconds.
+Found by a model that tested the fix to [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md), on real processes, in two runs of two. In that bug's case, the leaving host was running, and reads of its trash failed with `EIO` for some seconds.
 `host leave` said that its folder could be deleted, and deleting it lost a file (P42, P11). Where the folder was kept, the file healed as soon as the errors had passed.
 
 ## Cause
@@ -17,9 +17,9 @@ One more field in a read. A host of an earlier version ignores it, and can still
 While a file is lost, a host whose trash has a lasting bad sector at that file's slot is not called safe.
 
 ## Tests
-`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` now has such errors, and fails without the fix. In the tester's case `host leave` now exits 1, and the file heals.
-A second reader checked that the test only gained a step. Both its cases fail if the read is not `Strict`.
+`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` now has such errors, and fails without the fix. In the model's case `host leave` now exits 1, and the file heals.
+A second model checked that the test only gained a step. Both its cases fail if the read is not `Strict`.
 
 ## Attacked
-By a tester who wrote none of it, on real processes, who did not break it. The host was not called safe while all reads but each thread's first failed with `EIO`, or while opening the trash failed with `EMFILE`, and the file healed afterwards.
+By a model that wrote none of it, on real processes. It did not break it. The host was not called safe while all reads but each thread's first failed with `EIO`, or while opening the trash failed with `EMFILE`, and the file healed afterwards.
 With errors from `stat`, and with a slot of which the first 60% had rotted, the file healed before the host was called safe. A host whose slot had rotted altogether was called safe, as it should be, and so was one of the previous release.

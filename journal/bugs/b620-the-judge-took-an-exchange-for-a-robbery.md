@@ -24,7 +24,7 @@ Seed 55 passes with the same hash, so with the same ring. With a keeper that was
 If the keeper is left to undo that exchange, it does so within two seconds, and the judge, which has one `stat` a minute, sees neither.
 
 ## Attacked
-A second reader, who wrote none of it, ran seed 55 at be1600a with `exchanged` switched off. It broke `not-robbed` for that exchange alone, in which both hosts kept a seat.
+A second model, which wrote none of it, ran seed 55 at be1600a with `exchanged` switched off. It broke `not-robbed` for that exchange alone, in which both hosts kept a seat.
 Three ways of loosening the rule passed all the first eight cases, so two were added: the robbed host's new seat is on a new shelf, and the later shelves come only afterwards. The rule itself was not changed.
 At 28ba705 seed 55 passes without the rule, so only these cases are sure to exercise it.
-A third reader checked the two added cases. Nothing else was changed, and no case of 3a3fd73 is gone. Each fails when its part of the rule is taken out.
+A third model checked the two added cases. Nothing else was changed, and no case of 3a3fd73 is gone. Each fails when its part of the rule is taken out.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of the hosts and keepers ran `hosts` with seed 81003, and `check/judge.py` said that P11 and P30 were broken. The file was repaired, and read back with all 12 slots proved.
+A model that tested the hosts and keepers ran `hosts` with seed 81003, and `check/judge.py` said that P11 and P30 were broken. The file was repaired, and read back with all 12 slots proved.
 
 ## Cause
 Two tries of one store reached all n hosts, and the second was acknowledged. The hosts freed the first at the seal, just after a fault had erased one slot of the second. The judge took any try that reached n hosts for acknowledged.
@@ -22,13 +22,13 @@ The record of 81003 now keeps every promise. Eight altered copies of it break P3
 the second had not reached all its hosts; it is never repaired; both go. The old judge missed the first two. No other record was judged again.
 
 ## Attacked
-A second reader, who wrote none of it, found the false alarm real, and planted three more losses in that record. The new judge passed them all, and the old one failed the first two:
+A second model, which wrote none of it, found the false alarm real, and planted three more losses in that record. The new judge passed them all, and the old one failed the first two:
 - A host that had a slot of both tries drops the acknowledged one first, and then frees the other. The judge now remembers each group that a slot has left.
 - Both tries were acknowledged, to two stores at once. Now neither may go.
 - The later try is freed, and the earlier kept with its hole. Now a try may not go if some host had the other one first.
 
 All eleven altered copies now break P30, and the record itself still keeps every promise.
 
-A third reader checked that tightening. It only adds conditions, so it is at least as strict as the first fix, and the eleven copies still fail. Five more altered copies fail too, two of them for losses that the judge at 3a3fd73 missed.
-That reader found one case in which the judge was less strict than at 3a3fd73: the two tries share no host, the earlier loses a slot by a fault, and the later is freed whole.
+A third model checked that tightening. It only adds conditions, so it is at least as strict as the first fix, and the eleven copies still fail. Five more altered copies fail too, two of them for losses that the judge at 3a3fd73 missed.
+That model found one case in which the judge was less strict than at 3a3fd73: the two tries share no host, the earlier loses a slot by a fault, and the later is freed whole.
 Now the try that stays must also have begun after the one that goes. That only adds a condition. All seventeen altered copies fail, and the record itself passes.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Noted as a cost of [B89](b89-false-records-outlast-a-key.md)'s fix, and run by a tester of that fix. On real processes, a network made with `--shelf-size 1GiB` had seven files of 90 MiB in one group.
+Noted as a cost of [B89](b89-false-records-outlast-a-key.md)'s fix, and run by a model that tested that fix. On real processes, a network made with `--shelf-size 1GiB` had seven files of 90 MiB in one group.
 The setting was taken out of `keeper.toml`, and the group's hosts were revoked and kept running. All seven were read. `purge --absent --yes` then struck out the two that end beyond 512 MiB,
 and they were `not_found` (P11, P16). With the setting left alone, or with 3a3fd73, nothing was struck out.
 
@@ -30,7 +30,7 @@ Such junk stays listed, and holds up its group's repair, until the admin names i
 
 ## Attacked
 These runs were of the narrower guess.
-In a rerun of the case on real processes nothing was struck out, and all seven files were read. A tester then ran the command while a new host was rebuilt into the group,
+In a rerun of the case on real processes nothing was struck out, and all seven files were read. A model then ran the command while a new host was rebuilt into the group,
 and two files were struck out: [B701](b701-an-unfinished-repair-had-true-files-struck-out.md), which is fixed.
-Another tester ran the case on real processes with the first set of keepers, a revoked holder, and an unrevoked one whose shelf was cut short. Nothing was struck out, and the last three files were read.
+Another model ran the case on real processes with the first set of keepers, a revoked holder, and an unrevoked one whose shelf was cut short. Nothing was struck out, and the last three files were read.
 In the code, a lost catalog cannot change that rule, since it goes by the signed set. A later set was not tried.

@@ -3,7 +3,7 @@
 Status: open. Effect: requests.
 
 ## How it showed
-A tester of B441's fix, which caused it, read it in the code. A test of `host/shelf` shows it. It was not run on real processes.
+A model that tested B441's fix, which caused it, read it in the code. A test of `host/shelf` shows it. It was not run on real processes.
 
 ## Cause
 A repair in place learns how many pages are wrong only as they arrive, and reserves room in steps. Each step may remove old trash, before it is known whether the last step will fit.

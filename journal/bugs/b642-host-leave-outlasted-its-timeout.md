@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester saw `host leave --timeout 40s` run for over 200 s, once, at a deadline of 5 s. Another found a way to repeat that on real processes: no host could take the shelf, and the only keeper was stopped for 11 s in every 22.
+A model saw `host leave --timeout 40s` run for over 200 s, once, at a deadline of 5 s. Another found a way to repeat that on real processes: no host could take the shelf, and the only keeper was stopped for 11 s in every 22.
 `--timeout 25s` was still waiting after 97 s. With the keeper left running, it failed after 28. Whether the first sighting had this cause is not known.
 
 ## Cause
@@ -19,5 +19,5 @@ None. The command still notices its timeout only at its next look, which can be 
 `TestKeepersThatComeAndGoAreNoProgress` in `app/volunteer`, which tests the new rule alone. On real processes, the case that showed the bug failed after 28 s.
 
 ## Attacked
-By a tester who did not write it, once, on real processes. A host left with 17 shelves over links of 4 Mbit/s, under stores and reads, while one keeper of three was killed and restarted.
+By a model that did not write it, once, on real processes. A host left with 17 shelves over links of 4 Mbit/s, under stores and reads, while one keeper of three was killed and restarted.
 That took 28 s, and `--timeout 15s` did not end it falsely. Every file was whole afterwards.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester saw it once, and another repeated it on real processes, in three runs of three. Four hosts of 14 were killed, with 2 of 6, three keepers and links of 4 Mbit/s.
+A model saw it once, and another repeated it on real processes, in three runs of three. Four hosts of 14 were killed, with 2 of 6, three keepers and links of 4 Mbit/s.
 A group that had lost four shelves got one rebuild, and its other three began only when the grace was over, after those of most groups that had lost one (P39).
 
 ## Cause
@@ -22,5 +22,5 @@ A group with a slot to spare still waits. Each keeper orders only its own groups
 They still got their last shelves among the last, since their two sources serve two rebuilds at a time, and those took 6 to 12 s where most others took 3 to 7.
 
 ## Attacked
-By a tester who did not write it, on real processes, with four hosts of 14 killed at 2 of 6. In one run they came back once two rebuilds of the worst group had begun. In another, those two rebuilders were killed too, and a keeper was restarted.
+By a model that did not write it, on real processes, with four hosts of 14 killed at 2 of 6. In one run they came back once two rebuilds of the worst group had begun. In another, those two rebuilders were killed too, and a keeper was restarted.
 All files were whole on disk after 6 and 36 s, of a deadline of 60, and no shelf was left over. The default code, and the cost in bytes, were not tried.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). A swarm with three keepers was full at 56 MB.
+Found by a model that tested the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). A swarm with three keepers was full at 56 MB.
 An operator with a quota of 26 MB ran 78 slow `put`s of 1 MB. Another operator stored 2 MB, and was then told `busy`. At 3a3fd73 it stored all the 24 MB that it tried.
 
 ## Cause
@@ -21,6 +21,6 @@ A folder of 513 files that filled 97% of a quota took about 4 s and not 2, in on
 `TestUnusedTicketsKeepNoMoreFromOthersThanTheirOperatorsQuota` in `keeper`.
 
 ## Attacked
-By a tester, on real processes. Beside twelve slow `put`s of 13, 17 or 20 MB under a quota of 26 MB, the other operator stored its 24 MB each time.
+By a model, on real processes. Beside twelve slow `put`s of 13, 17 or 20 MB under a quota of 26 MB, the other operator stored its 24 MB each time.
 The cost showed: beside one slow `put` of 10 MB, 5 of that operator's 12 small stores were `busy` for the 4 s that they were given. Some 15 s after it was killed, none was.
 Not tried: tickets that are taken while fewer keepers work, and held once more do.

@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: repair.
 
 ## How it showed
-Found by a tester of the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). An empty swarm with three keepers was full at 56 MB.
+Found by a model that tested the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). An empty swarm with three keepers was full at 56 MB.
 An operator with no quota ran 60 slow `put`s of 1 MB. Another stored 4 MB, and was then told `busy`. `status` said that the swarm was storing, and gave no warning.
 Once the first operator was revoked, the second stored 52 MB more.
 
@@ -25,10 +25,10 @@ In a nearly full swarm, an operator that stores many files at once is told `busy
 
 ## Tests
 `TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut` in `keeper` fails without the fix. `TestOneLargeUnusedTicketKeepsNobodyOut` is expected to fail.
-A second reader found the first as strict as when it was an expected failure, and saw it fail with a share of 1.
+A second model found the first as strict as when it was an expected failure, and saw it fail with a share of 1.
 
 ## Attacked
-By a tester who did not write it, on real processes, with three keepers and a swarm that was full at 50 MB. Beside one operator's 60 slow stores, another stored 20 MB. With those 60 split between two keys it stored nothing, in both of two runs.
+By a model that did not write it, on real processes, with three keepers and a swarm that was full at 50 MB. Beside one operator's 60 slow stores, another stored 20 MB. With those 60 split between two keys it stored nothing, in both of two runs.
 A lone operator still filled the swarm with plain `put`s of folders, as far as with 6c635dc. Of eight slow `put`s at once that all fitted, one ended as `busy`, and none with 6c635dc (one run each).
 
 ## Known issue

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B560](b560-one-broken-link-stopped-a-keepers-repairs.md), on real processes, before any release had it. A host joined under a name, which was then pointed at 127.0.0.1.
+Found by a model that tested the fix of [B560](b560-one-broken-link-stopped-a-keepers-repairs.md), on real processes, before any release had it. A host joined under a name, which was then pointed at 127.0.0.1.
 With a keeper's key, a caller at a public address asked for a relay to that host, and read a plain-text service on the loopback of both other keepers (P68). Their own networks were as open.
 
 The key also held 400 relayed connections, and with them 800 of a keeper's descriptors. All still worked 45 s after `keeper remove` (P72).
@@ -22,5 +22,5 @@ One more handshake, if the relay has no idle connection to the node. It mostly h
 On real processes neither keeper gave a connection to the service, and the removal closed all 400.
 
 ## Attacked
-A tester asked two keepers for 928 relays with a keeper's key, on real processes. The host's name changed between its own address, loopback and both, and then the host was killed.
+A model asked two keepers for 928 relays with a keeper's key, on real processes. The host's name changed between its own address, loopback and both, and then the host was killed.
 None reached the service on loopback. The error was the same whether or not a service listened. Not tried: another service that takes over the very address at which the host showed its key.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B560](b560-one-broken-link-stopped-a-keepers-repairs.md), on real processes, before any release had it. A keeper was rebuilding shelves on a host through a relay.
+Found by a model that tested the fix of [B560](b560-one-broken-link-stopped-a-keepers-repairs.md), on real processes, before any release had it. A keeper was rebuilding shelves on a host through a relay.
 The relay was paused, and the direct link came back. The honest host was given a stall, and became `slow` (P33).
 
 ## Cause
@@ -19,5 +19,5 @@ None. A host that drops a keeper's packets could already get no stall from it, a
 `TestAHostIsNotBlamedForAProofThatItsRelayHeldUp` in `internal/keeper` fails without the fix. On real processes the host stayed `good` in three runs, but in none did the pause catch a proof, which takes milliseconds.
 
 ## Attacked
-A tester paused the relay and mended the direct link, once, on real processes. Three orders to rebuild failed with errors that named the relay. The host stayed `good`, and the loss was repaired in 14 s.
+A model paused the relay and mended the direct link, once, on real processes. Three orders to rebuild failed with errors that named the relay. The host stayed `good`, and the loss was repaired in 14 s.
 This pause caught no first proof either.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B561](b561-a-keeper-that-could-not-be-called-kept-its-hosts.md), on real processes. One keeper of three could not connect to the two others, but for etcd. They could call it, and it reached every host.
+Found by a model that tested the fix of [B561](b561-a-keeper-that-could-not-be-called-kept-its-hosts.md), on real processes. One keeper of three could not connect to the two others, but for etcd. They could call it, and it reached every host.
 A holder died. In two runs, 1 and 6 of 18 files were still short of a slot after two deadlines (P4, P50).
 
 ## Cause
@@ -22,10 +22,10 @@ It could use none of their hosts before either. Its warning is true, and the run
 ## Tests
 `TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem` in `internal/keeper` fails without the fix. `TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled` is for the opposite mistake.
 On real processes with the same cut, the loss was repaired in 12 and 15 s, of a deadline of 60.
-A second reader found that this fix let one of B561's tests pass with that rule switched off. That test now also wants B561's warning, and fails without the rule.
+A second model found that this fix let one of B561's tests pass with that rule switched off. That test now also wants B561's warning, and fails without the rule.
 
 ## Attacked
-By a tester, on real processes. The keeper that had given up its work was restarted; the cut was mended; another keeper was killed; and one, two and then all three keepers were paused for 22 s.
+By a model, on real processes. The keeper that had given up its work was restarted; the cut was mended; another keeper was killed; and one, two and then all three keepers were paused for 22 s.
 Each loss was repaired in 8 to 12 s, and no paused keeper gave this reason for resting. But with two such keepers of three, repair stopped: [B700](b700-two-keepers-that-could-call-no-other-both-worked.md).
 
 ## Replaced

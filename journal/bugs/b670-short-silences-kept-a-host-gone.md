@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B279](b279-a-return-hides-a-loss.md), on real processes. The previous release has it too.
+Found by a model that tested the fix to [B279](b279-a-return-hides-a-loss.md), on real processes. The previous release has it too.
 At a deadline of 30 s, a host with 60 shelves and replies 0.3 s late came back from one outage, and was then paused for 0.7 s in about every 5.5.
 It stayed `gone` for the whole run of 70 s, and `status` counted its 60 sound slots as lost. A host that did the same without the outage stayed good. No data was lost.
 At the default deadline it takes a silence of over 10 s during each pass over the host's shelves.
@@ -20,9 +20,9 @@ A shelf that is proved during a return, and destroyed in a short silence before 
 
 ## Tests
 `TestAHostThatWasGoneIsGoodAgainThoughItHasShortSilences` in `keeper` fails without the fix. `TestAHostThatIsSilentForAGraceAsItReturnsOwesAllItsProofsAgain` guards the other half of the rule.
-In the tester's case the host is now good within three pauses, and no slot counts as lost.
+In the model's case the host is now good within three pauses, and no slot counts as lost.
 
 ## Attacked
 By its author, on real processes. A host that came back and was then paused for 4 s in every 5 stayed gone, with all its slots counted as lost. It was good 3 s after the pauses ended.
 
-By a tester who wrote none of the fix, on real processes. A returning host with 60 shelves lost 20 of them in a pause of 1.5 s, and in another run in a restart. `status` never counted too few lost slots, and all were rebuilt in 16 s, of a deadline of 30.
+By a model that wrote none of the fix, on real processes. A returning host with 60 shelves lost 20 of them in a pause of 1.5 s, and in another run in a restart. `status` never counted too few lost slots, and all were rebuilt in 16 s, of a deadline of 30.

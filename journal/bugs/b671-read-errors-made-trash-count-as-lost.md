@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix to [B610](b610-unread-trash-of-an-unknown-group.md), on real processes, in three runs of three. The catalog was restored from a backup that lacked a file, and the admin ran `end-wait`.
+Found by a model that tested the fix to [B610](b610-unread-trash-of-an-unknown-group.md), on real processes, in three runs of three. The catalog was restored from a backup that lacked a file, and the admin ran `end-wait`.
 Then k hosts came back with the file's last slots in their trash, of which every read failed with `EIO`. The file stayed `not_found`, and `status` did not warn of the trash (P11, P16), whether or not the backup knew the group.
 Where they only lacked permission to open it, the file was `unavailable`.
 
@@ -18,11 +18,11 @@ After a restore, trash with lasting bad sectors under both copies of its head ke
 
 ## Tests
 `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has two cases with such errors, which fail without the fix.
-In the tester's cases the file is now `unavailable`, and is read once the errors have passed.
-A second reader read the changed test. It only gained two cases.
+In the model's cases the file is now `unavailable`, and is read once the errors have passed.
+A second model read the changed test. It only gained two cases.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The setting was as above, with sealed trash. Errors on the whole file did no harm once they had passed. Errors that hit only the slots, for a host's first 8 s, did.
+By a model that wrote none of the fix, on real processes. The setting was as above, with sealed trash. Errors on the whole file did no harm once they had passed. Errors that hit only the slots, for a host's first 8 s, did.
 In two runs of two the file was `not_found` after `end-wait`, `status` did not warn of the trash, both hosts were called safe to switch off, and with their folders deleted the file was lost.
 `ReadSpare` took a slot that could not be read for one that is not there. With errors on the packing list alone, or on the head of a shelf outside the trash, the file was `not_found` only while they lasted (one or two runs each).
 With errors in only the packing list, the file was read. With errors in only the slots, it was `not_found` ([B710](b710-unreadable-slots-in-the-trash.md)).

@@ -19,4 +19,4 @@ A host that never finishes is asked about eight more times for each such shelf, 
 `TestALeavingHostsShelfIsSoonTriedAgainAndThenEverLessOften` in `internal/keeper/repair/planner` fails without the fix. On real processes `host leave` ended 4 s after the links were back.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. At a deadline of 30 s, the only free host could not call the others for 110 s. The shelves moved 25 s after the links were back, and in 6 s if the leaving host died then (one run each). A hostile host was not tried.
+By a model that wrote none of the fix, on real processes. At a deadline of 30 s, the only free host could not call the others for 110 s. The shelves moved 25 s after the links were back, and in 6 s if the leaving host died then (one run each). A hostile host was not tried.

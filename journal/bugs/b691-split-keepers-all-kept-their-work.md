@@ -24,7 +24,7 @@ If there are two keepers, a stolen key that is the lower one can make the other 
 Stores and reads went on, and the keepers took their work back once the links were mended.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Three keepers that were all apart, and two on a link that kept failing, repaired a loss in 13 and 14 s, of a deadline of 60 (one run each).
+By a model that wrote none of the fix, on real processes. Three keepers that were all apart, and two on a link that kept failing, repaired a loss in 13 and 14 s, of a deadline of 60 (one run each).
 A one-way split of four did not: the pair with the lowest key could not call the other pair, which could call it. No keeper gave up its work, and 5 and 7 of 18 files were still short of a slot after two deadlines.
 With the lowest key in the other pair the repair took 14 s. That is [B772](b772-keepers-split-one-way-into-halves.md). Mixed versions and overload were not tried.
 

@@ -20,4 +20,4 @@ None is known. A relay that holds the read up makes the move fail, as it can wit
 On real processes the loss was repaired in 19 s, of a deadline of 60.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The relay was paused for 25 s just after it was chosen. The loss was repaired in 48 s, of a deadline of 60, and the host was given no further failed read (one run).
+By a model that wrote none of the fix, on real processes. The relay was paused for 25 s just after it was chosen. The loss was repaired in 48 s, of a deadline of 60, and the host was given no further failed read (one run).

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, which caused it. A list began with ten files of 1.5 MB whose hosts each sent 100 kbit/s. The 100 small files on healthy hosts that followed
+Found by the model that tested [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, which caused it. A list began with ten files of 1.5 MB whose hosts each sent 100 kbit/s. The 100 small files on healthy hosts that followed
 took 121 s, and 0.2 s with 3a3fd73. Under a shorter `--timeout` they would have failed, which breaks "a file that fails stops no other" (P15).
 
 ## Cause
@@ -30,6 +30,6 @@ A slow link is crowded, as before B431's fix, in the second half of the timeout.
 `TestFilesOnSlowHostsHoldUpOthersForSecondsAtMost` and `TestFilesOnSlowHostsStopNoOtherWhenTheKeepersAreSlowToo`, in `internal/app/bulk`, fail without the fix. `TestARestoreStaysNarrowWhileTheKeepersAnswersQueue` guards B431's.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. Twenty files of 150 kB were restored at 250 kbit/s, through a queue of 6 kB. With a timeout of 200 s only 9 and 11 came, and with 300 s all came, in 264 s (136 s with 24 hosts in place of 12).
+By a model that wrote none of the fix, on real processes. Twenty files of 150 kB were restored at 250 kbit/s, through a queue of 6 kB. With a timeout of 200 s only 9 and 11 came, and with 300 s all came, in 264 s (136 s with 24 hosts in place of 12).
 Before the fix all came in 117 to 120 s, in four runs. So the fix brought B431 back on such a link. Through a queue of 48 kB both versions took about 110 s.
 That is [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), whose fix narrows both of the rules above.

@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: requests.
 
 ## How it showed
-Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.
+Found by the model that tested [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.
 `get --list --timeout 30s` restored none, and nor did 3a3fd73. That breaks "a file that fails stops no other" (P15). Behind 60 files whose hosts were off, all 100 came.
 
 ## Cause
@@ -35,11 +35,11 @@ Each 13 files on silent hosts still delay the rest by two or three seconds, afte
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
 `TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` fail without the two later fixes.
 `TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` is expected to fail.
-A second reader found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
+A second model found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
 ## Attacked
-By a tester who did not write it, on real processes. Behind 60 files on paused hosts, all 600 healthy files came within 30 s, and none with 6c635dc. With all hosts 3.5 s late from the start it was as fast as 6c635dc,
+By a model that did not write it, on real processes. Behind 60 files on paused hosts, all 600 healthy files came within 30 s, and none with 6c635dc. With all hosts 3.5 s late from the start it was as fast as 6c635dc,
 with or without two files on paused hosts. No host was called slow for a fetch that gave way. But after some fast files, two on silent hosts make all those on late hosts give way: that is [B785](b785-late-files-give-way-behind-two-silent-ones.md).
 
 ## Known issue

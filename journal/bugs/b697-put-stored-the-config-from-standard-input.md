@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md)'s fix ran `holdfast put - <operator.toml`, and the config was stored, with the operator's key in it. The operators' guide says that the config in use is not stored.
+A model that tested [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md)'s fix ran `holdfast put - <operator.toml`, and the config was stored, with the operator's key in it. The operators' guide says that the config in use is not stored.
 
 ## Cause
 Only files with a path were compared with the config and the list.
@@ -18,5 +18,5 @@ A script that stored its config or its open list this way now fails. What comes 
 `TestTheConfigIsNotStoredFromStandardInput`, in `internal/app/bulk`. With real processes the same command now exits 2, and another file is still stored from standard input.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. The config, a hard and a symbolic link to it, its `.roots` file and the list were all refused as standard input. As `/dev/stdin` or `/dev/fd/3` the config was skipped.
+By a model that wrote none of the fix, on real processes. The config, a hard and a symbolic link to it, its `.roots` file and the list were all refused as standard input. As `/dev/stdin` or `/dev/fd/3` the config was skipped.
 A copy of it, other files and `/dev/null` were stored. No fault was found.

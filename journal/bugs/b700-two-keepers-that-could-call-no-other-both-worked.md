@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md), on real processes. Two keepers of three could connect to no keeper, but for etcd. The third could call both, and all reached every host.
+Found by a model that tested the fix of [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md), on real processes. Two keepers of three could connect to no keeper, but for etcd. The third could call both, and all reached every host.
 A holder died. In two runs of four, 11 and 6 of 18 files were still short of a slot after two deadlines (P4, P50). Without the cut the repair took 11 s.
 
 ## Cause
@@ -22,7 +22,7 @@ Repair can wait for three graces. If one keeper of three rests, and another's po
 ## Attacked
 Its author read one case in the code: a keeper with the lower key can call no other, and of the two others one rests for some other reason and goes on calling. Both of the rest may then keep their work.
 
-A tester who wrote none of the fix ran that case on real processes. If the free host had joined before the cut, the loss was repaired in 13 s. If it joined during the cut, both keepers kept their work,
+A model that wrote none of the fix ran that case on real processes. If the free host had joined before the cut, the loss was repaired in 13 s. If it joined during the cut, both keepers kept their work,
 and 13 of 18 files were still short of a slot after two deadlines (one run). They were repaired 3 s after the links were mended. That is [B772](b772-keepers-split-one-way-into-halves.md).
 
 ## Replaced

@@ -24,10 +24,10 @@ A description has a new field, which a host of an earlier version never sets, an
 ## Tests
 `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has three more cases. The two with bad slots were seen to fail without the fix.
 On real processes the file is now `unavailable`, with the warning, and is read once the errors have passed.
-A second reader found the old cases unchanged, and saw each of the three new ones fail when its part of the fix was undone.
+A second model found the old cases unchanged, and saw each of the three new ones fail when its part of the fix was undone.
 
 ## Attacked
-By a tester who did not write it, on real processes. The file was `unavailable` or was read with errors in only the bodies of the slots, in the log, in one page of the list, or in the slots of an unsealed shelf, and also with errors in the slots on hosts of the previous release.
+By a model that did not write it, on real processes. The file was `unavailable` or was read with errors in only the bodies of the slots, in the log, in one page of the list, or in the slots of an unsealed shelf, and also with errors in the slots on hosts of the previous release.
 Errors in the log and list together made it `not_found` ([B781](b781-an-unreadable-log-hides-a-forgotten-file.md)). A lasting error in the list started an endless loop ([B783](b783-an-unreadable-list-is-brought-back-for-ever.md)).
 `purge --absent` took an error on a shelf with a seat for a loss ([B782](b782-read-errors-on-seats-have-a-file-struck-out.md)).
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester's lead, repeated on real processes at the default deadline. Two keepers of three were killed. For about 85 s every `put` failed, while `status` said "Stores are taken" and named no cause. It said only that it was not sure.
+A model's lead, repeated on real processes at the default deadline. Two keepers of three were killed. For about 85 s every `put` failed, while `status` said "Stores are taken" and named no cause. It said only that it was not sure.
 
 ## Cause
 `status` went by the keeper's session, which outlasts the quorum by up to a lease. An offer asks the quorum each time.
@@ -19,6 +19,6 @@ With no quorum, `status` takes three seconds more from the start, as it did once
 `TestStatusSaysThatStoresAreRefusedAsSoonAsTheQuorumIsLost` in `keeper`.
 
 ## Attacked
-By a tester who did not write it, on real processes at the default deadline. With each keeper of three paused or killed in turn, `status` never said that there was no quorum. With two paused, with all three cut apart,
+By a model that did not write it, on real processes at the default deadline. With each keeper of three paused or killed in turn, `status` never said that there was no quorum. With two paused, with all three cut apart,
 and with the syncs of two hanging, it said that stores are refused, and why. With two disks full it said so from the time when `put` began to fail. `/readyz` was 503 within four seconds of killing two.
 The cost is higher where keepers are silent and not dead: `status` took 16 s with the keepers cut apart, 23 s with two paused, and 21 s if it began just as one was paused.

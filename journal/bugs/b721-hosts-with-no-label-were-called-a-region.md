@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Seen by the tester of the fix of [B570](b570-crowded-groups-without-a-warning.md), which caused it, and repeated on real processes at 2 of 6. A file was on six machines with no `--region`, and twelve hosts with labels joined.
+Seen by the model that tested the fix of [B570](b570-crowded-groups-without-a-warning.md), which caused it, and repeated on real processes at 2 of 6. A file was on six machines with no `--region`, and twelve hosts with labels joined.
 `status` then said that the file had "6 slots in one region, and would be lost with it". Nothing said that those machines fail together, and no move ends that warning (P48).
 
 ## Cause
@@ -19,4 +19,4 @@ Hosts with no label that do fail together get no such warning. Placement still t
 `TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether` in `keeper`.
 
 ## Attacked
-By a tester who did not write it, on real processes at 2 of 6, with a file on six hosts and twelve others joining. With no label, or an empty one, the warning did not come. With one label on all six it still did.
+By a model that did not write it, on real processes at 2 of 6, with a file on six hosts and twelve others joining. With no label, or an empty one, the warning did not come. With one label on all six it still did.

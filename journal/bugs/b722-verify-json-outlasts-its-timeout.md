@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: requests.
 
 ## How it showed
-A tester of the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).
+A model that tested the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).
 No line was false: those after the timeout say that the file had not been verified yet.
 
 ## Cause
@@ -22,7 +22,7 @@ None.
 `TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted` in `internal/app/cli`. `TestVerifyInJSONEndsAtItsTimeout` is expected to fail.
 
 ## Attacked
-By a tester who did not write it, on real processes, with lists of up to 1.5 million files. Written to a file, the output had a line for each, and the exit status was 4.
+By a model that did not write it, on real processes, with lists of up to 1.5 million files. Written to a file, the output had a line for each, and the exit status was 4.
 A pipe has only ten seconds after the timeout ([B372](b372-a-steady-pipe-outlasted-the-timeout.md)): through `cat`, all of 300,000 lines came, but only 1,452,410 of 1.5 million.
 The exit status is then 4 as well. Standard error says that a pipe was waited for, and nothing in the list shows that it is short.
 

@@ -16,7 +16,7 @@ Nothing new. Keepers once confirmed such a silence among themselves, and then de
 
 ## Tests
 `TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced` in `internal/keeper` is an expected failure. It also shows the warning, and that revoking those hosts ends it.
-A second reader saw it show the bug in five runs of five, and not when those hosts were stopped instead.
+A second model saw it show the bug in five runs of five, and not when those hosts were stopped instead.
 
 ## Known issue
 If hosts with over a third of all seats answer other hosts and no keeper, the keepers take the fault for their own, and declare no host gone. Those hosts' slots are then neither proved nor rebuilt.

@@ -16,7 +16,7 @@ which `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` forbids
 
 ## Tests
 `TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper` is an expected failure.
-A second reader saw it show the bug in five runs of five, and not when nothing was withheld. The loop that it shares with an older test was moved unchanged.
+A second model saw it show the bug in five runs of five, and not when nothing was withheld. The loop that it shares with an older test was moved unchanged.
 
 ## Known issue
 After a lost catalog, k hostile hosts of one group can have a file of their own listed, and then withhold it from rebuilders. The group's honest hosts cannot fill those holes, and lose their seats.

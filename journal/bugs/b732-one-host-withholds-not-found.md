@@ -19,7 +19,7 @@ a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a she
 
 ## Tests
 `TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
-A second reader saw it show the bug in five runs of five, and not without the false claim.
+A second model saw it show the bug in five runs of five, and not without the false claim.
 
 ## Known issue
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.

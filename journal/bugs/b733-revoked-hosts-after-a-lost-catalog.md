@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A tester of the operator's tools revoked four of a file's five hosts, at 2 of 5, and erased the keeper's data before other hosts had their slots. Step 3 of "A key is stolen" erases it too.
+A model that tested the operator's tools revoked four of a file's five hosts, at 2 of 5, and erased the keeper's data before other hosts had their slots. Step 3 of "A key is stolen" erases it too.
 Every host ran and every slot was sound, but `get` exited 4 and nothing was rebuilt, in three runs of five. That breaks P11 and P35.
 
 ## Cause
@@ -22,10 +22,10 @@ Keepers read one small request from a revoked key, and may call it back, as they
 A revoked host is still not told its public address. So one behind a router, or of the earlier version, needs `--advertise` or an upgrade to be found. To end the wait while such hosts are away has the risks of [B55](b55-the-admins-word.md).
 
 ## Tests
-`TestRevokedHostsAreRebuiltFromAfterALostCatalog` and `TestAFileThatOnlyRevokedHostsHoldOutlivesARestore` fail without the fix. `TestARevokedKeyCannotChangeItsHostsAddress` guards the record. The tester's case then passed in three runs of three.
+`TestRevokedHostsAreRebuiltFromAfterALostCatalog` and `TestAFileThatOnlyRevokedHostsHoldOutlivesARestore` fail without the fix. `TestARevokedKeyCannotChangeItsHostsAddress` guards the record. The model's case then passed in three runs of three.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, at 2 of 5, with four or all five of a file's holders revoked. The catalog was erased or restored from a backup, and the hosts ran throughout or came back later.
+By a model that wrote none of the fix, on real processes, at 2 of 5, with four or all five of a file's holders revoked. The catalog was erased or restored from a backup, and the hosts ran throughout or came back later.
 Every file was read, and rebuilt so that it could be read without them. So it was with three members through the steps of "A key is stolen", and the key could then be revoked. The build before the fix denied every file in the one erased case that was run on both.
 A revoked host with what a failed store had left brought back no group, and did not withhold `not_found`. No host that lies was run.
 

@@ -22,5 +22,5 @@ What B274 misses is still missed: a stray that no inventory has recorded, of a s
 It has not been run on real processes.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, for side effects only: no chain of strays was set up. Under load, three of seven hosts were killed and started again every few seconds for a minute, and then one left.
+By a model that wrote none of the fix, on real processes, for side effects only: no chain of strays was set up. Under load, three of seven hosts were killed and started again every few seconds for a minute, and then one left.
 In three runs, with 186 drops, no fetch failed and every file ended on five hosts. In one, `host leave` stopped at a shelf with an unlisted slot, as the runbook says it does after an abandoned store.

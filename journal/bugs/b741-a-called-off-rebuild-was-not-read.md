@@ -19,5 +19,5 @@ One write to the catalog for each move that is called off. If that write fails, 
 `TestARebuildThatWasCalledOffIsRead` in `internal/keeper`. The seed passes at 6c635dc with the fix turned on just before the holders' last return, so that the run is the same until then.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, at 2 of 4. Two holders were stopped until their shelves were being rebuilt, and came back within the grace. Then three holders were killed.
+By a model that wrote none of the fix, on real processes, at 2 of 4. Two holders were stopped until their shelves were being rebuilt, and came back within the grace. Then three holders were killed.
 The file was read at once, where the build before the fix gave up after its four seconds. The runs with many restarts in [B740](b740-a-handover-through-a-chain-of-strays.md) showed no side effect.

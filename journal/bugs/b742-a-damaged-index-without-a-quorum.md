@@ -21,5 +21,5 @@ Without a quorum, each silent holder that is asked costs a short timeout. A list
 `TestAKeeperWithoutAQuorumFillsItsDamagedIndexFromTheShelves` in `internal/keeper`. The seed passes at 6c635dc with the fix turned on at that start of the keeper, so that the run is the same until then.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes. One of three members was started alone, with the first page of its index's rows overwritten, one host paused and another killed.
+By a model that wrote none of the fix, on real processes. One of three members was started alone, with the first page of its index's rows overwritten, one host paused and another killed.
 It served all four files that its saved catalog had, where the build before the fix served none. Two newer files, and an ID that was never stored, were `unavailable` and never `not_found`. With a quorum again every file was whole.

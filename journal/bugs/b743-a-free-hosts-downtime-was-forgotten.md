@@ -20,5 +20,5 @@ Such a host must stay for a while before it gets a seat, as it must when the cat
 It has not been run on real processes.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, for side effects only: the catalog was not filled. The only free host was mostly down, and then gone for a deadline. It came back as a holder died.
+By a model that wrote none of the fix, on real processes, for side effects only: the catalog was not filled. The only free host was mostly down, and then gone for a deadline. It came back as a holder died.
 It had rebuilt that shelf after 5 s, with a deadline of 24 s.

@@ -19,5 +19,5 @@ None. Such a shelf is now dated as one with no holes is.
 `TestANewHoleDoesNotHideTheAgeOfALoss` in `keeper/seats`. With the fix added to 6c635dc, the seed passes.
 
 ## Attacked
-Read by a tester who wrote none of it, and not run on real processes. Its test fails without it. A date can only move back, to one that a seat with no holes would get, and a new date does not restart the planner's clock for a lost seat.
+Read by a model that wrote none of it, and not run on real processes. Its test fails without it. A date can only move back, to one that a seat with no holes would get, and a new date does not restart the planner's clock for a lost seat.
 One gap was seen in the code, and not reproduced: until the shelf is declared lost, a seat whose proof is overdue still has its newer hole's date (`MarkUnanswered`, `AddHoles`).

@@ -20,5 +20,5 @@ If hosts earn bans through a fault that is not theirs, and no other older host i
 `TestARepairDoesNotWaitForAnOlderHostWhoseBanWaits` in `keeper/repair/planner`. It also holds that any other older host is still waited for. With the fix added to 6c635dc, the seed passes.
 
 ## Attacked
-Read by a tester who wrote none of it, and not run on real processes. Its test fails without it. No way was seen for newcomers to gain by it: the limit is loosened only if every older host that fits has earned a ban,
+Read by a model that wrote none of it, and not run on real processes. Its test fails without it. No way was seen for newcomers to gain by it: the limit is loosened only if every older host that fits has earned a ban,
 and those hosts are still drawn under the same limits as before.

@@ -33,6 +33,6 @@ connect to hosts that the keepers reach takes up to five minutes more to fail. A
 `TestReadsThatShareASlowLinkOfOursDoNotGiveUpOnTheirHosts`, and `client`'s `TestAReadWaitsForConnectionsThatOurOtherReadsCrowdOut`.
 
 ## Attacked
-A second reader tried the first fix with processes and a shaped link, which drops packets as the test's link does not, and found the failed handshakes.
+A second model tried the first fix with processes and a shaped link, which drops packets as the test's link does not, and found the failed handshakes.
 
-A tester of repair, who wrote none of the code, ran `get --list` with processes at 0.25 Mbit/s, with 8 hosts of 24 dead and 8 paused, and had all 20 files in 182 s. The client's test fails without the repeated search.
+A model that tested repair, and wrote none of the code, ran `get --list` with processes at 0.25 Mbit/s, with 8 hosts of 24 dead and 8 paused, and had all 20 files in 182 s. The client's test fails without the repeated search.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the client, on real processes. A router silently dropped a gateway's open connections, and let new ones through.
+Found by a model that tested the client, on real processes. A router silently dropped a gateway's open connections, and let new ones through.
 All 24 hosts were sound, yet a GET got 503 after 350 s, in two runs of two (P3, P9). A new process over the same link read the file at once.
 
 ## Cause
@@ -20,6 +20,6 @@ More handshakes with a peer that was only slow. The first calls after such a dro
 `TestAReadGetsPastKeptConnectionsThatARouterHasDropped` in `client` fails without the fix. On real processes the same GET passed in 32 to 34 s, in three runs of three.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. Eight GETs at once after a drop all passed within 31 s, in two runs. Their bytes were compared in one, and were right.
+By a model that wrote none of it, on real processes. Eight GETs at once after a drop all passed within 31 s, in two runs. Their bytes were compared in one, and were right.
 With only the connections to hosts dropped, a store passed in 45 s. With those to the keepers dropped too, it failed after 30 s, as it does with 6c635dc: [B787](b787-dropped-connections-fail-a-store.md).
 Drops between keepers and hosts were not tried, nor was the cost in handshakes measured.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the client, on real processes. At 250 kbit/s, with a sound swarm, `verify --list` of 256 small files verified none and exited 4 (P15, P24). Twenty of them passed.
+Found by a model that tested the client, on real processes. At 250 kbit/s, with a sound swarm, `verify --list` of 256 small files verified none and exited 4 (P15, P24). Twenty of them passed.
 The fix of [B353](b353-verify-on-a-slow-link.md) had been tried with 40 files at most.
 
 ## Cause
@@ -19,5 +19,5 @@ On such a link, each 256 files first lose about 30 s to the look-up that fails. 
 `TestVerifyLooksUpALongListOverASlowLink` in `client` fails without the fix. On real processes at 250 kbit/s, all 6,144 slots of the 256 files were proved in 439 s.
 
 ## Attacked
-By a tester who wrote none of it, on real processes at 250 kbit/s. The list had 240 stored files, and five IDs that were never stored, some at the edges of parts. One keeper of three was killed after 42 s, and the link was later freed.
+By a model that wrote none of it, on real processes at 250 kbit/s. The list had 240 stored files, and five IDs that were never stored, some at the edges of parts. One keeper of three was killed after 42 s, and the link was later freed.
 Every verdict was right, and in order. With all three killed, every file got "no keeper could answer", and none `not_found`. A part that fails also throws away the answers to the earlier parts of its 256 files.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the client, on real processes. A gateway on 1 Mbit/s was given 60 files at once, all of which the swarm had. Some were sent and stored again (P26):
+Found by a model that tested the client, on real processes. A gateway on 1 Mbit/s was given 60 files at once, all of which the swarm had. Some were sent and stored again (P26):
 1,440 slots became 1,464 to 1,753. `put` did the same once at 150 kbit/s. Nothing was lost.
 
 ## Cause
@@ -23,6 +23,6 @@ A host whose proof misses every round is still blamed, since the client cannot t
 On real processes the gateway's uploads added no slot in six rounds of six. Nor did `put` of 16 files at 150 kbit/s, whether they lay in one group or two.
 
 ## Attacked
-By a tester who wrote none of it, on real processes. A gateway on 1 Mbit/s was given 40 duplicates of 100 kB at once. They added no slot, whether they lay in one group or five, and all passed `verify`.
+By a model that wrote none of it, on real processes. A gateway on 1 Mbit/s was given 40 duplicates of 100 kB at once. They added no slot, whether they lay in one group or five, and all passed `verify`.
 With one of their hosts paused, only 1 and 3 of them were acknowledged within six minutes, in two runs, and those passed `verify`. The fix is not the cause: without it 1 was, with 6c635dc none, and of 40 new files on sound hosts 2.
 That fits the cost of [B423](b423-uploads-crowd-a-gateways-slow-uplink.md). The callers then hung up, so it is not known whether the rest would have been stored. Hosts that answer slowly on purpose were not tried.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester of the fix of [B695](b695-slow-hosts-held-up-a-restore.md), which caused it, on real processes (P3). Twenty files of 150 kB were restored from healthy hosts at 250 kbit/s, through a queue of 6 kB.
+Found by the model that tested the fix of [B695](b695-slow-hosts-held-up-a-restore.md), which caused it, on real processes (P3). Twenty files of 150 kB were restored from healthy hosts at 250 kbit/s, through a queue of 6 kB.
 With `--timeout 200s` only 9 and 11 came. Before that fix all came in 117 to 120 s. It is [B431](b431-a-restore-crowds-a-slow-link.md) again.
 
 ## Cause
@@ -33,6 +33,6 @@ We expect a link to be crowded still if its queue holds under 50 ms, which was n
 `TestARestoreStaysNarrowBehindAShortQueue` and `TestARestoreThatGetsOnStaysNarrowUntilItsTimeout`, in `internal/app/bulk`, fail without the fix.
 
 ## Attacked
-By a tester who did not write it, on real processes. The 20 files all came in 120 s through the queue of 6 kB, and in 119 s through one of 3 kB (123 s with 6c635dc).
+By a model that did not write it, on real processes. The 20 files all came in 120 s through the queue of 6 kB, and in 119 s through one of 3 kB (123 s with 6c635dc).
 The cost to files on silent hosts is real, and one keeper's death can bring it about: that is [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md). After a start on a busy link or with a paused keeper, the link is still crowded: that is [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md).
 The new tests passed 200 runs, and the package's tests three with the race detector.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the tester of the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), which caused it and names it as a cost, on real processes (P15). A list had 40 files with three of their four hosts paused,
+Found by the model that tested the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), which caused it and names it as a cost, on real processes (P15). A list had 40 files with three of their four hosts paused,
 and then 100 on healthy hosts. It was restored with `--timeout 30s`, through a proxy that delayed the keeper's answers. These are the healthy files that came:
 
 | the keeper's delay | 6c635dc | before B765's fix | with it |
@@ -25,9 +25,9 @@ The measured limit governs widening alone. Fetches give way after any answer wit
 None known.
 
 ## Tests
-`TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix. In the tester's first case, all 100 healthy files now came (one run).
+`TestFilesOnSilentHostsGiveWayAfterTheKeepersAnswersSlow`, in `internal/app/bulk`, fails without the fix. In the model's first case, all 100 healthy files now came (one run).
 
 ## Attacked
-A tester who wrote none of it had six minutes, on real processes. With the near keeper killed, eight restores of eight got every healthy file, where 6c635dc got none.
+A model that wrote none of it had six minutes, on real processes. With the near keeper killed, eight restores of eight got every healthy file, where 6c635dc got none.
 But with that keeper left running and two others 100 ms away, **16 of 24 got none**, as did all eight of 6c635dc's. The cause was not found, and the case is now among the known issues of [B696](b696-sixteen-stuck-files-stop-a-restore.md).
 The changed test was read, and is as strict.

@@ -3,7 +3,7 @@
 Status: open. Effect: requests.
 
 ## How it showed
-Found by the tester of the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), on real processes (P3), in that bug's case: twenty files of 150 kB on healthy hosts, 250 kbit/s, a queue of 6 kB, and `--timeout 200s`.
+Found by the model that tested the fix of [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), on real processes (P3), in that bug's case: twenty files of 150 kB on healthy hosts, 250 kbit/s, a queue of 6 kB, and `--timeout 200s`.
 These are the files that came:
 
 | at the start | with B765's fix | 6c635dc |

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the core, on real processes with three keepers. A holder was off for over a grace. When it started again, its link to the keeper that looked after it was down. All other nodes reached it.
+Found by a model that tested the core, on real processes with three keepers. A holder was off for over a grace. When it started again, its link to the keeper that looked after it was down. All other nodes reached it.
 It stayed `gone`. Where it had one of a file's last k slots, 11 and 4 of 18 files were unrepaired after two deadlines, and `stat` called them `lost`, though `get` returned them (P4, P25, P28, P38).
 With no spare host, all 18 files stayed short of a slot, and stores were refused.
 
@@ -26,7 +26,7 @@ Such a host is passed on within about a grace of its return, and counts as gone 
 With no spare host it took 12 s, or 19 s if the host came back with an empty disk, and stores were taken.
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes, with no spare host. Nothing was found. All 18 files were whole 14 to 21 s after the host's return, of a deadline of 48, in each of these (one run each):
+By a model that wrote none of the fix, on real processes, with no spare host. Nothing was found. All 18 files were whole 14 to 21 s after the host's return, of a deadline of 48, in each of these (one run each):
 
 - The host came back at a new address.
 - Its keeper's calls to it were dropped, and its own calls arrived. That keeper was cut off from a second keeper too.

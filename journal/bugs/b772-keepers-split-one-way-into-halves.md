@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fixes of [B691](b691-split-keepers-all-kept-their-work.md) and [B700](b700-two-keepers-that-could-call-no-other-both-worked.md), on real processes, in two forms (P4, P50). In each, the only free host belonged to a keeper that could not be called.
+Found by a model that tested the fixes of [B691](b691-split-keepers-all-kept-their-work.md) and [B700](b700-two-keepers-that-could-call-no-other-both-worked.md), on real processes, in two forms (P4, P50). In each, the only free host belonged to a keeper that could not be called.
 
 - Of four keepers, the pair with the lowest key could not call the other pair, which could call it. 5 and 7 of 18 files were still short of a slot after two deadlines.
 - Of three, one rested, and the one with the lowest key could call neither of the others. 13 of 18 files were still short.
@@ -30,7 +30,7 @@ The rule covers only halves. A one-way split into unequal parts is [B773](b773-k
 On real processes the loss was repaired in 13 s in both forms, of a deadline of 60 (one run each).
 
 ## Attacked
-By a tester who wrote none of the fix, on real processes with four keepers and a deadline of 48 s. With the uncalled pair on the previous release, the other pair gave way, and the loss was repaired in 13 s.
+By a model that wrote none of the fix, on real processes with four keepers and a deadline of 48 s. With the uncalled pair on the previous release, the other pair gave way, and the loss was repaired in 13 s.
 With one pair's ports closed to everyone else, a new host joined and the loss was repaired on it (one run each). Two faults showed, and neither is a reason to undo the fix:
 
 - If one of the uncalled pair rests, the parts are unequal, and repair stops. That is [B773](b773-keepers-split-one-way-into-unequal-parts.md), which so takes only four keepers.

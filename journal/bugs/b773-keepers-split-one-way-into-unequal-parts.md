@@ -6,7 +6,7 @@ Status: fixed.
 Found by the author of the fix of [B772](b772-keepers-split-one-way-into-halves.md), in a test on fake time. Three keepers of five cannot call the other two, which can call them. All five keep their work,
 and the three know nothing of the hosts of the two. In B772 that stopped repairs (P4, P50).
 
-A tester of that fix showed it on real processes with four keepers. One pair could not call the other, of which one rested. The only free host was the other's, and a holder died.
+A model that tested that fix showed it on real processes with four keepers. One pair could not call the other, of which one rested. The only free host was the other's, and a holder died.
 6, 9 and 13 of 18 files were still short of a slot after two deadlines, in three runs of three. They were repaired 3 s after the links were mended. Without the cut the repair took 13 s.
 
 ## Cause

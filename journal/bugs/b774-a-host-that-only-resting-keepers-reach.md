@@ -3,7 +3,7 @@
 Status: open. Effect: repair.
 
 ## How it showed
-Found by a tester of the core, on real processes. Two keepers of three rested, as they were cut off from four hosts of seven. The third was then cut off from the only free host, which the resting keepers, all hosts and the client reached.
+Found by a model that tested the core, on real processes. Two keepers of three rested, as they were cut off from four hosts of seven. The third was then cut off from the only free host, which the resting keepers, all hosts and the client reached.
 A holder died. All 18 files were still short of a slot after two deadlines, and stores were refused, in three runs of three (P4). Without the last cut the repair took 15 s.
 With hosts to spare, such a host lost two seats (P33; seen once).
 

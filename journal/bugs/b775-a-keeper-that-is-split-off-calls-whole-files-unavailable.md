@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B772](b772-keepers-split-one-way-into-halves.md), on real processes with four keepers, 2 of 6 and a deadline of 48 s. One pair's ports were closed to everyone else, so the other pair rested.
+Found by a model that tested the fix of [B772](b772-keepers-split-one-way-into-halves.md), on real processes with four keepers, 2 of 6 and a deadline of 48 s. One pair's ports were closed to everyone else, so the other pair rested.
 From about a deadline after the cut, every `stat` said `unavailable`, with all six slots `suspect`, in four runs of four (P25). All slots were there: `get` returned the files, and `verify` proved six of six.
 Without the cut `stat` said `whole`.
 

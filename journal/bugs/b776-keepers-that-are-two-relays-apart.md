@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fixes of [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) and [B772](b772-keepers-split-one-way-into-halves.md), on real processes. Two sites had two keepers each, and only one of the four links between them carried calls.
+Found by a model that tested the fixes of [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) and [B772](b772-keepers-split-one-way-into-halves.md), on real processes. Two sites had two keepers each, and only one of the four links between them carried calls.
 etcd and all hosts were in reach of every keeper. The only free host belonged to a keeper without that link, and a holder died.
 4 and 3 of 18 files were still short of a slot after two deadlines, in two runs of two (P4, P50). They were repaired 3 s after the links were mended. Without the cuts the repair took 11 s.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of the fix to [B712](b712-untrash-deleted-a-damaged-copy.md). A host kept a whole unlisted slot, of 1.5 or 15 MiB. One sector gave `EIO` during `untrash`, or during the `purge` before it, and read well afterwards.
+Found on real processes by a model that tested the fix to [B712](b712-untrash-deleted-a-damaged-copy.md). A host kept a whole unlisted slot, of 1.5 or 15 MiB. One sector gave `EIO` during `untrash`, or during the `purge` before it, and read well afterwards.
 In four runs of four the slot came back damaged, the trash was empty, and a second `untrash` changed nothing (P31). Without the error it came back whole.
 After `EIO` from a write, the host did not try again and logged nothing. The slot was still in the trash, or half moved, and a second `untrash` brought it back.
 
@@ -23,5 +23,5 @@ A host still logs nothing when an error of the disk stops `untrash`, and counts 
 `TestAPassingReadErrorDestroysNoPurgedSlot` in `host/shelf`, which failed without the fix. On real processes the slot was whole after an error in `untrash` (15 MiB) and in `purge` (1.5 MiB), in one run of each.
 
 ## Attacked
-A tester ran 53 rounds of `purge` and `untrash` on real processes, with slots of 1.5 and 15 MiB. From 1% to 10% of the host's reads failed, in some rounds its writes too, and it was often killed before the last `untrash`. The slot was whole after every round.
+A model ran 53 rounds of `purge` and `untrash` on real processes, with slots of 1.5 and 15 MiB. From 1% to 10% of the host's reads failed, in some rounds its writes too, and it was often killed before the last `untrash`. The slot was whole after every round.
 It also came back after an error in mid-move that was followed by one in the head of its file, or by a start of the previous release.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of the fixes to [B710](b710-unreadable-slots-in-the-trash.md) and [B711](b711-unreadable-shelves-left-out-of-an-inventory.md). The catalog was restored from a backup that knew a group and lacked one of its files, and the admin ran `end-wait`.
+Found on real processes by a model that tested the fixes to [B710](b710-unreadable-slots-in-the-trash.md) and [B711](b711-unreadable-shelves-left-out-of-an-inventory.md). The catalog was restored from a backup that knew a group and lacked one of its files, and the admin ran `end-wait`.
 Then k hosts came back with the file's last slots in their trash, and with `EIO` in both places for the packing list, or in the log and the list. In six runs of nine with no spare host, the file was `not_found` (P16), in some with no warning of those shelves.
 It was read once the errors had passed, and no host was called safe to switch off. With errors in only the log, or only one page of the list, or with three more hosts, it was read throughout.
 
@@ -24,7 +24,7 @@ While a shelf's list cannot be read, `status` counts its slots as unlisted, and 
 On real processes the file was read while the errors lasted, in each of the three cases that had shown the bug.
 
 ## Attacked
-A tester repeated the case on real processes. With errors in the log and list the file was read, under a keeper of the previous release too. With errors in all but the head it was `unavailable`, `status` named the hosts, `purge` refused, and it was read once they had passed.
+A model repeated the case on real processes. With errors in the log and list the file was read, under a keeper of the previous release too. With errors in all but the head it was `unavailable`, `status` named the hosts, `purge` refused, and it was read once they had passed.
 With errors in the lists of four seated shelves, `purge` offered no listed slot, under either version of the keeper.
 
 The fix needs both sides upgraded. The file was `not_found` while the errors lasted with hosts of the previous release (one run), and with its keeper if the errors hit the slots too (two runs).

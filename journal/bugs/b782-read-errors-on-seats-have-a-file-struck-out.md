@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of the fix to [B710](b710-unreadable-slots-in-the-trash.md). Under a code of 2 of 4, three or four holders got `EIO` for a while, and every slot was intact. `purge --absent` showed the file, and `--yes` struck it out, in every run in which the errors hit its slots.
+Found on real processes by a model that tested the fix to [B710](b710-unreadable-slots-in-the-trash.md). Under a code of 2 of 4, three or four holders got `EIO` for a while, and every slot was intact. `purge --absent` showed the file, and `--yes` struck it out, in every run in which the errors hit its slots.
 With errors on all of each holder's shelf, the file was then `not_found` and `status` had no warning, in two runs of two (P16). Without the command it was `unavailable`, as it was after the command if the errors spared one host or the heads.
 It was whole again within 40 s of the errors' end, at a deadline of 30 s. Meanwhile neither `purge` nor `host leave` gave up a slot. Holders that had no permission to open their shelves counted as silent, and saved the file.
 
@@ -21,5 +21,5 @@ A challenge has a new field. A host of an earlier version ignores it, so the bug
 `TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper`, which failed without the fix. On real processes the file stayed listed and `unavailable`, with errors on all of four shelves and in the slots of three.
 
 ## Attacked
-A tester tried it on real processes. A file stayed listed when errors hit its slots on three hosts, in a group with a readable file and spare hosts, and the command named those three. A file whose slots had been overwritten on three hosts was still struck out.
+A model tried it on real processes. A file stayed listed when errors hit its slots on three hosts, in a group with a readable file and spare hosts, and the command named those three. A file whose slots had been overwritten on three hosts was still struck out.
 With hosts of the previous release the bug showed, as the cost says, and the file was listed again once the errors had passed.

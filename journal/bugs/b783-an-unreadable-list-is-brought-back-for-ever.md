@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of the fix to [B710](b710-unreadable-slots-in-the-trash.md), which caused it. After a restore, two hosts had `EIO` in one page of the packing list of a shelf in their trash. The group was repaired, and its files were read.
+Found on real processes by a model that tested the fix to [B710](b710-unreadable-slots-in-the-trash.md), which caused it. After a restore, two hosts had `EIO` in one page of the packing list of a shelf in their trash. The group was repaired, and its files were read.
 The two shelves were brought back and dropped about six times in each deadline. `status` warned of a surge of drops, as for a stolen key (P48), in five runs of five, three of them with errors in more than that page. `host leave` did not end. With the previous release, the hosts were called safe to switch off.
 
 ## Cause
@@ -20,5 +20,5 @@ None beyond that of B781.
 `TestTrashWithAnUnreadableListIsNotBroughtBackForEver` in `keeper`, which failed without the fix. On real processes there was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
 
 ## Attacked
-A tester repeated the case on real processes under a keeper of the previous release. There was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
+A model repeated the case on real processes under a keeper of the previous release. There was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
 With errors in all but the head, under the new keeper, the hosts kept their shelves and were not called safe, and the file was read once the errors had passed.

@@ -3,7 +3,7 @@
 Status: open. Effect: repair.
 
 ## How it showed
-Found on real processes by a tester of the hosts' disks. In a swarm of just n hosts, one had 19 MB on one shelf and `--space 28MiB`. Its syncs failed for a second, during a store.
+Found on real processes by a model that tested the hosts' disks. In a swarm of just n hosts, one had 19 MB on one shelf and `--space 28MiB`. Its syncs failed for a second, during a store.
 The shelf's nine slots were intact, and still counted as lost three deadlines later (P4). `status` warned of the old loss, and neither it nor the keeper's log gave a reason. With `--space 1GiB`, or with one more host, they were whole within seconds.
 
 ## Cause

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester who attacked the fix of [B760](b760-dropped-connections-held-up-a-read.md), on real processes. A router silently dropped a gateway's open connections, and let new ones through.
+Found by a model that attacked the fix of [B760](b760-dropped-connections-held-up-a-read.md), on real processes. A router silently dropped a gateway's open connections, and let new ones through.
 All three keepers were sound, yet a POST got 503 after 30 s, in two runs of two: "no keeper could answer" (P28). The next POST passed in 45 s.
 With no drop it passed at once, and with only the connections to hosts dropped, in 45 s. 6c635dc gave the same 503, so B760's fix is not the cause, and should stay.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes. A member was paused, and `keeper remove` of it got SIGHUP after 4.5 s, as when a terminal closes. It had printed nothing.
+Found by a model that tested the operator's tools, on real processes. A member was paused, and `keeper remove` of it got SIGHUP after 4.5 s, as when a terminal closes. It had printed nothing.
 `keeper members` no longer listed that keeper, and a second run said that it was none of the network's, as it does after a removal that worked. But once resumed it went on working, and `status` gave no warning.
 `keeper announce` then removed it, which stopped all stores, and did not print the four steps. `put` failed until they were taken. That breaks P76 and P78, in two runs of two. No file was harmed.
 Left to end, the first run removed the keeper and printed the steps.

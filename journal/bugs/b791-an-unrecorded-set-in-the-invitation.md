@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the operator's tools, on real processes. `keeper add` and `keeper remove` were each killed just as they renamed `network.toml`, and `keeper members` showed no change. A new host then joined with the folder's invitation.
+Found by a model that tested the operator's tools, on real processes. `keeper add` and `keeper remove` were each killed just as they renamed `network.toml`, and `keeper members` showed no change. A new host then joined with the folder's invitation.
 From then on `keeper announce`, and the same command again, refused and blamed another copy of the folder. After the removal of a member, stores had also stopped. That breaks P76, in two runs of two for each command. No file was harmed.
 With no kill, or with the command run again before the invitation was used, all was well. A reader that used the new `reader.toml` did not pass the set on.
 

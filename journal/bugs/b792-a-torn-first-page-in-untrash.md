@@ -19,4 +19,4 @@ One read of the slot, after a move that was cut short at its very start or end.
 `TestAFirstPageThatIsTornInUntrashIsWrittenAgain` in `host/shelf`, which failed without the fix, and the test above, unchanged.
 
 ## Attacked
-A tester read the fix, and cut moves short on real processes with disk errors and kills, as [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) records. No slot was harmed. A torn page was not tried there.
+A model read the fix, and cut moves short on real processes with disk errors and kills, as [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) records. No slot was harmed. A torn page was not tried there.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the fix of [B733](b733-revoked-hosts-after-a-lost-catalog.md), on real processes at 2 of 5. The keeper was backed up, two more files joined a group, and all five of its holders were revoked.
+Found by a model that tested the fix of [B733](b733-revoked-hosts-after-a-lost-catalog.md), on real processes at 2 of 5. The keeper was backed up, two more files joined a group, and all five of its holders were revoked.
 The keeper was restored before other hosts had their slots, and told the revocations again. The admin ran `end-wait` while the five were off, and then started them.
 The group's older files were rebuilt from them. The two newer ones stayed `not_found`, in two runs of two, and `status` warned of nothing.
 So they did in five runs of six in which the hosts were started some seconds before `end-wait`, which counted them as unheard.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found on real processes by a tester of the fix to [B781](b781-an-unreadable-log-hides-a-forgotten-file.md). The case is the same, but the disk reports no error: the log and the packing list of k shelves in the trash were overwritten with zeros.
+Found on real processes by a model that tested the fix to [B781](b781-an-unreadable-log-hides-a-forgotten-file.md). The case is the same, but the disk reports no error: the log and the packing list of k shelves in the trash were overwritten with zeros.
 The file's slots were whole, and it was `not_found` after `end-wait` in six runs of six with no spare host (P16). No warning named it. In two runs it was read within a minute. In the other four it was still denied after 75 s, in three of them also after a restart of those hosts and the keeper, at a deadline of 30 s.
 `purge` offered nothing, and neither host was called safe to switch off. The file was read with no damage, with only the log damaged, with three more hosts, and with the shelves not in the trash, in one run or two of each.
 

@@ -23,4 +23,4 @@ A lone keeper has nobody to ask: a slow host that it alone cannot reach has one 
 `TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt` in `internal/keeper`.
 
 ## Attacked
-A second reader had a host answer only the patient probes, to be passed from keeper to keeper. Its seat was rebuilt in 15 minutes.
+A second model had a host answer only the patient probes, to be passed from keeper to keeper. Its seat was rebuilt in 15 minutes.

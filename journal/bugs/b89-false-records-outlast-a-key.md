@@ -42,14 +42,14 @@ There is a new signed statement, and a new field in a group's record.
 In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
 `TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
 For junk in a lost slot's place, `TestTheAdminCanPurgeJunkThatLiesInALostSlotsPlace` and `TestJunkInALostSlotsPlaceIsSparedAfterALostCatalog`.
-A second reader checked that `addJunk` and `plantOn` do what they did before they were split.
+A second model checked that `addJunk` and `plantOn` do what they did before they were split.
 
 ## Attacked
-A tester of recovery, who wrote none of this, ran `purge --absent` on real processes while hosts were off or revoked. It struck out acknowledged files in two ways ([B252](b252-readable-file-struck-out.md),
+A model that tested recovery, and wrote none of this, ran `purge --absent` on real processes while hosts were off or revoked. It struck out acknowledged files in two ways ([B252](b252-readable-file-struck-out.md),
 [B253](b253-vacant-seats-counted-as-empty.md)), and did not list one again ([B251](b251-struck-file-never-listed-again.md)). It spared a file with small damage to three of its four slots, and files whose hosts were silent in a sound catalog.
 The tests failed with each part of the fix taken out, but for the rule on codes, which now has `TestARemovedKeysLabelCountsOnlyUnderACodeOfTheSignedSet`.
-A tester of the rule for files beyond any shelf's end had two true files struck out on real processes, by lowering the shelf size (B630). With the size unchanged, none was.
-The code that gives out places showed that tester no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
+A model that tested the rule for files beyond any shelf's end had two true files struck out on real processes, by lowering the shelf size (B630). With the size unchanged, none was.
+The code that gives out places showed that model no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
 
 ## Known issue
 Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, `status` warns that it is not repaired, and `holdfast purge` frees the place.

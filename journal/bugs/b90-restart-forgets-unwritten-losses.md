@@ -20,6 +20,6 @@ One small synced write at each keeper when such a complaint comes or goes. If ev
 `TestALossThatAFullCatalogRefusedOutlivesItsOnlyKeeper`, in `internal/keeper`.
 
 ## Attacked
-A tester who wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.
+A model that wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.
 Another restarted all real keepers under etcd's alarm, with one host dead and another's shelves deleted (see B110). `status` warned that a host's proofs were overdue in its first answers, and all was repaired.
 A host that passes its challenges and fails only its readers, which is this bug's own case, was not tried.

@@ -22,4 +22,4 @@ One more challenge of such a shelf. If the successor comes only after the scan, 
 `TestALostCatalogGivesNoSeatBackToAHostThatLostIt`, in `internal/keeper`.
 
 ## Attacked
-A second reader read the fix, and undid it to see its test fail. Nothing else was tried.
+A second model read the fix, and undid it to see its test fail. Nothing else was tried.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A second reader wrote three records in which a revoked key was let in, and the judge passed all: disks that are lost one at a time, over three deadlines; disks that were lost before the
+A second model wrote three records in which a revoked key was let in, and the judge passed all: disks that are lost one at a time, over three deadlines; disks that were lost before the
 revocation was confirmed; and a keeper with an empty disk that admits the key while every host is down. This was a fault of the check of P62 and P72. The product has not been seen to do any of them.
 
 ## Cause
@@ -21,4 +21,4 @@ None.
 `TestVerdicts` in `internal/drill/verdict` has a story for each of the three, from "a revocation is lost with every disk" on, and others in which the excuse still holds.
 
 ## Attacked
-A tester who wrote none of the fix read `allForgot` and `stillKnow`, and found no record that they wrongly excuse. No new record was tried. The judge is no part of the running system.
+A model that wrote none of the fix read `allForgot` and `stillKnow`, and found no record that they wrongly excuse. No new record was tried. The judge is no part of the running system.
