@@ -130,7 +130,10 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 		s.members.MonitorOf(mv.To).RequestInventory()
 	}
 	node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
-	if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
+	if rec, ok := s.Catalog.Group(mv.Shelf.Group); ok && mv.calledOff && !mv.inPlace() && rec.IndexOf(mv.To) == mv.Shelf.Index {
+		// An inventory found the seat's own shelf on this very host, and the order has replaced its assignment.
+		s.members.MonitorOf(mv.To).RequestInventory()
+	} else if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
 		s.noteSeatless(ctx, mv, mv.To)
 	}
 	if mv.seated != nil {

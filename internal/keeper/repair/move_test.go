@@ -270,3 +270,20 @@ func TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan(t *testing.T) {
 		}
 	})
 }
+
+// The seat was vacant when the move was planned, and an inventory has since found its shelf on the move's own host.
+func TestAShelfWhoseAssignmentAnOrderReplacedIsLookedAtAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		monitor := k.Members.MonitorOf(k.Host.Num)
+		monitor.AcceptInventoryRequest()
+		need := seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID}, Holder: group.Vacant}
+		k.endRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: k.Host.Num}, to: k.Host, calledOff: true})
+		if h, _ := monitor.Snapshot(); !h.InventoryWanted {
+			t.Error("the shelf stays without an assignment until its host's next routine inventory")
+		}
+		if spares := k.Catalog.SparesOn(k.Host.Num); len(spares) > 0 {
+			t.Errorf("a shelf that has its seat is among the spares: %v", spares)
+		}
+	})
+}
