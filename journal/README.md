@@ -5,7 +5,7 @@ was tried, with its measurements, what failed, and our wrong guesses. [Performan
 Some commits that older entries name are not in this history.
 
 Language models wrote the code and this journal, and made every review, second check and attack that it records. "We", "I", "the author" and "a second model" all mean such models.
-No person has audited the work. The *capacity model* is something else: a program that simulates a large network.
+The *capacity model* is something else: a program that simulates a large network.
 
 [Bugs have an index of their own](bugs/README.md).
 

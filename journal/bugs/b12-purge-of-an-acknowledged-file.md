@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 A file was acknowledged, the keeper was restored or lost its disk, and three of the file's four hosts were off. `purge --yes` freed the fourth slot, and
 `host leave` then called that host's folder safe to delete. When one host came back, the file had one slot where it would have had the two that it needed.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 At f0f747d one bad spare host, a best-placed host that said that it was busy, a holder that repaired its shelf for ever, or a rebuilder that reported a link of a
 byte a second each kept a slot lost for as long as anyone watched. [A turn for each shelf](../a-turn-for-each-shelf.md) ended those cases, but at 6f841ff four
 liars in a row still kept a large shelf past the deadline. A storm, or a holder that went silent now and then, stopped the clock of a seat with holes.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 A host that was down for 270 s and up for 15 s, as in a crash loop, still had its seats after two hours, and `status` did not warn. Five such
 hosts of a file's six made every read fail for an hour, with six good hosts free. After a first fix a hostile host could still do so, if it answered probers all the time, or answered every ping late.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 - A host served small files and withheld large ones. It kept its large slots for up to three deadlines, and `status` did not warn.
 - A host deleted its shelf just after a proof, and from its next challenge on answered pings for only 15 s in each 285. The slot was lost for 34 to 39 minutes.
 - A staller that seemed slow had 20 minutes to answer a challenge in a storm.

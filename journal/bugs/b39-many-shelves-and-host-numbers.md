@@ -3,7 +3,7 @@
 Status: partly fixed. Effect: requests.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 A host with 26,000 shelves had each challenged only every 34 minutes, however quickly it answered. A file every ten minutes gets a swarm of 48 hosts there within a year.
 And once a host had a number above 131,071, a keeper that restarted never heard the other keepers again, so repairs stopped.
 

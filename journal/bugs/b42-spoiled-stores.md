@@ -3,7 +3,7 @@
 Status: limit.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 In a simulator seed with eight hostile hosts of 33, 87 stores left 1,852 copies, up to 42 of one file. The swarm repaired them all.
 
 ## Cause

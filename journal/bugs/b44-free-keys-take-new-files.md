@@ -11,7 +11,7 @@ so a rule that lets a new network store also lets the stranger in. `TestNewKeysT
 The sections below tell what came before that change.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 Thirteen keys on seven addresses claimed fast links beside twelve honest hosts, at 3 of 9. `status` was green. They left, and 20 of 20
 acknowledged files could not be read.
 

@@ -11,7 +11,7 @@ It remains a limit of an open network, or of a thief who has a private invitatio
 The sections below tell what came before that change.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 A thief with a keeper's key and one socket named itself as the successor of every shelf. Six deadlines later 113 of 120 files could not be read, and without `untrash` all would have gone within a week.
 Several harms of such a key also outlasted its removal.
 

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 The keepers lose their catalog. k hosts of a group hide their seals, and keep junk at the offset of a true file. If the group's honest hosts are not heard within a grace, the
 junk is listed, and the true file could not be. It was served and warned of, but not repaired.
 

@@ -13,7 +13,7 @@ outside the promises, which allow for n−k failed or lying hosts in a group.
 The sections below tell what came before that change.
 
 ## How it showed
-Found by readers of the code at f0f747d.
+Found by models that read the code at f0f747d.
 In two ways. Each meets P1's words, as the hosts are distinct and have proved their slots, and each then loses an acknowledged file (P11).
 - **Many subnets, and time.** An owner whose hosts each have a subnet, tell the truth and are no longer new is drawn like anyone else.
 - **A keeper's key and n hosts.** That keeper names its own hosts to a client. They pass the client's challenge, and `put --remove` deletes the file.

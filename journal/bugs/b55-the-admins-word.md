@@ -3,7 +3,7 @@
 Status: limit.
 
 ## How it showed
-Cases 1 to 3 were foreseen by readers of the code at f0f747d.
+Cases 1 to 3 were foreseen by models that read the code at f0f747d.
 These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is the limit.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.

@@ -3,7 +3,7 @@
 Status: open. Effect: repair.
 
 ## How it showed
-Found by a reader of the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.
+Found by a model that read the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.
 On fake time, at 2 of 4, two of a file's holders answered other hosts' pings and no other call. Two deadlines later their slots had not been rebuilt, though hosts were free (P4).
 Without the trigger the test finds nothing. It has not been run on real processes.
 

@@ -3,7 +3,7 @@
 Status: open. Effect: requests.
 
 ## How it showed
-Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
+Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
 On fake time, at 2 of 4, two holders kept a file that nobody had stored, and the catalog was lost. The file was listed, the two refused it to rebuilders, and an honest holder lost its seat (P59).
 Without the trigger the test finds nothing. It has not been run on real processes.
 

@@ -3,7 +3,7 @@
 Status: limit.
 
 ## How it showed
-Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
+Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
 On fake time, a holder said that its shelf kept an unlisted slot of a file that nobody had stored. For two deadlines that ID was not `not_found`, though another unknown one was (P17).
 Without the trigger the test finds nothing. It has not been run on real processes.
 
