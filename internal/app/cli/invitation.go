@@ -40,7 +40,7 @@ func newInvitationAdd() *cobra.Command {
 Whoever has the file can add any number of invited hosts, so give each operator its own.
 With three or more in use, no one of them can hold enough seats to take a file. Each
 store then needs k hosts (8 at 8 of 24) outside the largest invitation.`,
-		Example: "  holdfast invitation add --dir network alice",
+		Example: "  holdfast invitation add --dir network university",
 		Args:    cobra.ExactArgs(1),
 	}
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
@@ -143,7 +143,7 @@ unless it is given --yes.
 
 A host becomes invited again when it is started with --join and another private
 invitation, or by ` + "`holdfast invitation hosts`.",
-		Example: "  holdfast invitation revoke --dir network alice",
+		Example: "  holdfast invitation revoke --dir network university",
 		Args:    cobra.ExactArgs(1),
 	}
 	// --yes ends a leak at once, even if too few invited hosts are left. It is off because stores then stop. Turn it on when

@@ -118,7 +118,7 @@ func newOperatorAdd() *cobra.Command {
 With --names-of the new key writes to an earlier one's names, which stay as they are for
 their readers. Use it when a key is lost or stolen. The earlier key can go on writing to
 them too, until it is revoked.`,
-		Example: "  holdfast operator add --dir network --quota 2TB alice",
+		Example: "  holdfast operator add --dir network --quota 2TB explorer",
 		Args:    cobra.ExactArgs(1),
 	}
 	var quota unit.Size
@@ -156,7 +156,7 @@ func newRevoke() *cobra.Command {
 		Short: "Have the running network distrust keys for good",
 		Long: `Have the running network distrust keys for good. A KEY is an operator's name or
 config file, or any node's ID. The files that an operator stored stay.`,
-		Example: "  holdfast operator revoke --dir network alice",
+		Example: "  holdfast operator revoke --dir network explorer",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")

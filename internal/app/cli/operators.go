@@ -56,7 +56,7 @@ func newOperatorQuota() *cobra.Command {
 		Long: `Raise or lower an operator's quota. It takes effect at once, and the operator keeps
 its config. OPERATOR is a name, a config file or an ID, and SIZE is "none" for no limit.
 If the keepers lose their catalog, the quota is again the one that the key was made with.`,
-		Example: "  holdfast operator quota --dir network alice 5TB",
+		Example: "  holdfast operator quota --dir network explorer 5TB",
 		Args:    cobra.ExactArgs(2),
 	}
 	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")

@@ -90,7 +90,8 @@ func knownIssues(bugs []bug) string {
 	page.WriteString(`# Known issues
 <!-- Written by "make bug-lists" from the entries in journal/bugs. -->
 
-Each line links to an entry, which says when it happens and what to do about it.
+These are the open bugs. Each line links to an entry, which says when it happens and what to do about it, and the [glossary](design.md#glossary) explains the terms.
+Limits that have no fix are in [Guarantees](guarantees.md#limits).
 `)
 	list := func(heading string, belongs func(bug) bool) {
 		if slices.ContainsFunc(bugs, belongs) {
@@ -105,7 +106,6 @@ Each line links to an entry, which says when it happens and what to do about it.
 			fmt.Fprintf(&page, "- [B%d](../journal/bugs/%s): %s\n", b.number, b.file, b.title)
 		}
 	}
-	list("Limits that have no fix, or lie outside the promises", func(b bug) bool { return b.status == "limit" })
 	for _, e := range effects {
 		list(e.heading, func(b bug) bool { return b.isOpen() && b.effect == e.name })
 	}
