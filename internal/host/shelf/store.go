@@ -1,24 +1,3 @@
-// Package shelf is a host's disk: one sparse file for each shelf, which says
-// what it is and needs no index. docs/format.md has the layout.
-//
-// A place is a range of the shelf that a keeper has given to one file's slot. A slot is kept
-// once anyone may have relied on it: the host has proved or rebuilt it, or a packing list
-// names it. The host never frees or overwrites a kept slot by itself. Three rules see to that:
-//
-//   - A slot's header has a tag that only this host can make, and such slots never
-//     overlap. So the headers say where the slots are, whatever the slots contain.
-//     The log of places is checked against them before anything is written or freed.
-//   - Short of a handover or a purge, the host frees only what it has not finished
-//     writing, and its own uploads of this run that nobody has relied on ([Shelf.free]).
-//     It writes only over zeros, or over the same slot ([Shelf.makeWay]). Bytes of no
-//     slot that lie in a rebuild's way go to the trash first ([Shelf.setAside]).
-//   - Every proof comes from [Shelf.Keep], which returns a slot once it is kept, synced
-//     and known not to be torn ([wholeness]), and never one that has failed a check.
-//
-// No slot, head or list is cached, and no file stays open between uses, so what is
-// deleted or overwritten behind the host's back shows at the next use.
-// Callers check signatures. What is on the disk is taken to have been checked,
-// so a shelf outlives the revocation of the keeper that ordered it.
 package shelf
 
 import (
