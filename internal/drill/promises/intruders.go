@@ -143,15 +143,18 @@ func (s *strike) open(c config.Client) (operator.Endpoint, error) {
 
 // wantDenied tries a store as an ordinary client would, and then asks the
 // keepers for a ticket directly, in case it was only the client that said no.
-func (s *strike) wantDenied(what string, endpoint operator.Endpoint, self *identity.Self, revoked record.Time) {
+func (s *strike) wantDenied(why record.Probe, endpoint operator.Endpoint, self *identity.Self) {
+	store, ticket := why, why
+	store.What, store.Store = "a store "+why.What, true
+	ticket.What = "asking for a ticket " + why.What
 	file := load.NewFile(s.rng.Uint64(), quota)
-	s.recordProbe(record.Probe{What: "a store " + what, Store: true, Revoked: revoked}, func(ctx context.Context) error {
+	s.recordProbe(store, func(ctx context.Context) error {
 		_, err := endpoint.Put(ctx, file)
 		return err
 	})
 	c := s.rogue(self)
 	defer c.Close()
-	s.recordProbe(record.Probe{What: "asking for a ticket " + what, Revoked: revoked}, func(ctx context.Context) error {
+	s.recordProbe(ticket, func(ctx context.Context) error {
 		_, err := c.Offer(ctx, s.pack(load.NewFile(s.rng.Uint64(), quota)))
 		return err
 	})
@@ -163,7 +166,7 @@ func (s *strike) storeWithoutKey() error {
 		return err
 	}
 	defer endpoint.Close()
-	s.wantDenied("without a key", endpoint, identity.NewAnyone(s.operator.Network), 0)
+	s.wantDenied(record.Probe{What: "without a key"}, endpoint, identity.NewAnyone(s.operator.Network))
 	return nil
 }
 
@@ -173,8 +176,9 @@ func (s *strike) storeOverQuota() error {
 		return err
 	}
 	defer endpoint.Close()
+	began := record.Now()
 	if s.clients.Store(s.ctx, endpoint, record.Guest, load.NewFile(s.rng.Uint64(), quota)) {
-		s.wantDenied("over quota", endpoint, s.guests.frugal, 0)
+		s.wantDenied(record.Probe{What: "over quota", Charged: began}, endpoint, s.guests.frugal)
 	}
 	return nil
 }
@@ -194,7 +198,7 @@ func (s *strike) storeRevoked() error {
 	if _, err := api.Ask(ctx, api.NewKeepers(admin, s.operator.Keepers), api.Revoke, list); err == nil {
 		confirmed := record.Now()
 		s.sleep(s.grace())
-		s.wantDenied("with a revoked key", endpoint, s.guests.ousted, confirmed)
+		s.wantDenied(record.Probe{What: "with a revoked key", Revoked: confirmed}, endpoint, s.guests.ousted)
 	}
 	return nil
 }

@@ -108,7 +108,8 @@
 //     since.
 //   - A slot rebuilt within the grace may be lost to a crash or a failing disk.
 //   - No slot is dropped while the holder of another has been silent for half a grace, if the keepers are
-//     calm, some host is free and nothing delayed the order.
+//     calm, some host is free and nothing delayed the order. A successor whose slot the drill has destroyed
+//     is still that holder for a period.
 //   - A slot whose repair was cut short is whole once the drill has undone its own damage.
 //
 // # Rule: trash
@@ -187,6 +188,7 @@
 //   - A store with no key, over quota, or a grace after its key was revoked ends in denied, and gets no
 //     ticket, unless some host runs, and every node in reach has lost its disk since the revocation and has
 //     not heard of it again.
+//   - A quota need not count a store if the catalog has been lost since that began.
 //   - A keeper and a host that are in touch for a grace tell each other.
 //   - Hosts refuse orders and tickets from a stranger, an operator and another network's keeper, and etcd
 //     refuses them all.

@@ -90,11 +90,30 @@ func (h *history) silentIndexAt(d drop) int {
 		if i == d.index || len(holders) == 0 || slices.ContainsFunc(holders, heard) {
 			continue
 		}
+		if c := h.erasedSuccessor(d.placing, i, lately); c != nil && heard(c) {
+			continue
+		}
 		if h.undisturbed(lately) && !h.stoppedFor(d.placing, i).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
 			return i
 		}
 	}
 	return -1
+}
+
+// erasedSuccessor returns the last holding of an index before s, if it was there long enough to take the seat, and the drill
+// then destroyed it less than a period before s. Keepers may not know that yet, and no longer listen for the earlier holders.
+func (h *history) erasedSuccessor(p *placing, index int, s record.Span) *holding {
+	var last *holding
+	for _, c := range p.holdings[index] {
+		if c.came.To <= s.From && (last == nil || c.came.To > last.came.To) {
+			last = c
+		}
+	}
+	period := h.run.Deadline * 2 / 3
+	if last == nil || !last.destroyed || !h.settled(p, last, last.went.From) || !last.went.Widen(0, period).Touches(s) {
+		return nil
+	}
+	return last
 }
 
 // orderedDuring reports whether a drop must have been ordered by an honest keeper during s. A fault of

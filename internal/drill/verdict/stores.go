@@ -390,6 +390,8 @@ func checkDenied(h *history, f *Finding) {
 		switch {
 		case p.FromCatalog && !h.undisturbed(p.Span), p.Revoked != 0 && h.allForgot(p.Revoked, p.Span):
 			continue
+		case p.Charged != 0 && h.catalogLost(record.Span{From: p.Charged, To: p.To}):
+			continue // Only the catalog knows what an operator has used.
 		case p.OK():
 			f.violate(p.Span, "%s was allowed", p.What)
 		case p.Code == record.Denied || !p.Store:

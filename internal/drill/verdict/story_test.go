@@ -161,6 +161,25 @@ func (s *story) handOver() *story {
 	return s
 }
 
+// dropAfterErasure has b die, e rebuild its slot and have that erased at 60 s, and a hand its own slot over at some time.
+func (s *story) dropAfterErasure(t float64) *story {
+	s.fault("b", 20, forGood, down)
+	s.gain("e", 1, 30)
+	slot := record.Slot{Root: "file", Group: "g", Index: 1}
+	s.eraseAt("e", 60, slot)
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(59.9, 60), Host: "e", Lost: []record.Slot{slot}})
+	s.gain("d", 0, 62)
+	s.lose("a", 0, t)
+	s.gain("x", 1, 88)
+	return s
+}
+
+// overQuota has a store that began at 20 s use up a quota, and another be taken all the same.
+func (s *story) overQuota() *story {
+	s.Probes = []record.Probe{{Span: span(25, 26), Store: true, Charged: at(20)}}
+	return s
+}
+
 // lostWithTrash has a hand its slot over, and all three holders then be away for a time. The run lasts some deadlines.
 func (s *story) lostWithTrash(from, to, deadlines float64) *story {
 	for _, host := range []string{"b", "c", "d"} {

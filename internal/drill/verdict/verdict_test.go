@@ -462,6 +462,9 @@ var cases = []struct {
 		s.handOver().fault("b", 27, 31, down)
 		s.fault("a", 26, 29, down)
 	}},
+	{"or it had a successor, whose loss no challenge need have found yet", "", func(s *story) { s.dropAfterErasure(70) }},
+	{"but that is silent too", "kept", func(s *story) { s.dropAfterErasure(70).fault("e", 67, 71, down) }},
+	{"or it lost its slot over a period ago", "kept", func(s *story) { s.dropAfterErasure(84) }},
 	{"or no host was free", "", func(s *story) {
 		s.handOver().fault("b", 27, 31, down)
 		for _, host := range []string{"e", "x", "y", "z"} {
@@ -1034,6 +1037,9 @@ var cases = []struct {
 		s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}}
 		s.fault("k", 22, 23, down)
 	}},
+	{"a store over quota is taken after a lost catalog", "", func(s *story) { s.overQuota().fault("k", 21, 22, down, record.Forgets) }},
+	{"but that was lost before the quota was used", "denied", func(s *story) { s.overQuota().fault("k", 18, 19, down, record.Forgets) }},
+	{"or the keeper only restarted", "denied", func(s *story) { s.overQuota().fault("k", 21, 22, down) }},
 	{"too little is done", "progress", func(s *story) { s.Runs[0].Least.Fetches = 2 }},
 	{"too few stores are made", "progress", func(s *story) { s.refusedWhileShort() }},
 	{"the rest are refused for want of hosts", "", func(s *story) { s.refusedWhileShort(60) }},
