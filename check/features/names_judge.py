@@ -16,6 +16,7 @@ LOST_CATALOG = "P84 a name is unavailable until it is resumed"
 FIXED = "P89 NAME@N never changes"
 COMPLETE = "P89 NAME@N has the write that made it, and every earlier one"
 NO_KEEPER = "P89 NAME@N is read with no keeper"
+WARNED = "P101 with no keeper, ls lists a version and warns that it may not be the latest"
 NOT_DENIED = "P16 an acknowledged version is never not_found"
 UNSURE = "P91 without a quorum the answer is 503, and never 404"
 STATUS = "P91 a front gives only the answers that its page lists"
@@ -35,6 +36,13 @@ def refused(write: Event) -> bool:
     return 400 <= write.get("http", 0) < 500
 
 
+def absence(values: dict[str | None, Value], read: Event) -> Value:
+    """A path is absent both before its write and after its deletion. Only a read that began in time can have seen the first."""
+    too_late = any(0 <= value.held_by < read["t0"] for value in values.values())
+    deleted = None in values and values[None].write["t0"] <= read["t1"]
+    return values[None if too_late and deleted else "unwritten"]
+
+
 def judge_paths(history: History, verdict: Verdict) -> None:
     """With unique values, a path is linearizable unless two values must each come before the other (Gibbons and Korach)."""
     paths: dict[str, dict[str | None, Value]] = collections.defaultdict(lambda: {"unwritten": Value({"t0": -1}, -1, -1, {})})
@@ -42,17 +50,15 @@ def judge_paths(history: History, verdict: Verdict) -> None:
         if not refused(write):
             for path, sent in write["values"].items():
                 paths[path][sent] = Value(write, write["t1"] if succeeded(write) else math.inf, write["t0"], write)
-    for read in history.calls("read"):
-        for path, got in read["values"].items():
-            values = paths[path]
-            deleted = None in values and values[None].write["t0"] <= read["t1"]
-            value = values.get("unwritten" if got is None and not deleted else got)
-            evidence = {**read, "values": {path: got}}
-            verdict.require(WRITTEN, value and value.write["t0"] <= read["t1"], evidence)
-            if value:
-                value.held_by = min(value.held_by, read["t1"])
-                if read["t0"] > value.held_after:
-                    value.held_after, value.last = read["t0"], evidence
+    seen = [(read, path, got) for read in history.calls("read") for path, got in read["values"].items()]
+    for read, path, got in sorted(seen, key=lambda each: each[2] is None):  # Absences come last, as they depend on the others.
+        value = paths[path].get(got) if got else absence(paths[path], read)
+        evidence = {**read, "values": {path: got}}
+        verdict.require(WRITTEN, value and value.write["t0"] <= read["t1"], evidence)
+        if value:
+            value.held_by = min(value.held_by, read["t1"])
+            if read["t0"] > value.held_after:
+                value.held_after, value.last = read["t0"], evidence
     for path, values in paths.items():
         for a, b in itertools.combinations(values.values(), 2):
             verdict.require(IN_ORDER, not (a.held_by < b.held_after and b.held_by < a.held_after), dict(path=path, a=a, b=b))
@@ -74,12 +80,18 @@ def kept_paths(writes: list[Event], before: float) -> set[str]:
     return {path for write in writes if write["t1"] < before for path in write["values"] if not path.startswith("gone/")}
 
 
+def keeperless_listings(history: History) -> list[Event]:
+    return history.during("no-keeper", successes(history.calls("list")))
+
+
 def judge_listings(history: History, verdict: Verdict) -> None:
     writes = successes(history.calls("write"))
     listings = [call for call in successes(history.calls("list")) if "latest" not in call.get("warning", "")]
     for listing in listings:
         missing = kept_paths(writes, listing["t0"]) - set(listing["paths"])
         verdict.require(LISTED, not missing, {**listing, "paths": None, "missing": missing})
+    for ls in keeperless_listings(history):
+        verdict.require(WARNED, "may not be the latest" in ls.get("warning", "") and ls["paths"], {**ls, "paths": None})
     numbered = [call for call in writes + listings if "version" in call]
     for call in numbered:
         floor = max((other["version"] for other in numbered if other["t1"] < call["t0"]), default=0)
@@ -142,6 +154,7 @@ FORGERIES = [
     Forgery(FIXED, first_version, dict(values={})),
     Forgery(COMPLETE, first_version, dict(values={})),
     Forgery(NO_KEEPER, lambda h: h.during("no-keeper", h.calls("read-version")), dict(exit=4)),
+    Forgery(WARNED, keeperless_listings, dict(warning="")),
     Forgery(NOT_DENIED, first_version, dict(exit=3)),
     Forgery(UNSURE, lambda h: h.during("no-quorum", h.calls("read")), dict(exit=3, http=404)),
     Forgery(LOST_CATALOG, lambda h: h.during("catalog-lost", h.calls("read")), dict(exit=0, http=200)),

@@ -7,7 +7,7 @@ from typing import Callable
 
 import judge as usual
 from faults import Faults
-from features import lone_keeper, names, names_judge, parts, seats, upgrade, upgrade_judge
+from features import budgets, lone_keeper, names, names_judge, objects, objects_judge, parts, seats, upgrade, upgrade_judge
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -23,6 +23,9 @@ class Scenario:
 SCENARIOS = {
     "names": Scenario(names.play, names_judge.judge, names_judge.FORGERIES, dict(hosts=20, keepers=3)),
     "parts": Scenario(parts.play, parts.judge, parts.FORGERIES, dict(hosts=20, keepers=3, part_size=f"{parts.PART >> 10}KiB")),
+    "objects": Scenario(objects.play, objects_judge.judge, objects_judge.FORGERIES,
+                        dict(hosts=18, guests=6, keepers=3, code="lanes", part_size=f"{objects.PART >> 10}KiB")),
+    "budgets": Scenario(budgets.play, budgets.judge, budgets.FORGERIES, dict(hosts=24, keepers=3, code="lanes"), usual_load=True),
     "closed-network": Scenario(seats.play, seats.judge, seats.CLOSED_FORGERIES, dict(hosts=18, guests=14, keepers=3), usual_load=True),
     "open-network": Scenario(seats.play, seats.judge, seats.OPEN_FORGERIES, dict(hosts=12, guests=20, keepers=3, open=True), usual_load=True),
     "lone-keeper": Scenario(lone_keeper.play, lone_keeper.judge, lone_keeper.FORGERIES, dict(hosts=20, keepers=3)),
