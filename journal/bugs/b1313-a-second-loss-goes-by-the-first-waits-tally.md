@@ -1,0 +1,11 @@
+# B1313: if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved
+
+Status: limit.
+
+## How it showed
+Found by the simulator: seed 40223 at 9345cde, with B1310 fixed, broke `progress` (P28). The keepers went back to old disks while most hosts were away, and their seats had moved to the few that were left.
+Five hosts with over half of the seats in the tally then left for good, and their seats moved again. The wait had not ended when the catalog was lost a second time. No store was taken for 80 minutes, until the admin ran `end-wait`, as each refusal and `status` advised.
+
+## Why it stays
+A tally keeps the seats of the last complete catalog until a wait ends, since the keepers that were replaced first may still be running with those hosts.
+The second catalog had heard enough of them to rule that out, and the third cannot. To pass that on, the signed tally would need a new field, for a case that takes two losses and that one command ends.
