@@ -18,7 +18,7 @@ var Confirm = rpc.Call[Confirmation, Answer]{Path: "/v1/confirm", From: identity
 type Confirmation struct {
 	Shelf  group.ShelfID `cbor:"1,keyasint"`
 	Seed   slot.Seed     `cbor:"2,keyasint"`
-	Places group.List    `cbor:"3,keyasint"` // 1 to [MaxRiders]+1
+	Places group.List    `cbor:"3,keyasint"` // 1 to [MaxBatch]
 	// Sample asks for the proof of only one. It is for files that the client has
 	// just sent, and that the keeper proves in full. Without it the host first checks
 	// every byte of each slot against its root, as it does those of an upload.

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// RootRequest names one of the roots under a content ID.
+type RootRequest struct {
+	CID  slot.ContentID `cbor:"1,keyasint"`
+	Root slot.Hash      `cbor:"2,keyasint"`
+}
+
+// FileReport is the health of a file, by the healthiest copy of one root. Its
+// JSON is what `holdfast stat` prints.
+type FileReport struct {
+	CID   slot.ContentID `json:"cid" cbor:"1,keyasint"`
+	Size  int64          `json:"size" cbor:"2,keyasint"`
+	K     int            `json:"k" cbor:"3,keyasint"`
+	N     int            `json:"n" cbor:"4,keyasint"`
+	State string         `json:"state" cbor:"5,keyasint"`
+	Slots []SlotReport   `json:"slots" cbor:"6,keyasint"`
+	Root  slot.Hash      `json:"root" cbor:"7,keyasint"`
+	// Genuine is whether Root is an encoding of the content that the ID names. It is nil unless
+	// the client has read all of the copy. State is then only that of the slots under Root.
+	Genuine *bool `json:"genuine" cbor:"8,keyasint"`
+	// Roots lists those under the content ID, if there are several: the one that
+	// is reported on, and then the oldest, up to [MaxRoots] in all.
+	Roots     []RootReport `json:"roots,omitempty" cbor:"9,keyasint"`
+	MoreRoots int          `json:"more_roots,omitempty" cbor:"10,keyasint"`
+	// MayLackRoots means that hosts may hold a root that is in no packing list. Roots
+	// is then given even if there is only one.
+	MayLackRoots bool `json:"may_lack_roots,omitempty" cbor:"11,keyasint"`
+	// Kind is that of the entry under Root. A keeper reports on a list of parts as on any small file.
+	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
+	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
+	Parts []PartReport `json:"parts,omitempty" cbor:"51,keyasint,omitempty"`
+}
+
+// PartReport is the health of one part of a large file.
+type PartReport struct {
+	CID    slot.ContentID `json:"cid" cbor:"1,keyasint"` // the part's ID, which its bytes alone do not hash to
+	Offset int64          `json:"offset" cbor:"2,keyasint"`
+	Size   int64          `json:"size" cbor:"3,keyasint"` // zero for a last part that cannot be read
+	State  string         `json:"state" cbor:"4,keyasint"`
+}
+
+// The states of a file.
+const (
+	FileWhole       = "whole"       // all n slots are held, on recent evidence
+	FileRepairing   = "repairing"   // k or more are
+	FileUnavailable = "unavailable" // fewer are, but enough of the rest are only suspect
+	FileLost        = "lost"        // over n−k are lost
+)
+
+// MaxRoots is the most roots in a report.
+const MaxRoots = 128
+
+// RootReport is the health of one of several roots under a content ID.
+type RootReport struct {
+	Root  slot.Hash `json:"root" cbor:"1,keyasint"`
+	Size  int64     `json:"size" cbor:"2,keyasint"`
+	State string    `json:"state" cbor:"3,keyasint"`
+	Kind  slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
+	// Genuine is whether it is an encoding of the content that the ID names. Only
+	// a client that has read all of it can say.
+	Genuine *bool `json:"genuine,omitempty" cbor:"4,keyasint"`
+}
+
+// SlotReport is the health of one slot.
+type SlotReport struct {
+	Index     int         `json:"index" cbor:"1,keyasint"`
+	Host      identity.ID `json:"host" cbor:"2,keyasint"`
+	State     string      `json:"state" cbor:"3,keyasint"`      // held, suspect or lost
+	LastProof time.Time   `json:"last_proof" cbor:"4,keyasint"` // or the earliest that it can have been, if no running keeper saw it
+	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded.
+	WrittenOff bool `json:"written_off,omitempty" cbor:"5,keyasint"`
+}

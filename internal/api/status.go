@@ -1,0 +1,93 @@
+package api
+
+import (
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// SwarmReport is the health of the swarm. Its JSON is what `holdfast status` prints.
+type SwarmReport struct {
+	Files             int64        `json:"files" cbor:"1,keyasint"`
+	Bytes             int64        `json:"bytes" cbor:"2,keyasint"`
+	Groups            int64        `json:"groups" cbor:"3,keyasint"`
+	SlotsLost         int64        `json:"slots_lost" cbor:"4,keyasint"`
+	Holes             int64        `json:"holes" cbor:"5,keyasint"` // lost slots that a rebuild could not make
+	Moving            int64        `json:"shelves_moving" cbor:"6,keyasint"`
+	ProofsChecked     int64        `json:"proofs_checked" cbor:"7,keyasint"`
+	ProofLag          float64      `json:"proof_lag_seconds" cbor:"8,keyasint"` // how far the slowest keeper is behind with its challenges
+	Deadline          float64      `json:"deadline_seconds" cbor:"9,keyasint"`
+	StormHeal         float64      `json:"storm_heal_seconds" cbor:"10,keyasint"` // if 5% of the hosts left now, all at once
+	Keepers           int          `json:"keepers" cbor:"11,keyasint"`
+	Storing           bool         `json:"storing" cbor:"12,keyasint"`            // a store would be taken now
+	Complete          bool         `json:"sure" cbor:"13,keyasint"`               // the keepers have stopped waiting for hosts
+	BannedShare       float64      `json:"banned_share" cbor:"14,keyasint"`       // of all bytes, held by the hosts that were banned within a day
+	BansWaiting       int          `json:"bans_waiting" cbor:"15,keyasint"`       // for the admin, since that share was too large
+	GoneShare         float64      `json:"gone_share" cbor:"16,keyasint"`         // likewise, by those that were declared gone within a deadline
+	GoneSurge         bool         `json:"gone_surge" cbor:"17,keyasint"`         // which is far more than churn explains
+	VerdictsWithheld  int          `json:"verdicts_withheld" cbor:"18,keyasint"`  // hosts with seats that are silent well past the grace, and not gone
+	HostsDisputed     int          `json:"hosts_disputed" cbor:"19,keyasint"`     // fail other hosts' reads, though not their keeper's
+	ComplaintsOverdue int          `json:"complaints_overdue" cbor:"20,keyasint"` // that a host fails its readers, with no verdict in half a deadline
+	Warnings          []string     `json:"warnings,omitempty" cbor:"21,keyasint"`
+	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
+
+	Full bool `json:"full" cbor:"120,keyasint"` // stores are refused, and only because the swarm could not hold more or heal it in time
+	// FullIn is the seconds until then, at the mean rate of the last day. It is nil if the swarm has not grown, or would last 50 years.
+	FullIn *float64 `json:"full_in_seconds,omitempty" cbor:"161,keyasint,omitempty"`
+
+	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
+	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // the wait lasts until hosts come back, or the admin runs end-wait
+	CatalogLost  bool `json:"catalog_lost" cbor:"90,keyasint"`  // at some time, so an unknown file is unavailable for good
+	HostsUnheard int  `json:"hosts_unheard" cbor:"70,keyasint"` // known hosts that may have files that the catalog has forgotten
+
+	SeatsAwaited     int64 `json:"seats_awaited" cbor:"23,keyasint"`     // that hosts must show, nearly all, before the catalog is complete
+	SeatsHeard       int64 `json:"seats_heard" cbor:"24,keyasint"`       // those of them that have been shown
+	FilesUnprotected int64 `json:"files_unprotected" cbor:"25,keyasint"` // that may have been acknowledged, and are in no packing list
+
+	Strays           int64 `json:"shelves_leftover" cbor:"26,keyasint"`          // that have no seat, and have not been handed over
+	StuckStrays      int64 `json:"shelves_leftover_stuck" cbor:"27,keyasint"`    // those of them that only a purge can free
+	SlotsUnlisted    int64 `json:"slots_unlisted" cbor:"28,keyasint"`            // that hosts keep, though no packing list on their shelves names them
+	AwaitingHandover int64 `json:"shelves_awaiting_handover" cbor:"29,keyasint"` // lost ones, for which no host is free until it has handed another over
+	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
+	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // that is more than churn explains
+
+	NamesSkipping int `json:"names_with_skipped_versions" cbor:"160,keyasint,omitempty"` // see [NameState.Skipped]
+
+	KeeperVersions []KeeperVersion `json:"keeper_versions" cbor:"110,keyasint"` // of those that have a session
+
+	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`  // that have had no session, or as members no vote, for a grace
+	KeepersFailing bool `json:"keepers_failing" cbor:"33,keyasint"` // some work has no keeper that can do it. The first warnings say why
+
+	OldestUnproved float64 `json:"oldest_unproved_seconds" cbor:"34,keyasint"` // since the oldest proof that is still owed fell due
+	HostsOverdue   int     `json:"hosts_overdue" cbor:"35,keyasint"`           // on which that is past its limit
+	OldestLoss     float64 `json:"oldest_loss_seconds" cbor:"36,keyasint"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
+
+	SlotsWrittenOff int64 `json:"slots_written_off" cbor:"37,keyasint"` // wrongly encoded, and so not rebuilt
+	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere now; no other count has them
+}
+
+// HostReport is one host in a [SwarmReport].
+type HostReport struct {
+	ID       identity.ID `json:"id" cbor:"1,keyasint"`
+	Addr     string      `json:"addr" cbor:"2,keyasint"`
+	Region   string      `json:"region" cbor:"3,keyasint"`
+	Standing Standing    `json:"standing" cbor:"4,keyasint"`
+	Shelves  int         `json:"shelves" cbor:"5,keyasint"`
+	Version  Version     `json:"version,omitzero" cbor:"50,keyasint,omitzero"`
+	BanWaits bool        `json:"ban_waits,omitempty" cbor:"6,keyasint"` // for the admin
+
+	// Invitation and InvitationID say which invitation the host is invited by. A guest has neither.
+	Invitation   string                `json:"invitation,omitempty" cbor:"40,keyasint,omitempty"`
+	InvitationID identity.InvitationID `json:"invitation_id,omitempty" cbor:"41,keyasint,omitempty"`
+}
+
+// Standing is what the keepers make of a host.
+type Standing string
+
+// The standings.
+const (
+	Good    Standing = "good"
+	Slow    Standing = "slow"    // answers late, so it gets fewer new stores
+	Silent  Standing = "silent"  // not heard from, but inside the grace
+	Gone    Standing = "gone"    // silent past the grace: its shelves move
+	Leaving Standing = "leaving" // asked for its shelves to move
+	Banned  Standing = "banned"  // caught lying, more than once
+)

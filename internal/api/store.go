@@ -1,0 +1,153 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// OfferRequest describes 1 to [MaxBatch] files, already encoded with the network's code.
+type OfferRequest struct {
+	// Several small files may share a ticket, and with it every call, signature and sync.
+	Files []slot.Entry `cbor:"1,keyasint"`
+	// Avoid names hosts that have just failed this client. It only chooses among the
+	// few shared groups that a keeper would open anyway, unless the client insists.
+	Avoid []identity.ID `cbor:"2,keyasint"`
+	// Insist has Avoid obeyed in any case. If that changes the hosts, the copy is this
+	// operator's alone: another who stores the same file makes its own.
+	Insist bool `cbor:"3,keyasint,omitempty"`
+	// Following is the bytes of the same file that are to be offered after this part, if that is known. A part that
+	// must be sent is refused unless the quota has room for those too, as parts are never given back.
+	Following int64 `cbor:"50,keyasint,omitempty"`
+	// SkipProof spares the keeper from proving a duplicate, which the client is about
+	// to do. A client whose challenge has failed leaves it unset.
+	SkipProof bool `cbor:"4,keyasint,omitempty"`
+	// Refer lets the keeper answer that the first file is another's to take. Only
+	// clients that meet at one keeper learn that they are storing the same file.
+	Refer bool `cbor:"5,keyasint,omitempty"`
+	// Alone asks for a group of its own for one small file, whose stores hosts keep spoiling. A keeper need not grant it.
+	Alone bool `cbor:"6,keyasint,omitempty"`
+	// NoGuests insists on avoiding every guest, as well as the hosts in Avoid. A keeper grants it if the invited hosts can fill a group.
+	NoGuests bool `cbor:"7,keyasint,omitempty"`
+	// BatchFailed means that the file was in a batch of this client's that came to nothing, so it need not wait for that.
+	BatchFailed bool `cbor:"70,keyasint,omitempty"`
+	// Advance comes with a new version of a name. Without it a version is taken only as a further copy.
+	Advance *Advance `cbor:"60,keyasint,omitempty"`
+	// TriedEarlierCode means that the client has found no copy under the earlier code that it was told to try.
+	TriedEarlierCode bool `cbor:"30,keyasint,omitempty"`
+}
+
+// MaxBatch is the most files in an offer, and so on a ticket.
+const MaxBatch = 64
+
+// Outcome is a keeper's answer for one offered file.
+type Outcome uint8
+
+const (
+	// OfferAgain means that another client is sending the file, or that it must be offered by itself.
+	OfferAgain Outcome = iota
+	// Stored means that the swarm has it, and unless SkipProof that all n slots have just been proved.
+	Stored
+	// Ticketed means that it is on the reply's ticket.
+	Ticketed
+	// Recode means that it must be offered under another code: the next of the reply's.
+	Recode
+)
+
+// OfferReply answers for each file of an offer, or refers the offer to another keeper.
+type OfferReply struct {
+	Outcomes []Outcome `cbor:"1,keyasint,omitempty"` // in the order of the files
+	// Copies says where those that are [Stored] lie, for the client's own challenge.
+	Copies []Copy `cbor:"2,keyasint,omitempty"`
+	// Keeper is whom to ask instead, if the offer allowed a referral.
+	Keeper *rpc.Peer `cbor:"4,keyasint,omitempty"`
+	// Codes has one for each file whose outcome is [Recode], and Set then shows that they are the network's.
+	Codes []erasure.Code     `cbor:"30,keyasint,omitempty"`
+	Set   identity.SignedSet `cbor:"31,keyasint,omitempty"`
+
+	Ticket identity.Signed[Ticket] `cbor:"5,keyasint"`
+	ID     TicketID                `cbor:"6,keyasint"`
+	Hosts  []rpc.Peer              `cbor:"7,keyasint"` // by index
+	Lease  time.Duration           `cbor:"8,keyasint"` // the ticket lapses unless it is renewed this often
+	Alone  bool                    `cbor:"9,keyasint"` // the file has a group of its own, so Replace works
+	// Contested means that another sender of the file has used up its turn, and is still at work.
+	Contested bool `cbor:"115,keyasint,omitempty"`
+}
+
+// Stored reports whether the swarm has every file that was offered.
+func (r OfferReply) Stored() bool {
+	return len(r.Outcomes) > 0 && !slices.ContainsFunc(r.Outcomes, func(o Outcome) bool { return o != Stored })
+}
+
+// MustWait reports whether every file must be offered again.
+func (r OfferReply) MustWait() bool {
+	return !slices.Contains(r.Outcomes, Stored) && !slices.Contains(r.Outcomes, Ticketed)
+}
+
+// TicketID names a ticket to the keeper that gave it.
+type TicketID struct {
+	_      struct{} `cbor:",toarray"`
+	Group  group.ID
+	Offset int64
+}
+
+// Ticket lets one operator put the slots of some files in their places.
+type Ticket struct {
+	Group    group.ID    `cbor:"1,keyasint"`
+	Places   group.List  `cbor:"2,keyasint"`
+	Operator identity.ID `cbor:"3,keyasint"`
+}
+
+// Purpose implements [identity.Statement].
+func (Ticket) Purpose() string { return "holdfast ticket v1" }
+
+// SlotUpload precedes a slot's bytes.
+type SlotUpload struct {
+	Ticket identity.Signed[Ticket] `cbor:"1,keyasint"`
+	Index  int                     `cbor:"2,keyasint"`
+}
+
+// ReplaceRequest names the slot whose host failed.
+type ReplaceRequest struct {
+	Ticket TicketID `cbor:"1,keyasint"`
+	Index  int      `cbor:"2,keyasint"`
+	Insist bool     `cbor:"3,keyasint,omitempty"` // as in an offer
+}
+
+// ErrHostSound matches the refusal to replace a host that passes the keeper's own test.
+var ErrHostSound = &rpc.Error{Code: rpc.Conflict, Message: "that host takes slots from the keeper; send it the slot again", Cause: "host_sound"}
+
+// CommitReply says that a store is committed, unless some first proofs failed or the fingerprints
+// disagree. Then the ticket still stands, and the client may replace hosts or abandon it.
+type CommitReply struct {
+	Stored   bool      `cbor:"1,keyasint"`
+	Failed   []int     `cbor:"2,keyasint,omitempty"` // indexes
+	Mismatch *Mismatch `cbor:"3,keyasint,omitempty"`
+	// Contended tells the writer of a version that it has overtaken another. It should pause before its next, or the other may never catch up.
+	Contended bool `cbor:"60,keyasint,omitempty"`
+}
+
+// Mismatch has fingerprints of a ticket's slots that are no codeword. Either a file was wrongly
+// encoded or a host has lied, and only the client can tell which.
+type Mismatch struct {
+	Seed         slot.Seed `cbor:"1,keyasint"`
+	Fingerprints [][]byte  `cbor:"2,keyasint"` // by index
+}
+
+// AbandonRequest gives a ticket back.
+type AbandonRequest struct {
+	Ticket TicketID `cbor:"1,keyasint"`
+	Failed []int    `cbor:"2,keyasint,omitempty"` // the indexes of hosts for the keeper to test
+}
+
+// SealOrder carries a packing list to a shelf.
+type SealOrder struct {
+	Index int                         `cbor:"1,keyasint"`
+	Seal  identity.Signed[group.Seal] `cbor:"2,keyasint"`
+	List  []byte                      `cbor:"3,keyasint"` // encoded
+}
