@@ -11,7 +11,7 @@ A check is void if its first read fails and the host is then silent, since the h
 But a host that is mostly silent gets no second read, so each of its checks was void. Its failed reads stopped adding up at 5 minutes of the 7.5 that cost a shelf.
 
 ## Fix
-That excuse is not for a host that was mostly silent before the check began (`readUntilServed` in `keeper/audit/check.go`).
+That excuse is not for a host that was mostly silent before the check began (`readUntilServed` in `keeper/audit/reads.go`).
 
 ## Cost
 An honest host that is just back from a long outage, and goes down again during a check, has that check's time counted against the complaint. One check alone is still no verdict.

@@ -11,7 +11,7 @@ A host kept one shelf of a group, so it had to hand its stray over first. That n
 A longer wait is no cure: it does nothing against a liar, and the stray is `busy` to its readers meanwhile.
 
 ## Fix
-The handover gets half a move. Whether or not it succeeds, the order then lets the host keep both shelves (`repair/move.go`). The stray is handed over later, as any other is.
+The handover gets half a move. Whether or not it succeeds, the order then lets the host keep both shelves (`repair/rebuild.go`). The stray is handed over later, as any other is.
 
 The limit of one shelf kept a stolen keeper's key from having every index handed over to one host. That still holds: the host notes the second shelf on disk, and is no successor for
 it until the first has gone (`host/rebuild.go`). A host still has only one seat in a group. `purge` has lost its exception for a stray that a repair waits for.

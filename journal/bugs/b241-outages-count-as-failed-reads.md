@@ -12,7 +12,7 @@ A ping on an open connection is answered when the link is back. That is a late a
 Each read that failed added over a third of a grace to the complaint, and nothing was taken off for the time in which the host was up.
 
 ## Fix
-If a check's first read fails during a silence, it is made again as soon as the host answers, up to three times, and the silence is not counted against it (`readWhileUp` in `audit/check.go`). That is left to the balance of downtime.
+If a check's first read fails during a silence, it is made again as soon as the host answers, up to three times, and the silence is not counted against it (`readWhileUp` in `audit/reads.go`). That is left to the balance of downtime.
 A host that is silent for over two thirds of the time gets no further read, or it could serve only at the moments when it answers a ping (`MostlySilent` in `judge/presence.go`).
 
 ## Cost

@@ -11,7 +11,7 @@ The next verdict, seven minutes later, dated the loss anew, so `status` did not 
 A move ended with a first proof, which is the one test that such a host is known to pass. It could take the lost seats of others in the same way.
 
 ## Fix
-If the move's host has a failed read on its record, the keeper also reads a random stripe of the new shelf, as a stranger, before the swap (`checkServes` in `keeper/repair/move.go`).
+If the move's host has a failed read on its record, the keeper also reads a random stripe of the new shelf, as a stranger, before the swap (`checkServes` in `keeper/repair/swap.go`).
 If that is not served, the move fails, and the loss keeps its date. The failure is no offence, since the keeper's own link may be the cause.
 
 ## Cost

@@ -11,7 +11,7 @@ A keeper gave a move up if its host left one poll unanswered for a short time wh
 And such a move takes three answers, the order, a poll and the proof, so a keeper that never runs for that long begins it again each time.
 
 ## Fix
-A host that counts as slow has a grace for each poll, as a holder that repairs in place already had (`awaitRebuild` in `keeper/repair/move.go`).
+A host that counts as slow has a grace for each poll, as a holder that repairs in place already had (`awaitRebuild` in `keeper/repair/rebuild.go`).
 
 ## Cost
 If a slow host hangs in a move, that is noticed up to a grace later. The seat's steps start other hosts meanwhile, as before.

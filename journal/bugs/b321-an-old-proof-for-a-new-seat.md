@@ -10,7 +10,7 @@ That was the time of the store. The slot had been proved in its turn on the old 
 We infer this from the times and the code. The keeper noted a new shelf's proof only when the write of its seat had returned, and `stat` can read the seat before that. It then knew of no proof but the store's.
 
 ## Fix
-A new host's proof is noted before the write (`swap` in `repair/move.go`). It is used only if that host has the seat.
+A new host's proof is noted before the write (`swap` in `repair/swap.go`). It is used only if that host has the seat.
 
 ## Cost
 None.

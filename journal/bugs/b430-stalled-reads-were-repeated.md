@@ -11,7 +11,7 @@ The fix of B241. A check repeats a read that fails during a silence, and took th
 So a read that had run out of time was made twice more. One check took 16 minutes and counted as 5, and it takes two checks to move a shelf.
 
 ## Fix
-Only the wait between two reads is taken off (`readWhileUp` in `audit/check.go`).
+Only the wait between two reads is taken off (`readWhileUp` in `audit/reads.go`).
 
 ## Cost
 A host whose link keeps failing gets fewer repeated reads if they hang than if they fail at once.

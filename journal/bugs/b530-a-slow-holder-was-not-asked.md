@@ -12,7 +12,7 @@ Before a list grows, every shelf of the group is asked what it keeps, but for th
 To show that there is no hole takes a repair in place. That waited for the host's inventory, and takes three answers, so another host rebuilt the shelf first.
 
 ## Fix
-A host that has answered late within a grace is asked too (`mayAnswer` in `keeper/recovery/unlisted.go`), as the audits already do.
+A host that has answered late within a grace is asked too (`mayAnswer` in `keeper/recovery/extend.go`), as the audits already do.
 
 ## Cost
 A file joins its list later, by up to two graces, if its group has such a host. That was already so whenever the host did not count as silent at that moment, or stalled on purpose. The file is not denied meanwhile.

@@ -12,7 +12,7 @@ A silence does not stop the clock of a complaint, since a host can feign one. A 
 Each check that its outages spoiled counted as a failed read, and three of those dismiss a host for a day. Anyone can complain.
 
 ## Fix
-A host that is gone already, and is silent again during the check, still loses that shelf. But the failed read is recorded only if it has none yet (`goneAndSilent` in `keeper/audit/check.go`).
+A host that is gone already, and is silent again during the check, still loses that shelf. But the failed read is recorded only if it has none yet (`goneAndSilent` in `keeper/audit/excuses.go`).
 That one makes it a last choice, and has each new shelf of it read before it takes a seat ([B275](b275-a-proof-ended-a-loss-that-reads-had-shown.md)). Wrong bytes always count.
 
 ## Cost

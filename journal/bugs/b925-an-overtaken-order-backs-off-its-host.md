@@ -6,7 +6,7 @@ Status: fixed.
 A resumed rebuild order can be refused with "the shelf has a later label". A test on fake time, with a mock host that gives that answer, showed that the host was then blamed.
 
 ## Cause
-When a group changes keepers, an order that was signed from an older record can reach a host after a newer one. The host rightly refuses it. `orderFailed` in `repair/move.go`
+When a group changes keepers, an order that was signed from an older record can reach a host after a newer one. The host rightly refuses it. `orderFailed` in `repair/rebuild.go`
 took that for the host's failure, though a keeper's own trouble must count against nobody (P33).
 
 ## Fix

@@ -39,7 +39,7 @@
 // A host may pass every challenge and still fail its readers. Anyone can complain of that
 // (complaints.go), and other hosts are sent to read from each host now and then (routine.go).
 // Neither proves anything. The host's keeper checks each complaint with a read probe of its
-// own (check.go), and saves it in the catalog until it has a verdict (saved.go). A host that was
+// own (check.go, reads.go), and saves it in the catalog until it has a verdict (saved.go). A host that was
 // gone must pass one such check before its seats count again.
 //
 // # Offences

@@ -17,7 +17,7 @@
 //     from another only after a proof (actions.go), and a vacant one after a sample. Many
 //     vacant seats of a group are written together (claims.go).
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
-//     those files (unlisted.go). A file that k shelves prove joins the list (grow.go),
+//     those files (unlisted.go). A file that k shelves prove joins the list (extend.go, grow.go),
 //     or gets a group of its own if that one cannot repair it in full (rescue.go).
 //  6. The keepers wait until hosts with nine tenths of the seats in the last signed tally have been
 //     heard. [view.Phase] says how far this has come. Hosts out of reach may hold anything, so a catalog

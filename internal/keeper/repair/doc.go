@@ -16,11 +16,11 @@
 //     each need a host that has room, is idle, and keeps the group spread over machines and regions. That
 //     pair is a move.
 //  3. Order. The keeper seals the group if it was open, and sends the new host a signed label, the packing
-//     list and the addresses of the helpers ([Service.order], in move.go).
+//     list and the addresses of the helpers ([Service.order], in rebuild.go).
 //  4. Wait. The keeper polls the host until it has finished. A move that is slow gets a rival on another
 //     host, unless the keeper has checked that it is advancing (progress.go). One that passes its time limit
 //     is abandoned. A shelf that was rebuilt early waits for the end of the grace, in case the holder comes back.
-//  5. Prove. The keeper challenges every slot of the new shelf ([Service.proveAndSwap]).
+//  5. Prove. The keeper challenges every slot of the new shelf ([Service.proveAndSwap], in swap.go).
 //  6. Swap. One conditional write to the catalog puts the new host in the seat ([Service.swap]). The keeper
 //     then sends that host a signed assignment, from which a lost catalog can be recovered.
 //

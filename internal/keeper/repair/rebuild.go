@@ -1,0 +1,163 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// order sends the new host all that it needs for the rebuild. An open group is sealed first, so that the
+// packing list is complete.
+func (s *Service) order(ctx context.Context, mv *move) error {
+	if v := s.View(); v.Phase == view.Scanning && v.Host(mv.To).Status.Scanned != v.Generation.Number {
+		// It may have this very shelf, and the order would take the place of its assignment.
+		return rpc.Errorf(rpc.Busy, "the host has yet to show its shelves")
+	} else if !s.groups.FetchList(ctx, mv.Shelf.Group) {
+		return node.ErrNoList
+	}
+	rec, _, err := s.currentNeed(mv)
+	if err == nil && rec.Stage == group.Open {
+		if err = s.Catalog.Seal(ctx, rec.ID); err == nil {
+			rec, _, err = s.currentNeed(mv)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if mv.Stray != nil {
+		s.makeRoom(ctx, mv, rec)
+		if rec, _, err = s.currentNeed(mv); err != nil {
+			return err
+		}
+	}
+	sealed, err := s.groups.SealOrder(rec)
+	if err != nil {
+		return err
+	}
+	mv.contents, mv.ordered = rec.Contents, rec
+	if mv.list, err = group.DecodeList(sealed.List); err != nil {
+		return err
+	}
+	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
+	// The host may have another of the group's shelves in its trash, and reads that as any other source.
+	ownShelf := func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID && s.Index == mv.Shelf.Index }
+	v := s.View()
+	sources := slices.DeleteFunc(s.groups.RepairSources(v, rec), ownShelf)
+	elsewhere := mv.list // The old shelves of a rescue are sources even once k of its seats are held, in case one of those lies.
+	if !rec.Rescue {
+		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
+	}
+	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
+		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
+		Extra: mv.Yields, Beside: mv.Stray != nil, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
+	})
+	if err != nil {
+		return s.orderFailed(ctx, mv, err)
+	} else if mv.Stray != nil {
+		s.scheduler.noteHandover(mv)
+	}
+	return nil
+}
+
+// makeRoom asks the move's host to hand over its stray shelf of the same group. Handovers usually wait until
+// the group is whole, but here no other host is free to make it whole. The repair must not depend on the
+// stray's successor, which may be slow or lying. So the wait is short, and the host can keep both shelves.
+func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Move()/2)
+	defer cancel()
+	l, err := s.handover.StrayOn(ctx, mv.to, rec, *mv.Stray)
+	if err == nil {
+		_, err = s.handover.HandOverShelf(ctx, l, rec)
+	}
+	if err != nil {
+		s.Log.Info("a host keeps its stray shelf beside the one that it rebuilds", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
+	}
+}
+
+// orderFailed returns the error that ends a move whose order was not accepted. It decides whether the host
+// is to blame.
+func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
+	_, occupied := api.OtherShelf(err)
+	_, refused := errors.AsType[*rpc.Error](err)
+	switch {
+	case (rpc.CodeOf(err) == rpc.Busy || occupied) && !mv.Resumed:
+		return err
+	case rpc.CodeOf(err) == rpc.Conflict && s.wasOvertaken(ctx, mv):
+		return errCancelled // The host works under the later order, which the planner will resume.
+	case mv.inPlace() && !refused && !s.hostStalled(ctx, mv.to, err):
+		return errUnreached // This keeper's network may be at fault, and blame would cost the holder its seat.
+	}
+	return fmt.Errorf("%w: %v", errAbandoned, err)
+}
+
+// awaitRebuild polls the new host until the rebuild ends, passes its time limit or is no longer needed.
+// Reported progress does not extend the limit, since a host could make it up.
+func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, error) {
+	wait := api.RebuildWait{Shelf: mv.Shelf, Wait: s.Deadline.Prompt()}
+	answerTime := s.Deadline.ShortCallTimeout()
+	if mv.inPlace() || s.View().Host(mv.to.Num).Standing() == api.Slow {
+		answerTime = s.Deadline.Grace() // Giving up on a slow holder would cost it the seat. Another slow host is a last resort.
+	}
+	began := time.Now()
+	for {
+		pause := time.After(wait.Wait / 2) // in case the host answers at once, instead of waiting
+		p, err := s.pollRebuild(ctx, mv, wait, answerTime)
+		_, refused := errors.AsType[*rpc.Error](err)
+		switch {
+		case err == nil && p.Done:
+			return p, nil
+		case rpc.CodeOf(err) == rpc.Conflict && mv.inPlace():
+			return p, fmt.Errorf("%w: %v", errPlaceTaken, err)
+		case refused || err != nil && !s.View().Host(mv.to.Num).Reachable():
+			return p, fmt.Errorf("%w: %v", errAbandoned, err)
+		case time.Since(began) > mv.Limit:
+			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)
+		case err == nil && !mv.inRing:
+			if check := s.scheduler.noteProgress(mv, p.Bytes); check && !mv.showedWrongSum.Load() {
+				s.startProgressCheck(mv)
+			}
+		}
+		if _, _, err := s.currentNeed(mv); err != nil {
+			return p, err
+		}
+		select {
+		case <-pause:
+		case <-ctx.Done():
+			return p, ctx.Err()
+		}
+	}
+}
+
+// awaitGrace waits while the seat's holder may still come back: it is silent but within its grace, or
+// the recovery scan may yet find it.
+func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
+	for {
+		_, need, err := s.currentNeed(mv)
+		if err != nil || need.Reason != seats.AtRisk {
+			return err
+		}
+		if v := s.View(); v.Phase == view.Scanning {
+			// This wait can last for graces, and the group must outlive further losses in it.
+			if v.Holder(mv.To).Presence == seats.Gone {
+				return fmt.Errorf("%w: it was lost while its shelf waited for the recovery scan", errAbandoned)
+			} else if need.Endangered && !slices.Contains(s.Catalog.SparesOn(mv.To), mv.Shelf) {
+				s.groups.NoteSpare(ctx, mv.To, mv.Shelf) // so that other rebuilds read from it
+			}
+		}
+		select {
+		case <-time.After(s.Deadline.BusyTick()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
