@@ -71,7 +71,7 @@ func (c *race) finish(ctx context.Context) {
 func (c *race) score(q *request, now time.Time, link linkEstimate) {
 	host := q.candidate.Peer.ID
 	if q.running() && q.lateness >= lateBy {
-		c.scores.noteTime(host, max(q.lateness, c.slowness(q, now, link)), now)
+		c.scores.noteTime(host, max(q.lateness*c.lateBefore(host), c.slowness(q, now, link)), now)
 	} else if !q.running() {
 		c.scores.noteTime(host, c.slowness(q, now, link), now)
 	}
@@ -82,11 +82,14 @@ func (c *race) score(q *request, now time.Time, link linkEstimate) {
 
 // slowness returns how many times its due a request took, or would have taken.
 func (c *race) slowness(q *request, now time.Time, link linkEstimate) float64 {
-	p := q.progress(now)
-	due := p.due(c.peersOf(q, now), link)
+	peers := c.peersOf(q, now)
+	waited, p := c.apartFromDisk(q, q.progress(now), peers, link)
+	if waited > 0 && p.got == 0 {
+		return waited
+	}
 	took := p.age.Seconds() * float64(p.size) / float64(min(max(p.got, 1), p.size))
 	slack := (jitter + link.latency).Seconds()
-	return (took + slack) / (due + slack)
+	return waited + (took+slack)/(p.due(peers, link)+slack)
 }
 
 // complainOf ends a request, and complains if its host held back what others served.

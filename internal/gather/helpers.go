@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -15,10 +16,47 @@ import (
 // costOfStandIn is log2(lateBy): a helper keeps its lane unless it is expected to be late beside the others.
 const costOfStandIn = 1.6
 
+// standInSeeks is how many times a helper's seeks a stand-in needs: seven for a tile, where a lane takes two.
+const standInSeeks = 3.5
+
+// forLanes reports whether a race is for shares under the lane code.
+func (c *race) forLanes() bool { return c.form == api.Shares && c.code.SharesAreSymbols() }
+
+// reachedHelper reports whether a request for such shares has been answered. A host does that before it goes to its disk.
+func (c *race) reachedHelper(q *request) bool {
+	return c.forLanes() && q.answered.Load() && q.candidate.Index != c.target
+}
+
+// apartFromDisk returns how many times its due a request has waited for its host's disk, and its progress apart from that.
+// The wait is the longest silence of a helper that has answered. It comes once, so it says nothing of the pace of the rest.
+// If it did, full disks would make their hosts late, and each stand-in for one would fill another.
+func (c *race) apartFromDisk(q *request, p progress, peers []progress, link linkEstimate) (waited float64, rest progress) {
+	if !c.reachedHelper(q) {
+		return 0, p
+	}
+	wait := max(max(time.Duration(q.pause.Load()), p.quiet)-link.startUp(), 0)
+	// Our link limits this due too. But a disk is no quicker for a short batch, or once our other requests have ended.
+	byLink := 2 * batchBytes / float64(c.need) * float64(max(q.crowd, 1)) / max(c.inflow.rate(), minLinkRate)
+	waited = wait.Seconds() / min(p.dueByPeers(peers), math.Ldexp(byLink, p.wave))
+	if _, hasLane := c.code.Lane(q.candidate.Index, c.target); !hasLane {
+		waited /= standInSeeks
+	}
+	return waited, p.after(wait)
+}
+
+// lateBefore returns what a late helper's record multiplies its lateness by. One long wait may be chance, but
+// a helper that answers and then withholds its lane must not be waited for in every batch.
+func (c *race) lateBefore(host identity.ID) float64 {
+	if !c.forLanes() {
+		return 1
+	}
+	return math.Exp2(c.peers.Slowness(host))
+}
+
 // favourLanes raises the costs of the stand-ins. None counts as quicker than the median helper: that would not end the batch sooner,
 // and hosts that have not been asked lately always seem idle.
 func (c *race) favourLanes() {
-	if c.form != api.Shares || len(c.rows) == 0 || !c.code.SharesAreSymbols() {
+	if !c.forLanes() || len(c.rows) == 0 {
 		return
 	}
 	var lanes []float64

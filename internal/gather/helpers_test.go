@@ -3,6 +3,7 @@ package gather
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 )
@@ -42,6 +43,41 @@ func TestOneHostStandsInForAWholeFile(t *testing.T) {
 		s.hosts[12].Silent = true
 		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
 			t.Errorf("%d hosts stood in for one silent helper", s.standIns())
+		}
+	})
+}
+
+func TestNoHostStandsInForHelpersThatWaitForFullDisks(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{33 * mib}, func(t *testing.T, s *swarm) {
+		for i, h := range s.hosts {
+			h.up.rate, h.diskWait = 100*mbit, time.Duration(2+i%4)*time.Second
+			if _, hasLane := s.code.Lane(i, 0); !hasLane {
+				h.diskWait = standInSeeks * 4 * time.Second
+			}
+		}
+		s.hosts[13].diskWait = 9 * time.Second
+		s.hosts[12].Silent = true
+		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
+			t.Errorf("%d hosts stood in, though only one helper is gone", s.standIns())
+		}
+	})
+}
+
+func TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut(t *testing.T) {
+	simulateUnder(t, laneShapes, slices.Repeat([]int{9 * mib}, 8), func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts {
+			h.up.rate, h.diskWait = 100*mbit, time.Second
+		}
+		usual := s.rebuild(0).took
+		for _, bad := range []int{1, s.code.N - s.code.D - 1, s.code.N - s.code.K - 1} {
+			s.forget()
+			for _, h := range s.hosts[s.code.N-bad:] {
+				h.diskWait = time.Hour
+			}
+			r := s.rebuild(0)
+			if s.wantGaps(r, nil, nil); r.took > time.Duration(2+bad)*usual {
+				t.Errorf("%d helpers that withhold made a rebuild of %v take %v", bad, usual, r.took)
+			}
 		}
 	})
 }

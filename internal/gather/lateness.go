@@ -21,6 +21,8 @@ import (
 //	cut off    rebuilds   silent, far beyond its longest pause so far        a helper that dies doubles a rebuild's time
 //	watchdog   rebuilds   what a stalled rebuild waits for; see [watchdog]   one dead helper has every other asked
 //	crawling   rebuilds   doubtful, and slower than k whole blocks           the last of d helpers sets the pace
+//
+// A helper that is waiting for its disk is spared some of this; see [race.apartFromDisk].
 const (
 	// A request is late once it is on course for lateBy times its due. On a full
 	// link of our own, the last of k equal replies takes twice the median.
@@ -56,11 +58,12 @@ func (c *race) lateness(q *request, now time.Time, link linkEstimate) float64 {
 		link.latency = min(link.latency, maxLatency)
 		due = min(due, p.dueByPeers(c.inflow.startedAfter(q.started)))
 	}
-	times := p.projected(link) / due
+	waited, sending := c.apartFromDisk(q, p, peers, link)
+	times := waited + sending.projected(link)/due
 
 	long := link.longSilence(p.wave)
 	straggler := c.forReader() && p.straggling(peers, link)
-	idleLink := p.quiet > long && link.quiet > long
+	idleLink := p.quiet > long && link.quiet > long && !c.reachedHelper(q)
 	deadCopy := p.quiet > long && q.candidate.Index == c.target && !q.answered.Load()
 	cutOff := !c.reader && p.cutOff(long, due)
 	switch {
@@ -128,7 +131,7 @@ type progress struct {
 // projected returns the seconds that a request will take at its pace so far. It allows
 // for a new connection's three round trips, and for a burst that is about to arrive.
 func (p progress) projected(link linkEstimate) float64 {
-	age := max(p.age-jitter-3*link.latency, 0)
+	age := max(p.age-link.startUp(), 0)
 	return age.Seconds() * float64(p.size) / float64(min(p.got+burst, p.size))
 }
 
@@ -198,6 +201,9 @@ func (p progress) crowdedOut(crowd, all int64) bool {
 	const slowestLink = 8 << 10 // bytes a second
 	return float64(all) >= slowestLink*p.age.Seconds() && 2*(p.got+burst)*crowd >= all
 }
+
+// startUp returns how long a sound host may take to begin a reply, on a new connection.
+func (l linkEstimate) startUp() time.Duration { return jitter + 3*l.latency }
 
 // longSilence returns how long a sound host would never be silent on an idle link. That
 // takes no knowledge of speeds, which a new gatherer lacks.

@@ -3,6 +3,7 @@ package gather
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"flag"
 	"io"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/latency"
@@ -32,6 +34,8 @@ var (
 	stormTold   = flag.Bool("storm.told", true, "slow hosts know that they are")
 	stormAtOnce = flag.Int("storm.atonce", 3, "rebuilds that a host runs at once")
 	stormPiece  = flag.Int("storm.piece", burst, "bytes that a host sends in one turn")
+	stormSeeks  = flag.Float64("storm.seeks", 0, "seeks a second that a disk has left for helping; 0 is no limit")
+	stormGrace  = flag.Duration("storm.grace", 0, "of the rebuilds; 0 is none")
 )
 
 // peer is a host in a storm: a helper of others, and a rebuilder itself. All
@@ -43,6 +47,29 @@ type peer struct {
 	reads    atomic.Int32
 	sent     atomic.Int64
 	saidUp   int64
+	disk     link     // which carries seeks
+	cached   sync.Map // by diskPlace
+}
+
+type diskPlace struct {
+	group  group.ID
+	offset int64
+}
+
+// seek waits for the disk to read some places of a group's shelf, unless it has read them before.
+func (p *peer) seek(ctx context.Context, id group.ID, offsets []int64) error {
+	for _, offset := range offsets {
+		if ctx.Err() != nil || p.disk.rate == 0 {
+			break
+		}
+		read, begun := p.cached.LoadOrStore(diskPlace{id, offset}, make(chan struct{}))
+		if !begun {
+			_ = p.disk.carry(context.Background(), 1)
+			close(read.(chan struct{}))
+		}
+		<-read.(chan struct{})
+	}
+	return ctx.Err()
 }
 
 type storm struct {
@@ -75,6 +102,15 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	helper.sent.Add(overhead)
 	var out flushed
 	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad(), Permitted: true}
+	var seeks []int64
+	for _, span := range req.Spans {
+		seeks = append(seeks, span.Offset)
+	}
+	reply.Plan = func(from, to int64) {
+		for ; from < to; to -= mib {
+			seeks = append(seeks, to)
+		}
+	}
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
@@ -88,8 +124,10 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	go func() {
 		defer close(sent)
 		defer done()
-		for _, chunk := range chunks {
-			if helper.up.carry(ctx, len(chunk)) != nil {
+		for i, chunk := range chunks {
+			if i == min(out.at, 1) && helper.seek(ctx, req.Shelf.Group, seeks) != nil {
+				return
+			} else if helper.up.carry(ctx, len(chunk)) != nil {
 				return
 			}
 			helper.sent.Add(int64(len(chunk)))
@@ -131,7 +169,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 			if i%20 == 0 {
 				rate /= 5
 			}
-			p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}}
+			p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: link{rate: *stormSeeks}}
 			if p.saidUp = int64(rate); !*stormTold {
 				p.saidUp = int64(*stormLink * mbit)
 			}
@@ -187,5 +225,7 @@ func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(api.Source) bool { return rand.Float64() < *stormGone })
-	return Job{Shelf: new(memShelf), Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}}
+	job := Job{Shelf: new(memShelf), Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}, Grace: *stormGrace}
+	binary.BigEndian.PutUint64(job.ID.Group[:], rand.Uint64())
+	return job
 }

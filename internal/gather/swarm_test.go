@@ -67,6 +67,8 @@ type host struct {
 	lag time.Duration
 	// sharesLag is added to that of a reply of shares, as by a queue of rebuilders.
 	sharesLag time.Duration
+	// diskWait passes between its answer and the first piece of a long reply.
+	diskWait time.Duration
 	// lie may change a piece, or return nil to withhold it.
 	lie func(req api.ReadRequest, offset, stripe int64, piece []byte) []byte
 	// unsigned has a liar keep the signature of the true shares.
@@ -313,7 +315,7 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
-	return io.NopCloser(&transfer{ctx: ctx, swarm: s, host: h, peers: peers, asked: asked, left: h.tamper(req, out.Bytes()), first: out.at}), nil
+	return io.NopCloser(&transfer{ctx: ctx, swarm: s, host: h, peers: peers, asked: asked, left: h.tamper(req, out.Bytes()), first: out.at, diskWait: h.diskWait}), nil
 }
 
 // flushed notes how much of a reply was sent ahead of the rest.
@@ -369,6 +371,7 @@ type transfer struct {
 	peers         *latency.Tracker
 	asked         time.Time // zero once the reply has begun
 	first         int
+	diskWait      time.Duration // that is still to come
 	left, arrived []byte
 }
 
@@ -394,6 +397,11 @@ func (x *transfer) move() error {
 	h, n := x.host, min(len(x.left), burst, max(int(x.host.up.rate), 1))
 	if x.first > 0 {
 		n, x.first = x.first, 0
+	} else if x.diskWait > 0 {
+		if err := sleep(x.ctx, x.diskWait); err != nil {
+			return err
+		}
+		x.diskWait = 0
 	}
 	x.swarm.mu.Lock()
 	hangs := h.hangAfter > 0 && h.sent+n > h.hangAfter
