@@ -16,7 +16,8 @@ import (
 //
 // A call that finds no room waits, and ends the oldest call of the payer whose
 // calls have been open longest in all. So peers that stall calls only evict
-// one another's, and peers that answer promptly lose none.
+// one another's, and peers that answer promptly lose none. An eighth of the calls may
+// stay open for longer, or a burst that outnumbered the stalled ones would end those of slow peers too.
 type Budget struct{ calls, bytes quota }
 
 // NewBudget returns a budget that ends no call that is younger than minAge. There
@@ -25,6 +26,7 @@ func NewBudget(calls int, bytes int64, minAge time.Duration) *Budget {
 	b := new(Budget)
 	b.calls.init(int64(calls), minAge)
 	b.bytes.init(bytes, minAge)
+	b.calls.spared = calls / 8
 	return b
 }
 
@@ -108,10 +110,11 @@ type quota struct {
 	size   int64
 	taken  atomic.Int64
 	minAge time.Duration
+	spared int // so many uses may be older than that, and not be ended
 
 	mu            sync.Mutex
 	uses          usages
-	tooYoungUntil time.Time // until when no use is old enough to be ended
+	tooYoungUntil time.Time // until when too few uses are old enough for one to be ended
 }
 
 type usage struct {
@@ -152,11 +155,11 @@ func (a *quota) evict(amount int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for now := time.Now(); amount > 0 && !now.Before(a.tooYoungUntil); {
-		victim, _, oldest := a.uses.heaviest(now, a.minAge)
-		if victim == nil {
-			a.tooYoungUntil = oldest.Add(a.minAge)
+		if old, next := a.uses.begunBy(now.Add(-a.minAge), now); old <= a.spared {
+			a.tooYoungUntil = next.Add(a.minAge)
 			return
 		}
+		victim, _ := a.uses.heaviest(now, a.minAge)
 		a.uses.evict(victim)
 		amount -= victim.amount
 	}
@@ -167,14 +170,25 @@ type usages map[string][]*usage
 
 func (all usages) add(u *usage) { u.since, all[u.payer] = time.Now(), append(all[u.payer], u) }
 
-// heaviest returns the oldest call of the payer that has held most for longest, and that payer's sum of amounts
-// times seconds. It passes over payers with no call as old as minAge. It also returns when the oldest of all calls began.
-func (all usages) heaviest(now time.Time, minAge time.Duration) (victim *usage, most float64, oldest time.Time) {
-	oldest = now
+// begunBy counts the calls that had begun by some time, and returns when the next began, or else now.
+func (all usages) begunBy(then, now time.Time) (count int, next time.Time) {
+	next = now
 	for _, uses := range all {
-		if uses[0].since.Before(oldest) {
-			oldest = uses[0].since
+		for _, u := range uses {
+			if !u.since.After(then) {
+				count++
+			} else if u.since.Before(next) {
+				next = u.since
+			}
 		}
+	}
+	return count, next
+}
+
+// heaviest returns the oldest call of the payer that has held most for longest, and that payer's sum of amounts
+// times seconds. It passes over payers with no call as old as minAge.
+func (all usages) heaviest(now time.Time, minAge time.Duration) (victim *usage, most float64) {
+	for _, uses := range all {
 		if now.Sub(uses[0].since) < minAge {
 			continue
 		}
@@ -186,7 +200,7 @@ func (all usages) heaviest(now time.Time, minAge time.Duration) (victim *usage, 
 			victim, most = uses[0], held
 		}
 	}
-	return victim, most, oldest
+	return victim, most
 }
 
 func (all usages) evict(u *usage) {

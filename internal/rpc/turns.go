@@ -143,7 +143,7 @@ func (q *turns) admit() {
 func (q *turns) evictFor(t *turn) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	victim, seconds, _ := q.held.heaviest(time.Now(), evictInterval)
+	victim, seconds := q.held.heaviest(time.Now(), evictInterval)
 	if seconds > maxHeld.Seconds() && len(q.held[victim.payer]) > 2*len(q.held[t.payer]) {
 		q.held.evict(victim)
 	}
