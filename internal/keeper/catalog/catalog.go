@@ -97,8 +97,9 @@ type Catalog struct {
 	race       enrolmentRace
 	writes     chan *queuedWrite
 
-	resting  atomic.Value // a string; see [Catalog.SetResting]
-	provedMS atomic.Int64 // see [Catalog.SetProved]
+	resting  atomic.Value              // a string; see [Catalog.SetResting]
+	provedMS atomic.Int64              // see [Catalog.SetProved]
+	caughtUp atomic.Pointer[time.Time] // see [Catalog.WasCurrentWithin]
 	health   health
 
 	sessionIn uint64 // the cluster of this process's last session; for keepSession alone

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/v3"
@@ -74,7 +75,7 @@ func (c *Catalog) exchange(ctx context.Context, t txn) (succeeded bool, err erro
 }
 
 func (c *Catalog) roundTrip(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
-	before := c.shown.now()
+	before, began := c.shown.now(), time.Now()
 	reply, err := c.opts.Etcd.Txn(clientv3.WithRequireLeader(ctx)).If(t.conditions...).Then(t.writes...).Commit()
 	if err != nil {
 		if err = noQuorum(err); err == ErrFull {
@@ -90,7 +91,16 @@ func (c *Catalog) roundTrip(ctx context.Context, t txn) (*clientv3.TxnResponse, 
 		}
 		return nil, noQuorum(errReload)
 	}
-	return reply, c.shown.await(ctx, at)
+	if err = c.shown.await(ctx, at); err == nil {
+		c.caughtUp.Store(&began)
+	}
+	return reply, err
+}
+
+// WasCurrentWithin reports whether a quorum has shown that the mirror has all that was committed until some time ago.
+func (c *Catalog) WasCurrentWithin(ago time.Duration) bool {
+	at := c.caughtUp.Load()
+	return at != nil && time.Since(*at) < ago
 }
 
 // catchUp is a [Catalog.Sync] with a round trip of its own.

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -36,6 +37,7 @@ type Swarm struct {
 	Groups     *groups.Service
 	Members    *members.Service
 	Network    rpctest.Network
+	EtcdMember *simetcd.Member
 
 	// The group that the test is about, and its first host.
 	Rec    *group.Record
@@ -48,7 +50,7 @@ type Swarm struct {
 // Empty returns a keeper that has a session and no hosts.
 func Empty(t *testing.T) *Swarm {
 	n := nodetest.New(t)
-	s := &Swarm{Base: n.Node, Load: load.New(n.Node), Network: n.Network, t: t}
+	s := &Swarm{Base: n.Node, Load: load.New(n.Node), Network: n.Network, EtcdMember: n.Member, t: t}
 	var err error
 	s.Trust, err = trust.New(n.Node)
 	nodetest.Check(t, err)

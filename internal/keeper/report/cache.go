@@ -34,7 +34,11 @@ type renewal struct {
 
 // get returns a report on v, or on a later view. If that is slow to make, one that is less than a move old will do.
 func (c *reportCache) get(n *node.Node, v *view.View, reportOn func(*view.View) api.SwarmReport) (api.SwarmReport, error) {
-	for impatient := time.After(c.wait()); ; {
+	wait := reportWait
+	if c.isSlow() {
+		wait = 0
+	}
+	for impatient := time.After(wait); ; {
 		next, ours := c.renew(n, v, reportOn)
 		if next == nil {
 			r, _ := c.latest()
@@ -79,6 +83,13 @@ func (c *reportCache) renew(n *node.Node, v *view.View, reportOn func(*view.View
 	return next, true
 }
 
+// keepRecent has a report made before the last is too old for a caller to take. In a great storm, overviews are too far apart for that.
+func (c *reportCache) keepRecent(n *node.Node, reportOn func(*view.View) api.SwarmReport) {
+	if _, age := c.latest(); age > n.Deadline.Move()*2/3 {
+		c.renew(n, n.View(), reportOn)
+	}
+}
+
 // offer keeps a report, unless there is a later one. Overviews offer theirs, so that even a first caller finds one.
 func (c *reportCache) offer(r api.SwarmReport, asOf time.Time) {
 	c.mu.Lock()
@@ -88,13 +99,10 @@ func (c *reportCache) offer(r api.SwarmReport, asOf time.Time) {
 	}
 }
 
-func (c *reportCache) wait() time.Duration {
+func (c *reportCache) isSlow() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.slow {
-		return 0
-	}
-	return reportWait
+	return c.slow
 }
 
 func (c *reportCache) latest() (_ api.SwarmReport, age time.Duration) {

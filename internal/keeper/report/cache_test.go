@@ -36,3 +36,21 @@ func TestACallerWaitsForASlowReportOnlyIfTheLastIsOld(t *testing.T) {
 		want("one whose report is slow for the first time", 2*n.ReuseTime(slow), -1, reportWait)
 	})
 }
+
+func TestAKeeperThatNobodyAsksKeepsAReportReady(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, made := serviceOn(keepertest.Empty(t)), int64(0)
+		reportOn := func(*view.View) api.SwarmReport {
+			time.Sleep(2 * time.Second)
+			made++
+			return api.SwarmReport{Moving: made}
+		}
+		s.report.offer(api.SwarmReport{}, time.Now())
+		for end := time.Now().Add(4 * s.Deadline.Move()); time.Now().Before(end); s.report.keepRecent(s.Node, reportOn) {
+			time.Sleep(s.sampleEvery())
+			if r, age := s.report.latest(); age >= s.Deadline.Move() || r.Moving > 5 {
+				t.Fatalf("report %d is %v old", r.Moving, age)
+			}
+		}
+	})
+}

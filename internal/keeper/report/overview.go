@@ -56,8 +56,11 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-time.After(s.sampleEvery()):
 		}
-		_, err := s.overview(ctx, rpc.Caller{}, rpc.None{}) // Without a quorum there is a gap.
-		if err == nil && time.Since(saved) >= s.Deadline.Grace()/8 {
+		if _, err := s.overview(ctx, rpc.Caller{}, rpc.None{}); err != nil {
+			continue // Without a quorum there is a gap.
+		}
+		s.report.keepRecent(s.Node, s.reportOn)
+		if time.Since(saved) >= s.Deadline.Grace()/8 {
 			saved = time.Now()
 			_ = s.SaveAges() // Only a wrong clock and a restart together need them.
 		}

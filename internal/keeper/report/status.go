@@ -19,11 +19,23 @@ import (
 
 // status refuses without a quorum, so that the caller tries a keeper that knows more.
 func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
-	caughtUp, complete := s.CatchUpAndKnowsAll(ctx)
-	if !caughtUp {
+	hasQuorum, complete := s.catchUpForStatus(ctx)
+	if !hasQuorum {
 		return api.SwarmReport{}, node.ErrNoQuorum
 	}
 	return s.latestReport(complete)
+}
+
+// catchUpForStatus waits for etcd, which can take seconds in a great storm. Reports are slow then, and so their figures are
+// old anyway. A keeper that had a quorum a moment ago therefore waits only briefly, and if that is too short, says that it is not sure.
+func (s *Service) catchUpForStatus(ctx context.Context) (hasQuorum, complete bool) {
+	if !s.report.isSlow() || !s.Catalog.WasCurrentWithin(s.Deadline.Prompt()) {
+		return s.CatchUpAndKnowsAll(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportWait)
+	defer cancel()
+	caughtUp, complete := s.CatchUpAndKnowsAll(ctx)
+	return caughtUp || ctx.Err() != nil, complete
 }
 
 // lastStatus answers without a quorum too. A session outlasts its quorum by up to a lease, but stores stop at once.

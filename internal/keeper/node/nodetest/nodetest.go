@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -25,6 +26,7 @@ var TwoOfFour, _ = erasure.NewCode(erasure.ReedSolomon, 2, 4)
 type Node struct {
 	*node.Node
 	Network rpctest.Network
+	Member  *simetcd.Member // the only one of its etcd
 	t       *testing.T
 }
 
@@ -42,7 +44,7 @@ func New(t *testing.T) Node {
 	})
 	// It charges no budget, so that a test may replace the catalog.
 	n.Client = rpctest.Client(t, self)
-	return Node{n, network, t}
+	return Node{n, network, member, t}
 }
 
 // Open runs the node's catalog until the test ends, and waits for its session.
