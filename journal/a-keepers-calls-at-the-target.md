@@ -79,3 +79,5 @@ The catalog was whole after 3m20s. Then 2,000 hosts froze, and the moves reached
 No offence was recorded, no seat was robbed, and no keeper had over 16,800 descriptors. After 5m40s one shelf of 299,876 was left, and the run was ended.
 42,000 moves failed and were made again, half of them on two members; the causes were not read. Of 101 calls of `status`, four took over a second, and the longest 2.6 s.
 What queueing challenges in turn gains by itself was not measured.
+
+[A later run](status-stores-and-pings-at-the-target.md) took up what these missed.

@@ -73,11 +73,22 @@ Three alternating runs of `drill scale proofs`, on an EPYC with AVX2 and no AVX-
 | 8 cores, with them | 50.2, 58.5, 54.4 | 59.1, 62.2, 64.6 | 1.14 |
 | 8 cores, without them | 50.2, 56.6, 52.9 | 59.5, 62.4, 64.6 | 1.18 |
 
-**The bar of 1.2 is missed.** We had guessed 1.4 from profiles on one core. On eight a proof costs 2.6 µs less, but still 16 µs, of which hashing is now under 2.
+That missed the bar. We had guessed 1.4 from profiles on one core. On eight a proof costs 2.6 µs less, but still 16 µs, of which hashing is now under 2.
 The same work costs a fifth more on sixteen cores, where for 0f04413 it costs a tenth more. So much of the rest is the runtime's, in a keeper that uses a third of one core.
 We suspect the collector: a keeper now allows half as much garbage as it did, and the drill's heap is tiny. So a small heap may now have 64 MiB of garbage, which gains nothing at the target.
-In one pair of runs on shared cores that gave 7% more proofs, for 26 MiB. Beside 0f04413, on 16 cores each, three runs then gave 0.94, 1.18 and 0.97, but up to a third of that machine's time was being stolen. It needs a quiet run.
-The processor is not the bottleneck there: a keeper's gigabit carries 45,000 proofs a second, which take under one of its four cores.
+In one pair of runs on shared cores that gave 7% more proofs, for 26 MiB. Beside 0f04413, on 16 cores each, three runs then gave 0.94, 1.18 and 0.97, but up to a third of that machine's time was being stolen.
+
+A quiet machine then timed that floor, and the assembly by itself: "without it" is the same build with `leastForVector` out of reach. Six drills ran side by side with `--for 20s`, in three alternating rounds.
+
+| thousands of proofs a CPU-second: median (range) | 0f04413 | with the assembly | without it |
+|---|---|---|---|
+| 4 cores, as a keeper has at the target | 57.1 (46.8 to 63.3) | 78.4 (71.1 to 83.1) | 60.2 (56.9 to 62.7) |
+| 8 cores | 50.8 (37.8 to 53.9) | 64.2 (64.0 to 68.9) | 51.2 (50.6 to 54.6) |
+
+**The bar is met,** by 1.37 and 1.26. We had meant to delete the assembly, since the build that brought it gained so little. But by itself it gains 25 to 30%, and the ranges do not meet.
+A new profile was flat: the largest costs left that are ours, which are growing stacks, decoding CBOR and reading the list, take under 4% each. They were left.
+
+The processor is not the bottleneck at the target: a keeper's gigabit carries 45,000 proofs a second, which take under one of its four cores.
 
 ## After a restart
 A keeper that has restarted knows no roots, so its first period takes 1.34 times the bytes. If all restart together, their links need a few minutes more than the period.

@@ -393,6 +393,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1200](b1200-parts-fetched-ahead-were-not-checked-again.md) | parts that were fetched ahead came back from the disk unchecked | fixed |
 | [B1220](b1220-jitter-had-groups-opened-one-after-another.md) | hosts that jittered had groups opened one after another | fixed |
 | [B1221](b1221-a-silent-host-was-named-again.md) | a keeper named a silent host again, and the client made a copy of its own | fixed |
+| [B1290](b1290-a-burst-of-pings-ended-a-slow-hosts.md) | a burst of pings ended one of a slow host's | fixed |
 | [B1310](b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md) | a move that was called off left the seat's own shelf without its assignment | fixed |
 | [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **limit** |
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | **limit** |

@@ -1,0 +1,41 @@
+# Status, stores and pings at the target
+
+## The problem
+[The last storm of 40,000 hosts](a-keepers-calls-at-the-target.md) missed three bars. `status` took up to 4 s, against one. Ten stores of 10,744 ended as `busy`. And on 16 keepers, one ping of a slow host was ended.
+
+## Status
+We had blamed the 40,000 hosts' lines. But they are 4.6 MB, and take 21 ms to encode and 41 to decode. The time went on two waits.
+
+| option | verdict |
+|---|---|
+| Send only counts of hosts, unless `--json` asks for each | Not built: it saves 60 ms |
+| Never wait for etcd | No: a keeper that is cut off must refuse, so that its caller asks another |
+| Always wait only briefly, and else say that the figures may be stale | No: keepers that are far apart would say so for ever |
+| Do that only while reports are slow to make, and a quorum has answered within two beats | Kept. Such a report is old anyway |
+| Make a report whenever the last is a minute old | Kept. In a storm overviews come up to 105 s apart, so a first caller could find none under 90 s old, and waited for a new one |
+
+## Stores
+That run's record of stores was not kept, so the cause is an inference. Some 90 s after a second keeper's machine was lost, etcd hardly answered for half a minute: three keepers gave no `status`, and moves' writes timed out.
+A client with no deadline gives up after 30 s, and ten stores are one second's worth. Two minutes later a keeper's lag passed its limit, but for under 12 s, which a client outlasts.
+
+[B1220](bugs/b1220-jitter-had-groups-opened-one-after-another.md) does not explain them. In fake time, 120 hosts took ten stores a second, with six of them silent, two taking 7 s, and the rest late at random. None of 800 stores failed in any of twelve runs.
+
+| the hosts' mean delay | stores' p99 without that fix | with it |
+|---|---|---|
+| 250 ms | 8.2 s | 4.6 and 5.2 s |
+| 500 ms | 20.7 s | 9.7 s |
+
+Nor did any fail among 400 real hosts on two starved cores, though their p99 was 32 s. One group had a host that took 7 s, and a store needs three or four of its answers.
+The client's other stores waited as long, probably because one that is short of processor keeps only four tickets.
+
+## Pings
+See [B1290](bugs/b1290-a-burst-of-pings-ended-a-slow-hosts.md). To spare half of a budget's calls, and not an eighth, would halve the number of frozen hosts at which others' pings begin to wait.
+To spare each host's oldest ping would let 1,536 frozen hosts stop all pings for a grace.
+
+## The questions for many machines
+1. Does `status` take under a second throughout a storm of 1.2 million moves?
+2. Does any store or fetch fail, if a member dies at its start and another keeper goes silent in the middle? Does etcd stall again?
+3. On 16 keepers, with the default deadline and two moves on every host, is any ping of a slow host ended?
+4. Do the joins, the lost catalog and the memory still meet their bars?
+
+The first two need 32 keepers and over half an hour, so the third has a swarm of its own, with half of the shelves.
