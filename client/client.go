@@ -1,19 +1,3 @@
-// Package client stores files in a Holdfast swarm and fetches them by content ID.
-//
-// A store that returns nil is acknowledged: every slot is on a distinct host
-// that has passed a keeper's proof, and the client's own challenge. A fetch writes
-// only bytes that it has checked against the content ID. Every error has a kind;
-// see [CodeOf].
-//
-// Both retry by themselves. A store that the swarm is too busy for waits until
-// its context's deadline, or for half a minute at most if there is none. It gives up
-// sooner once hosts have spoiled 18 tries (under the default code), each of which may leave a copy. Stores that
-// keep each other from the swarm, as many do on a slow uplink, go on one at a time. A fetch
-// waits for keepers that are down or unsure until that deadline, or for three seconds.
-// It also gives a grace to a slow host that it cannot do without.
-//
-// If no keeper can say where a file is, a fetch asks the hosts themselves. That takes
-// seconds in a large swarm, so see [Client.Expect]. It never ends in [NotFound].
 package client
 
 import (

@@ -56,6 +56,28 @@ func ExampleClient_Find() {
 	// Output: 18 bytes, ending in footer
 }
 
+// Keep a file's root beside its content ID. Without it, Verify must read all of the file.
+func ExampleClient_Verify() {
+	c, err := client.Open(os.Getenv("HOLDFAST_CONFIG"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+	ctx := context.Background()
+	var root client.Root
+	cid, _, err := c.PutStream(ctx, strings.NewReader("block 1043\n"), client.WithRoot(&root))
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	for verdict := range c.Verify(ctx, []client.Stored{{CID: cid, Root: root}}, client.ProofsAndSample) {
+		if verdict.Err != nil {
+			log.Fatal(verdict.Err)
+		}
+		fmt.Printf("%d of %d slots proved\n", verdict.Proved, verdict.N)
+	}
+}
+
 func ExampleCodeOf() {
 	c, err := client.Open(os.Getenv("HOLDFAST_CONFIG"))
 	if err != nil {
@@ -72,4 +94,38 @@ func ExampleCodeOf() {
 		fmt.Println(err)
 	}
 	// Output: it was never stored
+}
+
+func ExampleName() {
+	c, err := client.Open(os.Getenv("HOLDFAST_CONFIG"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+	ctx := context.Background()
+	name, err := c.OpenName("history") // Readers with other keys open it by name.String().
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	content, err := c.Upload(ctx, strings.NewReader("block 1042\n"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	// Small content is only in memory until Apply has returned.
+	if _, err := name.Apply(ctx, client.Change{Object: client.Object{Key: "blocks/1042", Content: content}}); err != nil {
+		log.Fatal(err)
+	}
+
+	latest, err := name.Snapshot(ctx)
+	if err != nil {
+		log.Fatal(err)
+	}
+	block, err := latest.Stat(ctx, "blocks/1042")
+	if err != nil {
+		log.Fatal(err)
+	}
+	if err := c.CopyContent(ctx, block.Content, os.Stdout, 0, block.Content.Size()); err != nil {
+		log.Fatal(err)
+	}
 }
