@@ -1,5 +1,3 @@
-// Package rpc carries typed calls between nodes, as CBOR over HTTP/1.1 and mutual TLS
-// with pinned keys. It knows none of the messages, which are in package api.
 package rpc
 
 import (

@@ -1,5 +1,3 @@
-// Package erasure turns a stripe of a file into n blocks, any k of which give
-// the stripe back. It knows nothing of files, disks or hosts.
 package erasure
 
 import "fmt"

@@ -1,6 +1,3 @@
-// Package slot lays a file out as slots and ties every byte of them to two
-// hashes: the content ID, which readers check, and the root, which proofs are
-// checked against. docs/format.md is the specification.
 package slot
 
 import (
