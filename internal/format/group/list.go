@@ -150,7 +150,18 @@ func (l List) Without(other List) (rest List) {
 // Fit returns where in l a place would go, and whether there is room for it.
 func (l List) Fit(p Place) (i int, ok bool) {
 	i, _ = slices.BinarySearchFunc(l, p, ByOffset)
-	return i, len(l) < MaxFiles && (i == 0 || l[i-1].End() <= p.Offset) && (i == len(l) || p.End() <= l[i].Offset)
+	return i, len(l) < MaxFiles && !l.overlapsAt(i, p)
+}
+
+// Overlaps reports whether a place shares any bytes with one of l's.
+func (l List) Overlaps(p Place) bool {
+	i, _ := slices.BinarySearchFunc(l, p, ByOffset)
+	return l.overlapsAt(i, p)
+}
+
+// overlapsAt is [List.Overlaps] for a place that would go at i.
+func (l List) overlapsAt(i int, p Place) bool {
+	return i > 0 && l[i-1].End() > p.Offset || i < len(l) && p.End() > l[i].Offset
 }
 
 // Offsets returns where each place starts.

@@ -30,10 +30,7 @@ func (s Shown) Kept() group.List {
 // Only such a list is recovered without proofs. A stolen key's could name files of any size that nobody
 // has, and would keep out the true files that they overlap.
 func (s Shown) ListStands() bool {
-	return s.Sealed && !s.SealerRemoved && !slices.ContainsFunc(s.Unlisted, func(p group.Place) bool {
-		i, _ := s.Places.Fit(p) // which also refuses a list that is only full
-		return i > 0 && s.Places[i-1].End() > p.Offset || i < len(s.Places) && p.End() > s.Places[i].Offset
-	})
+	return s.Sealed && !s.SealerRemoved && !slices.ContainsFunc(s.Unlisted, s.Places.Overlaps)
 }
 
 // Lacking returns the files of a list that a shelf does not name.
