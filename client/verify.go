@@ -105,11 +105,7 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 	verdicts, pages := c.locateAll(ctx, cids)
 	for i, f := range files {
 		verdicts[i].Root = f.Root
-		known := func(loc api.Location) bool { return loc.Place.Entry.Root == f.Root }
-		all := pages[i].Locations // The known root goes first, as it is the cheap one to check.
-		pages[i].Locations = slices.Concat(
-			slices.DeleteFunc(slices.Clone(all), func(loc api.Location) bool { return !known(loc) }),
-			slices.DeleteFunc(all, known))
+		pages[i].Locations = rootFirst(pages[i].Locations, f.Root) // The known root is the cheap one to check.
 	}
 	readable := make([]*slot.Entry, len(files)) // the entry of each file's best copy, if that can be read
 	for {
@@ -131,32 +127,46 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 			return verdicts
 		}
 		c.challengeAll(ctx, copies)
-		var sampling errgroup.Group
-		sampling.SetLimit(sampleWidth)
-		var inParts pause.Mutex // One such file has as many reads under way as a whole batch.
-		for _, stored := range copies {
-			sampling.Go(func() error {
-				best := &verdicts[stored.file]
-				judge := c.judge
-				if stored.Place.Entry.Kind == slot.PartList {
-					inParts.Lock()
-					defer inParts.Unlock()
-					judge = c.judgeInParts
-				}
-				v := judge(ctx, stored, best.Root, depth)
-				if CodeOf(v.Err) == Unavailable && ctx.Err() != nil && !errors.Is(v.Err, gather.ErrFalse) {
-					v.Err = ErrUnverified // Its hosts were not waited for.
-				}
-				if best.N == 0 || v.compare(*best) > 0 {
-					if *best = v; CodeOf(v.Err) == Failed {
-						readable[stored.file] = &stored.Place.Entry
-					}
-				}
-				return nil
-			})
-		}
-		sampling.Wait()
+		c.judgeAll(ctx, copies, depth, verdicts, readable)
 	}
+}
+
+// rootFirst returns the locations under a root, and then the others. It overwrites all.
+func rootFirst(all []api.Location, root Root) []api.Location {
+	under := func(loc api.Location) bool { return loc.Place.Entry.Root == root }
+	return slices.Concat(
+		slices.DeleteFunc(slices.Clone(all), func(loc api.Location) bool { return !under(loc) }),
+		slices.DeleteFunc(all, under))
+}
+
+// judgeAll judges copies that have been challenged, at most one of each file. A copy that is its file's
+// best so far takes that file's place in verdicts, and in readable if it is damaged but can be read.
+func (c *Client) judgeAll(ctx context.Context, copies []*storedCopy, depth Depth, verdicts []Verdict, readable []*slot.Entry) {
+	var sampling errgroup.Group
+	sampling.SetLimit(sampleWidth)
+	var inParts pause.Mutex // One such file has as many reads under way as a whole batch.
+	for _, stored := range copies {
+		sampling.Go(func() error {
+			best := &verdicts[stored.file]
+			judge := c.judge
+			if stored.Place.Entry.Kind == slot.PartList {
+				inParts.Lock()
+				defer inParts.Unlock()
+				judge = c.judgeInParts
+			}
+			v := judge(ctx, stored, best.Root, depth)
+			if CodeOf(v.Err) == Unavailable && ctx.Err() != nil && !errors.Is(v.Err, gather.ErrFalse) {
+				v.Err = ErrUnverified // Its hosts were not waited for.
+			}
+			if best.N == 0 || v.compare(*best) > 0 {
+				if *best = v; CodeOf(v.Err) == Failed {
+					readable[stored.file] = &stored.Place.Entry
+				}
+			}
+			return nil
+		})
+	}
+	sampling.Wait()
 }
 
 // takeLocation takes a file's next location off a page, which it turns as need be.

@@ -69,6 +69,8 @@ func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) err
 // ErrNoSuchCopy is a witness's refusal.
 var ErrNoSuchCopy = rpc.Errorf(rpc.Unavailable, "this keeper's catalog does not have the file on those hosts")
 
+// ask calls keepers in order, adding the next whenever one fails or has had the time each. The first reply wins, as
+// does any refusal but Unavailable. A denial of a file wins only once as many keepers as denials have given one.
 func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, call rpc.Call[Req, Reply], req Req, denials int, each time.Duration) (Reply, error) {
 	type answer struct {
 		from  int
@@ -100,13 +102,13 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 				k.client.Latency().NoteMiss(keepers[asked-1].ID, began)
 			}
 		case a := <-answers:
+			heard++
 			refusal, refused := errors.AsType[*rpc.Error](a.err)
 			if errors.Is(a.err, ErrCatalogLost) {
 				lost = a.err
 			}
 			if refused && (refusal.Code == rpc.NotFound || refusal.Is(ErrCatalogLost)) {
 				if denied[keepers[a.from].ID] = true; len(denied) < denials {
-					heard++
 					continue
 				} else if lost != nil {
 					return a.reply, lost
@@ -119,10 +121,10 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 			if ctx.Err() == nil {
 				k.Failed(keepers[a.from])
 			}
-			if _, better := errors.AsType[*rpc.Error](reason); !better {
+			// A keeper's own refusal tells more than a failed connection, so the first is kept.
+			if _, haveRefusal := errors.AsType[*rpc.Error](reason); !haveRefusal {
 				reason = a.err
 			}
-			heard++
 		}
 	}
 	var none Reply

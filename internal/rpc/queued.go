@@ -80,7 +80,8 @@ func (c *Client) download(ctx context.Context, rt route, to Peer, message any) (
 			unanswered = 0
 		}
 		_, refused := errors.AsType[*Error](err)
-		if err == nil || refused || errors.Is(err, os.ErrDeadlineExceeded) || unanswered == maxUnanswered || !hungUp(err) && !d.crowded() {
+		final := err == nil || refused || errors.Is(err, os.ErrDeadlineExceeded) || unanswered == maxUnanswered
+		if final || !hungUp(err) && !d.crowded() {
 			return res, err
 		}
 		d.notify()

@@ -117,8 +117,9 @@ func (n *Network) plannedGuests(req InviteRequest) ([]identity.ID, error) {
 	}
 	var plan invitePlan
 	err = codec.Unmarshal(saved, &plan)
-	if shown := plan.Request; err != nil || !n.currentSet().Honours(plan.Invitation) ||
-		shown.Name != req.Name || shown.Close != req.Close || !slices.Equal(shown.Only, req.Only) {
+	shown := plan.Request
+	sameRequest := shown.Name == req.Name && shown.Close == req.Close && slices.Equal(shown.Only, req.Only)
+	if err != nil || !n.currentSet().Honours(plan.Invitation) || !sameRequest {
 		return nil, usagef("--yes invites the hosts that were last shown: first run the same command without it")
 	}
 	return plan.Guests, nil

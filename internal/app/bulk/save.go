@@ -216,9 +216,11 @@ var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
 // worthKeeping reports whether a fetch that failed should leave its start for
 // the next run: it was interrupted, or the part is long and the swarm or the time gave out.
 func (p part) worthKeeping(hidden string, file File, err error) bool {
-	written, missing := p.root.Lstat(hidden)
-	return p.resumable && missing == nil && file.Size() >= worthResuming &&
-		(errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && written.Size() >= worthResuming)
+	written, statErr := p.root.Lstat(hidden)
+	if !p.resumable || statErr != nil || file.Size() < worthResuming {
+		return false
+	}
+	return errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && written.Size() >= worthResuming
 }
 
 // fileInParts is a [File] that may be stored in parts, as [client.File] is.

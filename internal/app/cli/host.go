@@ -51,26 +51,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	dir, settings := addDirFlag(cmd, "the host's `folder`"), config.Host{Listen: fmt.Sprint(":", config.HostPort)}
 	flags := cmd.Flags()
 	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it; give a private one as a file, since other users can see arguments")
-	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
-	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
-	// --no-upnp keeps the host from changing the router. It is off because many volunteers could not be reached without a
-	// forwarded port. Turn it on if the port is forwarded by hand, or the router is not yours. The gain was not measured: UPnP
-	// has met only a fake router. See journal/a-volunteers-host.md.
-	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
-	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
-	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
-	// --traffic keeps a capped link within its plan. It is off because the host then holds only about a fifth of the budget.
-	// Turn it on if the provider caps or bills traffic. See journal/a-volunteers-host.md.
-	flags.Var(&settings.Traffic, "traffic", "a monthly budget, up and down together: the host takes only the shelves that fit it (default no limit)")
-	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
-	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
-	flags.Var(&settings.Down, "down", "the most to download (default --link)")
-	// --disk-speed lets keepers admit more bytes where seeks are the limit. It is off because too high a figure makes a storm
-	// heal late. Turn it on for a solid-state disk. See journal/hard-disks.md.
-	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
-	addMetricsFlag(cmd, &settings.Metrics)
-	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
-	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
+	addHostFlags(cmd, &settings)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if saved, err := config.LoadHost(*dir); err == nil {
@@ -99,6 +80,31 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	}
 	cmd.AddCommand(newHostStatus(), newHostLeave())
 	return cmd
+}
+
+// addHostFlags adds a flag for each of the settings that a host saves in its folder.
+func addHostFlags(cmd *cobra.Command, settings *config.Host) {
+	flags := cmd.Flags()
+	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
+	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
+	// --no-upnp keeps the host from changing the router. It is off because many volunteers could not be reached without a
+	// forwarded port. Turn it on if the port is forwarded by hand, or the router is not yours. The gain was not measured: UPnP
+	// has met only a fake router. See journal/a-volunteers-host.md.
+	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
+	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
+	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
+	// --traffic keeps a capped link within its plan. It is off because the host then holds only about a fifth of the budget.
+	// Turn it on if the provider caps or bills traffic. See journal/a-volunteers-host.md.
+	flags.Var(&settings.Traffic, "traffic", "a monthly budget, up and down together: the host takes only the shelves that fit it (default no limit)")
+	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
+	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
+	flags.Var(&settings.Down, "down", "the most to download (default --link)")
+	// --disk-speed lets keepers admit more bytes where seeks are the limit. It is off because too high a figure makes a storm
+	// heal late. Turn it on for a solid-state disk. See journal/hard-disks.md.
+	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
+	addMetricsFlag(cmd, &settings.Metrics)
+	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
+	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
 }
 
 // leastSpace catches a forgotten unit, which would send all of a host's shelves away.

@@ -13,7 +13,7 @@ const (
 	// for a straggler. More would only make each one slower.
 	usualAtOnce = 3
 	// Small shelves on a fast link spend their time on round trips and syncs.
-	// The host then takes more, up to mostAtOnce, while its link is under idleShare.
+	// The host then takes more, up to maxAtOnce, while its link is under idleShare.
 	maxAtOnce = 8
 	idleShare = 0.5
 	// Rebuilds that get less than stuckShare of the link, in stuckAfter measurements in a row, are waiting for

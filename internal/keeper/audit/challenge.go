@@ -189,11 +189,10 @@ func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *membe
 		if record.Peer.ID == q.Host.ID {
 			q.Host = record.Peer // Its address may have changed.
 		}
-		// Every host that owes an answer counts as slow, so an excuse needs a further sign of
-		// load.
 		// Under several keepers, no one timer need run out. A host that has had no excuse with this one has stalled.
 		everSilent = everSilent || silent || wasSilent
 		expired = expired || overdue == group.Replace && wait > before.Unanswered && !everSilent
+		// Every host that owes an answer counts as slow, so an excuse needs a further sign of load.
 		excused = excused || (isLate || expired) && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num)
 		if limit := 2 * s.Deadline.ReplaceAfter(); excused && wait < limit && s.wasLastSource(num, limit) {
 			overdue = min(overdue, group.Rebuild)

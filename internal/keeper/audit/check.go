@@ -130,9 +130,11 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	}
 	switch {
 	case outcome == judge.Lied || outcome == judge.Admitted || outcome == judge.Excused:
+		// These are final, however long the host has failed its reads.
 	case open.Unserved >= s.Deadline.ReplaceAfter() && found.unserved > 0:
 		outcome = judge.Stalled
 	case outcome == judge.Stalled && (!found.excusable || s.failedReadLately(host)):
+		// The stall stands. An excuse does not help a host that has lately failed another read.
 	case outcome == judge.Void || found.unserved > 0:
 		return errors.Join(errInconclusive, s.saveComplaint(ctx, host, open))
 	}

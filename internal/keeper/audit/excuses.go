@@ -27,7 +27,10 @@ func (s *Service) uptimeOf(num group.HostNum) (a uptime) {
 	w := s.members.MonitorOf(num)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		unfit := max(now.Real, s.SteadyTime()) - now.Fair // just after a pause, the clock has yet to tick
-		a = uptime{w, !history.Silent(now), history.Present(now), history.MostlySilent(now), history.Absence(now), unfit}
+		a = uptime{
+			monitor: w, answering: !history.Silent(now), present: history.Present(now),
+			mostlySilent: history.MostlySilent(now), absent: history.Absence(now), unfit: unfit,
+		}
 	})
 	return a
 }

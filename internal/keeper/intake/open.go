@@ -211,8 +211,11 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 		return nil, unusableHost
 	}
 	rec, ok := s.Catalog.Group(g.id)
-	if !ok || rec.Stage != group.Open || rec.Code != w.code || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
-		rec.ChosenBy != nil && !w.insist || v.HasStandIn(rec) {
+	if !ok || rec.Stage != group.Open || rec.Code != w.code {
+		return nil, unusableHost
+	}
+	faulty := groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0
+	if faulty || rec.ChosenBy != nil && !w.insist || v.HasStandIn(rec) {
 		return nil, unusableHost
 	} else if grade := s.worstSeat(v, rec, w); grade <= worst {
 		return rec, grade

@@ -57,21 +57,9 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	} else if s.isOwned(rec) {
 		return nil // To list a file seals its group, which would break the stores under way. The owner seals it instead.
 	}
-	v, shelves := s.View(), []extras{first}
+	v := s.View()
 	needed := shelvesNeeded(rec.Code, s.RepairsWait(v))
-	var mu sync.Mutex
-	others := slices.DeleteFunc(s.shelvesOf(rec, first.Recovered), func(other hostShelf) bool {
-		return other.host == first.Host || !s.mayAnswer(v.Host(other.host))
-	})
-	task.Each(len(others), func(i int) {
-		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
-			if shelf, err := s.extrasOf(ctx, h, group.ShelfID{Group: id, Index: others[i].index}); err == nil && !shelf.Revoked {
-				mu.Lock()
-				defer mu.Unlock()
-				shelves = append(shelves, shelf)
-			}
-		}
-	})
+	shelves := s.describeGroup(ctx, v, rec, first)
 
 	// A shelf of another code has no seat here. A removed keeper's key could label k hosts of its
 	// own, and add junk to any group. The files of such shelves can only be rescued.
@@ -88,14 +76,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	}
 	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 	defer cancel()
-	task.Each(len(shelves), func(i int) {
-		shelf := &shelves[i]
-		h, _ := s.Catalog.Host(shelf.Host)
-		asked := slices.DeleteFunc(slices.Clone(shelf.Kept), func(p group.Place) bool { return !candidates[p] })
-		if shelf.Kept = asked; !shelf.Trashed {
-			shelf.Kept, shelf.Unanswered = s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
-		}
-	})
+	s.keepProved(proving, shelves, candidates)
 
 	extend := func(rec *group.Record, list group.List) group.List {
 		return growList(rec, list, belonging(), s.farthestEnd(), time.Now().UnixMilli())
@@ -118,6 +99,38 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		s.RepairDue.Raise()
 	}
 	return err
+}
+
+// describeGroup returns first, and then what the group's shelves on other hosts in reach keep beyond its list.
+func (s *Service) describeGroup(ctx context.Context, v *view.View, rec *group.Record, first extras) []extras {
+	shelves := []extras{first}
+	var mu sync.Mutex
+	others := slices.DeleteFunc(s.shelvesOf(rec, first.Recovered), func(other hostShelf) bool {
+		return other.host == first.Host || !s.mayAnswer(v.Host(other.host))
+	})
+	task.Each(len(others), func(i int) {
+		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
+			if shelf, err := s.extrasOf(ctx, h, group.ShelfID{Group: rec.ID, Index: others[i].index}); err == nil && !shelf.Revoked {
+				mu.Lock()
+				defer mu.Unlock()
+				shelves = append(shelves, shelf)
+			}
+		}
+	})
+	return shelves
+}
+
+// keepProved cuts what each shelf keeps down to the candidates that it proves. A shelf in the trash
+// gives no proofs, so it is left with all of its candidates.
+func (s *Service) keepProved(ctx context.Context, shelves []extras, candidates map[group.Place]bool) {
+	task.Each(len(shelves), func(i int) {
+		shelf := &shelves[i]
+		h, _ := s.Catalog.Host(shelf.Host)
+		asked := slices.DeleteFunc(slices.Clone(shelf.Kept), func(p group.Place) bool { return !candidates[p] })
+		if shelf.Kept = asked; !shelf.Trashed {
+			shelf.Kept, shelf.Unanswered = s.Challenger.Passed(ctx, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
+		}
+	})
 }
 
 // mayAnswer reports whether a host is worth waiting for. A holder that is not asked is taken to lack the files that

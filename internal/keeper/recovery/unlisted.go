@@ -113,11 +113,11 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	var shelf extras
 	seated := known && held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
 	owned := known && s.isOwned(rec)
-	switch {
-	case owned && !seated:
+	if owned && !seated {
 		return nil
-	case seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0 && !held.HidesFiles:
-	default:
+	}
+	keepsOnlyList := seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0 && !held.HidesFiles
+	if !keepsOnlyList {
 		if shelf, err = s.extrasOf(ctx, h, held.Shelf); hasNoShelf(err) {
 			return nil
 		} else if owned && shelf.Shown.Sealed { // by another catalog, so it takes no more stores

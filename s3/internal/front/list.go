@@ -55,7 +55,8 @@ func (f *front) list(request context.Context, bucket string, options client.List
 // fitsXML reports whether a key would be listed as it is. A client that went on from an altered key could skip others.
 func fitsXML(key string) bool {
 	return utf8.ValidString(key) && !strings.ContainsFunc(key, func(r rune) bool {
-		return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff
+		control := r < ' ' && r != '\t' && r != '\n' && r != '\r'
+		return control || r == 0xfffe || r == 0xffff // which XML 1.0 cannot write, even escaped
 	})
 }
 
