@@ -120,19 +120,18 @@ func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, 
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
+	var copiers []copier
 	for _, p := range content.pieces {
 		copyPiece := c.copyWhole
 		if p.IsPacked() {
 			copyPiece = c.copyPacked
 		}
 		if start, end := max(from, 0), min(to, p.Length); start < end {
-			if err := copyPiece(ctx, p, w, start, end); err != nil {
-				return err
-			}
+			copiers = append(copiers, func(ctx context.Context, w io.Writer) error { return copyPiece(ctx, p, w, start, end) })
 		}
 		from, to = from-p.Length, to-p.Length
 	}
-	return nil
+	return copyInOrder(ctx, w, copiers, c.extraPart)
 }
 
 // copyWhole checks the piece's length only if it reads to the end: bytes before that are the file's in any case.

@@ -207,9 +207,11 @@ type uploader func(*testing.B, *os.File)
 func (f server) benchLarge(upload uploader) func(*testing.B) {
 	return func(b *testing.B) {
 		want := timeLarge(b, func(file *os.File) { upload(b, file) })
+		began := time.Now()
 		if got := f.sumOf(b, "bench", "large"); !bytes.Equal(got, want) {
 			b.Error("the object has other bytes")
 		}
+		b.ReportMetric(float64(*largeMiB<<20)/1e6/time.Since(began).Seconds(), "GET-MB/s")
 	}
 }
 

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/system/guard"
+)
+
+// A copier fetches one stretch of a read.
+type copier func(ctx context.Context, w io.Writer) error
+
+// copyInOrder has copiers write to w one after another, up to the first that fails. Each needs several round trips
+// before its first byte, so the next few begin early, as far as extra allows. Those wait at their first write.
+func copyInOrder(ctx context.Context, w io.Writer, copiers []copier, extra func() (release func())) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+
+	early := map[int]*earlyCopy{}
+	for i, copy := range copiers {
+		begun := early[i]
+		if delete(early, i); begun != nil {
+			begun.admit()
+		}
+		for next := i + 1 + len(early); next < len(copiers); next++ {
+			release := extra()
+			if release == nil {
+				break
+			}
+			e := &earlyCopy{ctx: ctx, w: w, release: sync.OnceFunc(release), turn: make(chan struct{}), result: make(chan error, 1)}
+			early[next] = e
+			running.Go(func() { e.run(copiers[next]) })
+		}
+		var err error
+		if begun != nil {
+			err = <-begun.result
+		} else {
+			err = copy(ctx, w)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// earlyCopy is a copier that has begun before its turn.
+type earlyCopy struct {
+	ctx     context.Context
+	w       io.Writer
+	release func()
+	turn    chan struct{}
+	result  chan error
+}
+
+func (e *earlyCopy) run(copy copier) {
+	defer e.release()
+	e.result <- guard.Do(func() error { return copy(e.ctx, e) })
+}
+
+// admit lets it write. It is now the read's own fetch, and no longer an extra one.
+func (e *earlyCopy) admit() {
+	e.release()
+	close(e.turn)
+}
+
+func (e *earlyCopy) Write(p []byte) (int, error) {
+	select {
+	case <-e.turn:
+		return e.w.Write(p)
+	case <-e.ctx.Done():
+		return 0, interrupted(e.ctx, errUnfinished)
+	}
+}
