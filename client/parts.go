@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -124,7 +125,7 @@ func (l *partList) copy(ctx context.Context, out *sink, from, to int64) (written
 		start, size := l.start(i), l.sizeOf(i)
 		return part.copy(ctx, l.client.sink(ctx, w), max(from-start, 0)+skip, min(to-start, size), size)
 	}
-	ahead := partsAhead{reserve: l.client.spoolAhead, fetch: func(ctx context.Context, w io.Writer, i int64) {
+	ahead := partsAhead{reserve: l.client.spoolAhead, draw: rand.IntN, fetch: func(ctx context.Context, w io.Writer, i int64) {
 		_, _ = fetch(ctx, l.newSearch(i), w, i, 0) // Whatever it fails to bring is tried again below.
 	}}
 	if end := (to-1)/l.entry.PartSize() + 1; l.client.partsAhead && first+1 < end {

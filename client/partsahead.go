@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// WithPartsAhead lets a read that goes through a large file in order fetch its next few parts into [os.TempDir], while hosts' links
+// WithPartsAhead lets a read that goes through a large file in order fetch a few later parts into [os.TempDir], while hosts' links
 // are full. A crowd of such readers then draws on more than one group, and is about twice as fast. It is off by default, since it
 // takes the 1.5 GiB that [Client.PutStream] may. Turn it on where others will read the same files at the same time.
 // See journal/a-crowd-on-one-file.md.
@@ -23,6 +23,10 @@ func WithPartsAhead() Option { return func(o *options) { o.partsAhead = true } }
 
 // aheadInterval is how often a read considers fetching one more part ahead.
 const aheadInterval = 100 * time.Millisecond
+
+// aheadChoices is how many of the nearest parts a read draws the next from. If all took the very nearest,
+// a crowd would move from group to group together, and leave the other hosts idle.
+const aheadChoices = 6
 
 // spoolAhead implements [partsAhead.reserve].
 func (c *Client) spoolAhead() (release func()) {
@@ -38,9 +42,11 @@ type partsAhead struct {
 	fetch func(ctx context.Context, w io.Writer, i int64)
 	// reserve returns nil, or what to call once a temporary file is no longer needed.
 	reserve func() (release func())
+	// draw returns a random number in [0, n).
+	draw func(n int) int
 
 	mu    sync.Mutex
-	next  int64 // the first part that nobody has begun
+	next  int64 // the first part that the read has not reached
 	begun map[int64]*earlyPart
 }
 
@@ -66,8 +72,13 @@ func (a *partsAhead) start(ctx context.Context, from, to int64) (stop func()) {
 func (a *partsAhead) beginNext(ctx context.Context, running *guard.Group, end int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := a.next
-	if i >= end {
+	var choices []int64
+	for i := a.next; i < end && len(choices) < aheadChoices; i++ {
+		if a.begun[i] == nil {
+			choices = append(choices, i)
+		}
+	}
+	if len(choices) == 0 {
 		return false
 	}
 	release := a.reserve()
@@ -80,7 +91,8 @@ func (a *partsAhead) beginNext(ctx context.Context, running *guard.Group, end in
 		return false
 	}
 	part := &earlyPart{file: file, release: release, to: file, ended: make(chan struct{})}
-	a.begun[i], a.next = part, i+1
+	i := choices[a.draw(len(choices))]
+	a.begun[i] = part
 	running.Go(func() {
 		defer close(part.ended)
 		a.fetch(ctx, part, i)
@@ -93,7 +105,7 @@ func (a *partsAhead) take(w io.Writer, i int64) (written int64) {
 	a.mu.Lock()
 	part := a.begun[i]
 	delete(a.begun, i)
-	a.next = max(a.next, i+1)
+	a.next = i + 1
 	a.mu.Unlock()
 	if part == nil {
 		return 0

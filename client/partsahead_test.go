@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,10 +17,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// slowPartsAhead has room for two parts, whose bytes come one a second.
+// slowPartsAhead has room for two parts, whose bytes come one a second. It draws the nearest.
 func slowPartsAhead(parts ...string) (*partsAhead, *semaphore.Weighted) {
 	room := semaphore.NewWeighted(2)
 	return &partsAhead{
+		draw: func(int) int { return 0 },
 		reserve: func() func() {
 			if !room.TryAcquire(1) {
 				return nil
@@ -51,6 +53,25 @@ func TestAPartThatIsFetchedAheadIsHandedOverWhereverItStands(t *testing.T) {
 		}
 		if stop(); !room.TryAcquire(2) {
 			t.Error("the parts that nobody took still have their room")
+		}
+	})
+}
+
+func TestPartsThatAreDrawnFarAheadLeaveTheOthersToTheRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		parts := strings.Split(".....fg.ij", "")
+		ahead, _ := slowPartsAhead(parts...)
+		ahead.draw = func(n int) int { return n - 1 }
+		defer ahead.start(t.Context(), 0, int64(len(parts)))()
+		var got bytes.Buffer
+		for i := range parts {
+			time.Sleep(time.Second + time.Millisecond)
+			if ahead.take(&got, int64(i)) == 0 {
+				got.WriteString(".")
+			}
+		}
+		if want := ".....fg.ij"; got.String() != want {
+			t.Errorf("%q were fetched ahead, want %q", &got, want)
 		}
 	})
 }
