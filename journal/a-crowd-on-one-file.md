@@ -58,3 +58,18 @@ When such a part's turn comes, what it has is copied out, and its fetch goes on 
 
 That is short of `get -o`, since all readers have the same seven parts under way, and those lie on about 120 of the 200 hosts.
 A lone reader gains nothing: it does not fill a host's link for long enough to be told so.
+
+### Which parts to fetch ahead
+Taking the nearest, the crowd read seven parts, seven more, and then the last two from 48 hosts. A fluid model, in which each host shares its upload evenly among its readers, gave the 48% on the wire that was measured.
+It then gave these, in hosts' worth of upload for 48 readers, as means of three draws:
+
+| the next part to fetch ahead | 8 parts on 200 hosts | 16 parts | 64 parts | 64 parts on 4,000 hosts |
+|---|---|---|---|---|
+| the nearest | 80 | 97 | 131 | 185 |
+| any of the nearest three that are not begun | 105 | 121 | 145 | 216 |
+| **any of the nearest six** | 110 | 126 | 158 | 250 |
+| any within 16 of the reader | 111 | 118 | 160 | 245 |
+
+Real processes gained about half of that: 51% for a pipe, and 40 and 45% for gateways, all on machines short of processor.
+A trace showed where the rest goes. Once far parts have filled a reader's temporary files, it has only the part before it under way, and that took 45 s of a run of 287.
+More files would mend that, but temporary space is to stay under 2 GiB.
