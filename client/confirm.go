@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -197,11 +198,19 @@ func (s *store) confirmEach(ctx context.Context, copies []api.Copy) (failed []ma
 	return failed
 }
 
-// unconfirmed returns nil if no host failed its challenge. Otherwise the store's
+// unconfirmed is [store.unproved] for a copy that a keeper has called stored.
+func (s *store) unconfirmed(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]error) error {
+	if err := s.unproved(keeper, hosts, failed); err != nil {
+		return fmt.Errorf("keeper %s says that the file is stored, but %w", keeper.Addr, err)
+	}
+	return nil
+}
+
+// unproved returns nil if no host failed its challenge. Otherwise the store's
 // next offer avoids those hosts. After a second failure, of hosts that the keeper has proved,
 // the client cannot tell who is at fault, and avoids it too. That is the same for a sender and
 // for those who find its copy, so they all go on to the same keeper.
-func (s *store) unconfirmed(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]error) error {
+func (s *store) unproved(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]error) error {
 	for _, i := range s.hostsAtFault(failed) {
 		s.avoid(hosts[i].ID)
 	}
@@ -209,7 +218,7 @@ func (s *store) unconfirmed(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]er
 		if failed[i] == nil {
 			continue
 		}
-		err := because(failed[i], Busy, "keeper %s says that the file is stored, but host %s did not prove it", keeper.Addr, host.Addr)
+		err := because(failed[i], Busy, "host %s did not prove its slot", host.Addr)
 		if s.challengeFailed {
 			return s.doubt(keeper, err)
 		}

@@ -52,7 +52,7 @@ func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferRep
 	if err != nil {
 		return err
 	} else if d.spoiled {
-		return d.unconfirmed(keeper, d.tried, failed)
+		return d.unproved(keeper, d.tried, failed)
 	}
 	return d.blame(failed, blamed)
 }
