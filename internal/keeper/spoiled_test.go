@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -64,6 +65,17 @@ func TestAStoreThatHostsKeepSpoilingLeavesFewCopies(t *testing.T) {
 		copies, err := s.putWhileSpoiled(s.hosts[:4])
 		if client.CodeOf(err) != client.Busy || !errors.Is(err, client.ErrSpoiled) || copies > 9 {
 			t.Fatalf("the store left %d copies, and got %v", copies, err)
+		}
+	})
+}
+
+// B1300. Its last tries end at the client's own challenge, before a keeper is asked to commit them.
+func TestAStoreThatWasNeverCommittedDoesNotSayThatAKeeperCalledItStored(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		_, err := s.putWhileSpoiled(s.hosts[:4])
+		if said := fmt.Sprint(err); !strings.Contains(said, "did not prove") || strings.Contains(said, "is stored") {
+			t.Fatalf("the store got %v", err)
 		}
 	})
 }
@@ -186,6 +198,7 @@ func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.
 		time.Sleep(time.Minute)
 		s.spoilStores(s.hosts[12:13])
 		s.putData(data)
+		s.awaitWarning("some files have 4 slots in one region (")
 		entry, _ := s.encode(random(1000))
 		others := s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{entry}})
 		if !slices.ContainsFunc(others.Hosts, func(h rpc.Peer) bool { return h.ID == s.hosts[12].self.ID() }) {

@@ -21,7 +21,8 @@ type placementRules struct {
 	// The same, in tables that fit the processor's cache. Machines, regions and invitations are
 	// all domains here. They are numbered from one, and zero is no domain.
 	domains []hostDomains // by host
-	allowed []int16       // seats of one group, by domain
+	allowed []int16       // seats of one group, by domain; for a region, its share
+	spare   int           // seats that a file can lose
 	seats   []int16       // by domain; all zero between checks
 }
 
@@ -41,7 +42,7 @@ type hostDomains struct {
 
 func newPlacementRules(v *view.View, code erasure.Code) placementRules {
 	r := placementRules{
-		limits: v.Limits, closed: v.Closed,
+		limits: v.Limits, closed: v.Closed, spare: code.N - code.K,
 		hosts: make([]hostPlace, len(v.Hosts)), domains: make([]hostDomains, len(v.Hosts)), allowed: []int16{math.MaxInt16},
 	}
 	machines, regions, invitations := map[string]int32{}, map[string]int32{}, map[identity.InvitationID]int32{}
@@ -54,10 +55,8 @@ func newPlacementRules(v *view.View, code erasure.Code) placementRules {
 			continue
 		}
 		d.machine = domainOf(&r, machines, h.Machine, v.Limits.PerMachine)
-		// Nothing says that hosts with no label fail together. A repair that is late may exceed a region's
-		// share, and nothing undoes that. So only a region that could take a file with it counts.
-		if h.Region != "" {
-			d.region = domainOf(&r, regions, h.Region, max(code.N-code.K, v.Limits.PerRegion+v.Limits.Extra[h.Region]))
+		if h.Region != "" { // Nothing says that hosts with no label fail together.
+			d.region = domainOf(&r, regions, h.Region, v.Limits.PerRegion+v.Limits.Extra[h.Region])
 		}
 		if h.Invitation != 0 && v.Limits.PerInvitation > 0 {
 			d.invitation = domainOf(&r, invitations, h.Invitation, 0) // Its limit goes by each group's own code.
@@ -127,6 +126,11 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	for _, seat := range rec.Seats {
 		d := rowOf(r.domains, seat.Host)
 		r.seats[d.machine], r.seats[d.region], r.seats[d.invitation] = 0, 0, 0
+	}
+	// Shares change with the swarm, a repair that is late may exceed one, and nothing undoes either. So a region counts only if it
+	// could take a file with it, or in an operator's own copy, which may have been given more than the share from the start.
+	if rec.ChosenBy == nil && wrong.region.seats <= r.spare {
+		wrong.region = crowd{}
 	}
 	if guests > 0 && largest.seats+guests > rec.Code.N-rec.Code.K {
 		wrong.withGuests = largest.host
