@@ -64,9 +64,14 @@ func up(m Means) int64   { return m.Up }
 // Link returns the link of the host of a typical shelf, or zero if that is unknown, as in a swarm that holds nothing.
 func Link(all []Means) int64 { return median(all, byShelves, up) }
 
-// DownLink is [Link] for what a host can receive.
+// DownLink is [Link] for what a host can receive. Stores are paced by it from the
+// first, so in a swarm that holds nothing it goes by machines.
 func DownLink(all []Means) int64 {
-	return median(all, byShelves, func(m Means) int64 { return m.Down })
+	by := voice(byShelves)
+	if !slices.ContainsFunc(all, func(m Means) bool { return m.Shelves > 0 }) {
+		by = byMachines(all)
+	}
+	return median(all, by, func(m Means) int64 { return m.Down })
 }
 
 // Typical returns the disk and link against which hosts are weighed, and the shelves that a
