@@ -116,6 +116,9 @@ func (r *run) windDown(q *request, at stripe) {
 			return
 		case <-time.After(min(r.peers.RoundTrip()+jitter, complaintDelay-time.Since(began))):
 		}
+		if r.wary() && r.overdue(q) {
+			r.noteUnanswered(q, time.Now())
+		}
 		if flowing && q.size-q.got.Load() > worthFinishing {
 			// That closes the connection. A host that must be dialled through full links would lose the next race too, and so on.
 			if q.cancel(); r.reader && q.lateness < lateBy && r.inflow.estimate().congested {

@@ -60,6 +60,8 @@ type Gatherer struct {
 	readAheads chan struct{} // has an element for each fetch that counts against MaxReadAhead
 
 	fastFetch atomic.Pointer[fetch] // the fetch that may read further ahead; see fastLookahead
+
+	lastUnanswered atomic.Pointer[time.Time] // see [waryFor]
 }
 
 // New returns a gatherer that calls hosts through client.

@@ -165,8 +165,10 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 func (c *race) earlySpares() int {
 	const crowd = 96 // requests
 	link := c.inflow.estimate()
-	if c.askedEarlySpares || !c.plainRead() || c.data || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !link.congested {
+	if c.askedEarlySpares || !c.plainRead() || c.data || len(c.rows) != 1 || c.inflow.requests.Load() > crowd {
 		return 0
+	} else if !link.congested {
+		return c.sparesIfWary()
 	}
 	c.askedEarlySpares = true
 	if float64(c.rows[0].blockLen())*link.hostByteTime > c.peers.RoundTrip().Seconds()/2 {
@@ -284,6 +286,10 @@ func (c *race) review(now time.Time) {
 			// Rank it last for the rest of this race, or a rebuild among silent hosts can outlast the grace.
 			q.candidate.cost += costSlowest
 			c.wave = max(c.wave, q.wave+1)
+			if c.forReader() && c.unanswered(q, now, link) {
+				c.noteUnanswered(q, now)
+				c.lastUnanswered.Store(&now)
+			}
 		}
 		q.lateness = max(q.lateness, lateness)
 	}
