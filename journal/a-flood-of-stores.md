@@ -27,5 +27,23 @@ The price is in a small swarm: stores get less than half of the sum of its links
 
 On a quiet machine, with cores to spare, the last gave 1.45 and 2.02 at worst in three runs, and 9 stores a second. We did not run the bound alone there, so the pace may not be needed for the bar.
 
+## When the processor is short
+One run gave 4.59 times calm, and we blamed its processor. There were two causes. One is that [nothing was paced until a group had been sealed](bugs/b1302-a-young-swarm-did-not-pace-a-flood.md).
+The other is the processor, which the drill shares among all hosts, the operators that flood, and the links themselves. These are seeds 7104 to 7106 on a quiet machine, with 40 s of flood, and the worse of the two kinds of fetch:
+
+| cores | idle | fetch p99 against calm, before that fix | after it | stores a second after it |
+|---|---|---|---|---|
+| 8 | 35% | | 1.7, 1.2, 1.3 | 8.2 to 8.7 |
+| 6 | 22 to 25% | 23.0, 1.5, 1.7 | 2.3, 1.5, 2.0 | 8.1 to 8.3 |
+| 4 | 7 to 11% | 4.6, 3.0, 3.0 | 5.2, 2.7, 4.4 | 6.9 to 8.0 |
+| 3 | 5 to 10% | | 9.5, 7.1, 6.4 | 2.8 to 5.0 |
+
+So stores give way to a short processor too late. Hosts take the delay for a full link and lower their stated rates, which slows the tickets, but in one trace that took 25 s.
+On two cores fetches failed. There the calm alone takes 0.8 of a core, and the flood's operators 0.5 more even if nearly all of their stores are refused.
+
+**Pacing by the delay of pings** was built, and is on the branch `pace-by-ping-delay`. Tickets come up to four times more slowly when most hosts answer over 20 ms later than at their best.
+In one run on four cores the p99 went from 4.0 to 3.0 times calm, and stores from 6.8 to 4.8 a second. It was not kept. A keeper whose route has lengthened would slow its stores for ten minutes, as it did in the drill,
+and we did not measure what it does to stores in a storm.
+
 ## What we got wrong
 The queue first served the operator with least under way, and then the oldest offer. An operator whose tickets ended quickly always had nothing under way, so another waited behind its whole queue (B1051). Equals now take turns.

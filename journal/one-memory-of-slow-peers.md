@@ -35,6 +35,23 @@ The hard part is our own link's queue, which makes good hosts look silent. On fa
 Bytes come in bursts, so a full link is quiet most of the time. The limit to short files stayed, since without it eight long readers on 2 Mbit/s moved just over 1.15 bytes a byte.
 A round trip and a half was dropped on paper: among hosts that are 20 to 220 ms away it would ask spares for a third of them.
 
+## Hosts that go silent together
+One run in three still gave a long-lived client 2.07 times calm ([B1303](bugs/b1303-several-fetches-found-each-silent-host.md)). I guessed that it forgot bad hosts and tried them again. On fake time it did not, in 100 s.
+The slow fetches were those that first met each of four hosts, and those that began before that fetch had ended. Seven of them make the p99.
+
+These are 60 seeds on fake time: three groups, six of their 72 hosts struck at once, and six fetches a second for the next minute. It has no handshakes, so its slow fetches are shorter than real ones.
+
+| | slow fetches in a run, mean | most | requests for each one needed |
+|---|---|---|---|
+| before | 2.4 | 6 | 1.00 |
+| a host is marked as soon as it is late | 2.2 | 6 | 1.00 |
+| two spares from the start, for ten seconds after that | 1.8 | 4 | 1.03 |
+| **both** | 1.7 | 4 | 1.03 |
+
+On processes I ran nine seeds side by side, with three quiet cores each and 45 s after the fault. The median of their p99s went from 540 to 410 ms. One run of each build missed the bar: 2.56 before, and 2.99 after,
+in a run whose stores and fresh commands were slower too. The calm p99 alone varies from 260 to 610 ms.
+A spare for every short read would also cover the first fetch. It would cost an eighth more bytes for ever, and was not tried.
+
 ## Keepers
 A keeper may rightly hold a call, so the client checks on it with a `Hello`. It waited ten seconds, and five seconds later the next store went back, or was referred back by another keeper.
 Now the keeper has 400 ms, or four of its round trips. Then it and two others are greeted on new connections, and if only another answers, it is left. That makes 1.2 s in all, and takes two lost packets

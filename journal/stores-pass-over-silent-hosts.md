@@ -57,10 +57,11 @@ Once clients left a silent keeper in a second, two more waits showed.
 - **A file that it had reserved for a batch waited 30 seconds,** since the batch had gone on to another keeper and so had not failed. The client now says that it has.
 
 ## What is left
-- A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99, and in one of three it was.
-  Traces show that all 30 are the keeper's wait for that one first proof. The next try then takes about a second. We weighed three cures, and built none:
+- A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99. At one store a second, it struck one in 4 of 18 runs.
+  Traces show that all 30 are the keeper's wait for that one first proof. The next try then takes about a second. We weighed four cures, and built none:
   - *End the wait after a few missed pings.* The other hosts have proved their slots, so a host that was away for seconds would cost a spare copy of each such file.
   - *Replace that host alone,* as for a large file. In a shared group it would lose its seat for a silence of seconds.
+  - *Begin a second try beside the first.* That leaves the same spare copy.
   - *Ping the hosts that finished early, before any is challenged.* That narrows the window to one round trip, and adds one to the store. At the target's churn a window of a whole second strikes one store in 36,000, which is 1 ms a store.
 - A client that has yet to meet a late host can take it for silent, which costs it one try.
 - Each client of a crowd finds out for itself that it cannot reach a host, and gives a ticket back. That [leaves no copy](bugs/b1053-restarted-hosts-keep-a-try-that-was-given-up.md).

@@ -394,6 +394,10 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1220](b1220-jitter-had-groups-opened-one-after-another.md) | hosts that jittered had groups opened one after another | fixed |
 | [B1221](b1221-a-silent-host-was-named-again.md) | a keeper named a silent host again, and the client made a copy of its own | fixed |
 | [B1290](b1290-a-burst-of-pings-ended-a-slow-hosts.md) | a burst of pings ended one of a slow host's | fixed |
+| [B1300](b1300-an-uncommitted-store-was-said-to-be-stored.md) | an error said that a keeper had called a file stored, when none had been asked | fixed |
+| [B1301](b1301-an-own-copy-over-a-regions-share.md) | an operator's own copy could exceed a region's share, and `status` did not warn | fixed |
+| [B1302](b1302-a-young-swarm-did-not-pace-a-flood.md) | a swarm paced no stores until it had sealed a group | fixed |
+| [B1303](b1303-several-fetches-found-each-silent-host.md) | when several hosts went silent, many fetches had to find that out | fixed |
 | [B1310](b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md) | a move that was called off left the seat's own shelf without its assignment | fixed |
 | [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **limit** |
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | **limit** |
