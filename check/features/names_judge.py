@@ -52,7 +52,7 @@ def judge_paths(history: History, verdict: Verdict) -> None:
                 paths[path][sent] = Value(write, write["t1"] if succeeded(write) else math.inf, write["t0"], write)
     seen = [(read, path, got) for read in history.calls("read") for path, got in read["values"].items()]
     for read, path, got in sorted(seen, key=lambda each: each[2] is None):  # Absences come last, as they depend on the others.
-        value = paths[path].get(got) if got else absence(paths[path], read)
+        value = absence(paths[path], read) if got is None else paths[path].get(got)
         evidence = {**read, "values": {path: got}}
         verdict.require(WRITTEN, value and value.write["t0"] <= read["t1"], evidence)
         if value:
