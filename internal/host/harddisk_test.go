@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,17 +198,62 @@ func TestReadsOfAColdDiskAreFewAndLong(t *testing.T) {
 			{"a stand-in's shares", read(api.Shares, ownClass, large), 3, span + 48<<10},
 			{"a reader's blocks", read(api.Blocks, 0, large), 3, span + 48<<10},
 		} {
-			// The routine scrub may fall into one try, but not into both.
-			seeks, bytes := d.costOf(c.do)
-			if again, bytesAgain := d.costOf(c.do); min(seeks, again) > c.seeks || min(bytes, bytesAgain) > c.bytes {
+			if seeks, bytes := d.leastCostOf(c.do); seeks > c.seeks || bytes > c.bytes {
 				t.Errorf("%s took %d seeks and %d bytes, want at most %d and %d", c.name, seeks, bytes, c.seeks, c.bytes)
 			}
 		}
 	})
 }
 
-func (d *hardDisk) costOf(work func()) (seeks, bytes int64) {
-	seeks, bytes = d.seeks.Load(), d.bytes.Load()
-	work()
-	return d.seeks.Load() - seeks, d.bytes.Load() - bytes
+// leastCostOf does some work twice, since the routine scrub may fall into one try, but not into both.
+func (d *hardDisk) leastCostOf(work func()) (seeks, bytes int64) {
+	seeks, bytes = math.MaxInt64, math.MaxInt64
+	for range 2 {
+		seeksBefore, bytesBefore := d.seeks.Load(), d.bytes.Load()
+		work()
+		seeks, bytes = min(seeks, d.seeks.Load()-seeksBefore), min(bytes, d.bytes.Load()-bytesBefore)
+	}
+	return seeks, bytes
+}
+
+func TestAHelperReadsANearLaneWithItsSlotsFront(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 24*time.Hour)
+		s := r.stockUnderLanes(4 << 20)
+		d := r.restartOnHardDisk()
+		permit := identity.Sign(r.keeper, api.SharePermit{Mark: s.Label(2).Mark, Group: s.ID.Group, Holder: r.operator.ID()})
+		for _, target := range []int{2, 8, 23} { // as a stand-in, and with its first and last lanes
+			seeks, _ := d.leastCostOf(func() {
+				req := api.ReadRequest{Shelf: s.ID, Form: api.Shares, Target: target, Spans: wholeSpans(s.Slots...), Permit: &permit}
+				if sent := must(r.drain(t.Context(), r.asOperator, req)); sent < 40_000 {
+					t.Errorf("the reply has only %d bytes", sent)
+				}
+			})
+			if seeks != 1 {
+				t.Errorf("shares for slot %d took %d seeks", target, seeks)
+			}
+		}
+	})
+}
+
+func TestProofsTradeBytesForSeeksOnlyDuringRepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slots, headAndList = 2, 2
+		r := newRig(t, 24*time.Hour)
+		s := r.stockUnderLanes(slices.Repeat([]int64{4 << 20}, slots)...)
+		d := r.restartOnHardDisk()
+		prove := func() {
+			c := api.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true, Offsets: []int64{s.Slots[0].Offset, s.Slots[1].Offset}}
+			for i, proof := range must(order(r, api.Prove, c)).Proofs {
+				r.want("", slot.Check(s.Slots[i].Entry, s.ID.Index, c.Seed, c.Offsets[i], proof))
+			}
+		}
+		if seeks, bytes := d.leastCostOf(prove); seeks > headAndList+3*slots || bytes > 100<<10*slots {
+			t.Errorf("in a calm, the proofs took %d seeks and %d bytes", seeks, bytes)
+		}
+		r.host.helps.Add(1)
+		if seeks, _ := d.leastCostOf(prove); seeks > headAndList+slots {
+			t.Errorf("beside a repair, the proofs took %d seeks", seeks)
+		}
+	})
 }

@@ -126,7 +126,7 @@ func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
 		return api.Holding{}, err
 	}
 	defer sh.Close()
-	sh.Schedule(h.disk.proofs, nil)
+	sh.Schedule(h.disk.proofs)
 	head, err := sh.Head()
 	if err != nil {
 		return api.Holding{}, err

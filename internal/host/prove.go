@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -40,7 +41,13 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		return api.Answer{}, refusal(err)
 	}
 	defer sh.Close()
-	sh.Schedule(h.disk.forChallenge(from), c.Offsets)
+	sh.Schedule(h.disk.forChallenge(from))
+	if h.helps.Load() > 0 && c.List {
+		// Repair needs the seeks that this spares. At other times its longer reads would only wear the disk.
+		sh.PlanProofs(c.Offsets, c.Seed)
+	} else {
+		sh.PlanSlots(c.Offsets, func(int) []merkle.Range { return nil })
+	}
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {

@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -33,7 +35,8 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	if sh, err := open(req.Shelf); err == nil {
 		defer sh.Close()
 		sh.CountReads(&meter.read)
-		sh.Schedule(turns, offsetsOf(req.Spans))
+		sh.Schedule(turns)
+		h.planFronts(sh, req)
 		reply.Plan = sh.Plan
 		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {
 			if shelf.IsLoss(err) {
@@ -57,12 +60,19 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	return reply.Send(countingWriter{w, &meter.sent}, req)
 }
 
-func offsetsOf(spans []api.Span) []int64 {
-	offsets := make([]int64, len(spans))
-	for i, span := range spans {
+// planFronts has a request's slots opened with reads that reach what it wants, where that is near. The
+// shelf's code would take a seek to learn, so it goes by the network's. A wrong guess only wastes bytes.
+func (h *Host) planFronts(sh *shelf.Shelf, req api.ReadRequest) {
+	code, offsets := h.cfg.Self.Trust().Set().Code, make([]int64, len(req.Spans))
+	for i, span := range req.Spans {
 		offsets[i] = span.Offset
 	}
-	return offsets
+	sh.PlanSlots(offsets, func(i int) []merkle.Range {
+		if span := req.Spans[i]; req.Form == api.Shares && code.SharesAreSymbols() {
+			return []merkle.Range{slot.FrontForShares(code, req.Shelf.Index, req.Target, span.From, span.To)}
+		}
+		return nil
+	})
 }
 
 func isRepair(class rpc.Class) bool { return class == rpc.Repair || class == rpc.ExtraRepair }

@@ -161,7 +161,7 @@ func (h *Host) scrubWhileBusyAt(ctx context.Context, id group.ShelfID, busyRate 
 		return ctx.Err()
 	}
 	h.examine(ctx, id, func(sh *shelf.Shelf) error {
-		sh.Schedule(h.disk.scrubs, nil)
+		sh.Schedule(h.disk.scrubs)
 		return sh.Scrub(pace)
 	})
 }

@@ -1,18 +1,40 @@
 package disk
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 )
 
 // LongRead is the most bytes that are asked of the disk at once. A hard disk reads them in about the time of a
-// seek, so longer reads would gain little, and hold up more urgent ones.
-const LongRead = 1 << 20
+// seek, so longer reads would gain little, and hold up more urgent ones. It is a little under 256 pages,
+// which some disks would be sent as two requests.
+const LongRead = 1000 << 10
 
 // Extent is the bytes of a file in [From, To).
 type Extent struct{ From, To int64 }
 
 func (e Extent) contains(part Extent) bool { return e.From <= part.From && part.To <= e.To }
+
+// seeks returns how many reads of the disk it takes.
+func (e Extent) seeks() int64 { return (e.To - e.From + LongRead - 1) / LongRead }
+
+// Merge sorts extents in place, and joins those that overlap, or that take fewer seeks if the gap between them is read too.
+func Merge(extents []Extent) []Extent {
+	slices.SortFunc(extents, func(a, b Extent) int { return cmp.Compare(a.From, b.From) })
+	merged := extents[:0]
+	for _, e := range extents {
+		if len(merged) > 0 {
+			last := &merged[len(merged)-1]
+			if both := (Extent{last.From, max(last.To, e.To)}); e.From <= last.To || both.seeks() < last.seeks()+e.seeks() {
+				*last = both
+				continue
+			}
+		}
+		merged = append(merged, e)
+	}
+	return merged
+}
 
 // Turns bounds the reads that one kind of caller has waiting at a disk, by its capacity. The system serves
 // reads roughly as they come, so kinds that all want more share the disk in proportion to their turns.
