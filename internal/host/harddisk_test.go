@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,11 +24,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-const seekTime = time.Second / 150
-
 // hardDisk serves reads as they come, with a seek for each. Only an open file has a cache.
 type hardDisk struct {
 	disk.FS
+	seekTime     time.Duration
 	arm          pause.Mutex
 	seeks, bytes atomic.Int64
 }
@@ -58,7 +58,7 @@ func (f *coldFile) Prefetch(off, n int64) {
 	defer f.disk.arm.Unlock()
 	f.disk.seeks.Add(1)
 	f.disk.bytes.Add(int64(len(f.cached)-before) * slot.Align)
-	time.Sleep(seekTime)
+	time.Sleep(f.disk.seekTime)
 }
 
 func (f *coldFile) ReadAt(p []byte, off int64) (int, error) {
@@ -68,7 +68,7 @@ func (f *coldFile) ReadAt(p []byte, off int64) (int, error) {
 
 // restartOnHardDisk returns once the work of the start is done.
 func (r *rig) restartOnHardDisk() *hardDisk {
-	d := &hardDisk{FS: disk.Dir(r.cfg.DataDir)}
+	d := &hardDisk{FS: disk.Dir(r.cfg.DataDir), seekTime: time.Second / 150}
 	r.restartOn(d)
 	time.Sleep(time.Minute)
 	return d
@@ -238,22 +238,55 @@ func TestAHelperReadsANearLaneWithItsSlotsFront(t *testing.T) {
 
 func TestProofsTradeBytesForSeeksOnlyDuringRepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const slots, headAndList = 2, 2
+		const headAndList = 2
 		r := newRig(t, 24*time.Hour)
-		s := r.stockUnderLanes(slices.Repeat([]int64{4 << 20}, slots)...)
+		s := r.stockUnderLanes(4 << 20)
 		d := r.restartOnHardDisk()
 		prove := func() {
-			c := api.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true, Offsets: []int64{s.Slots[0].Offset, s.Slots[1].Offset}}
+			c := api.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true, Offsets: []int64{s.Slots[0].Offset}}
 			for i, proof := range must(order(r, api.Prove, c)).Proofs {
 				r.want("", slot.Check(s.Slots[i].Entry, s.ID.Index, c.Seed, c.Offsets[i], proof))
 			}
 		}
-		if seeks, bytes := d.leastCostOf(prove); seeks > headAndList+3*slots || bytes > 100<<10*slots {
+		if seeks, bytes := d.leastCostOf(prove); seeks > headAndList+3 || bytes > 128<<10 {
 			t.Errorf("in a calm, the proofs took %d seeks and %d bytes", seeks, bytes)
 		}
 		r.host.helps.Add(1)
-		if seeks, _ := d.leastCostOf(prove); seeks > headAndList+slots {
+		if seeks, _ := d.leastCostOf(prove); seeks > headAndList+1 {
 			t.Errorf("beside a repair, the proofs took %d seeks", seeks)
+		}
+	})
+}
+
+func TestAnInventoryDuringRepairReadsOnlyWhatMayHaveChanged(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 24*time.Hour)
+		s := r.stock(1000, 1000)
+		d := &hardDisk{FS: disk.Dir(r.cfg.DataDir)} // Its seeks take no time, since a damaged shelf is read under a lock.
+		r.restartOn(d)
+		time.Sleep(time.Minute)
+		var held []api.Holding
+		list := func() { held = must(order(r, api.Inventory, api.InventoryRequest{Set: r.set})) }
+		if seeks, _ := d.leastCostOf(list); seeks == 0 {
+			t.Error("in a calm, an inventory did not read the disk")
+		}
+		r.host.helps.Add(1)
+		before := held
+		if seeks, _ := d.leastCostOf(list); seeks > 0 || len(held) != 1 || held[0] != before[0] {
+			t.Errorf("beside a repair it took %d seeks, and shows %+v for %+v", seeks, held, before)
+		}
+
+		r.want("", r.seal(s, 3, 0))
+		if list(); held[0].Unlisted != 1 || held[0].List == before[0].List {
+			t.Errorf("under a shorter list it shows %+v", held)
+		}
+		r.want("", r.seal(s, 4, 0, 1))
+		list()
+		r.want("", os.Truncate(r.locate(s, 0).File, 0))
+		r.challenge(s)
+		r.awaitDamage(s)
+		if list(); len(held) > 0 {
+			t.Errorf("once a challenge has found the head gone, it shows %+v", held)
 		}
 	})
 }

@@ -127,19 +127,20 @@ func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
 	}
 	defer sh.Close()
 	sh.Schedule(h.disk.proofs)
-	head, err := sh.Head()
+	var maxAge time.Duration
+	if h.isHelping() {
+		// A storm has inventories taken up to eight times in a period. Challenges go on reading the heads and lists.
+		maxAge = h.deadline().SummaryLife()
+	}
+	s, err := sh.Summarize(maxAge)
 	if err != nil {
 		return api.Holding{}, err
 	}
-	unlisted, err := sh.Unlisted()
-	if err != nil && !errors.Is(err, shelf.ErrDamaged) {
-		return api.Holding{}, err
-	}
 	trust := h.cfg.Self.Trust()
-	void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
+	void := s.SignedLabel.Void(trust) || s.Sealed() && s.SignedSeal.Void(trust)
 	return api.Holding{
-		Shelf: id, Assigned: head.Label.Assigned, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted),
-		List: head.Seal.Contents.List, Generation: head.Label.Mark.Generation, HidesFiles: errors.Is(err, shelf.ErrHidden),
+		Shelf: id, Assigned: s.Label.Assigned, Sealed: s.Sealed(), Void: void, Unlisted: s.Unlisted,
+		List: s.Seal.Contents.List, Generation: s.Label.Mark.Generation, HidesFiles: s.HidesFiles,
 	}, nil
 }
 

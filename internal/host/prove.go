@@ -42,7 +42,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 	}
 	defer sh.Close()
 	sh.Schedule(h.disk.forChallenge(from))
-	if h.helps.Load() > 0 && c.List {
+	if h.isHelping() && c.List {
 		// Repair needs the seeks that this spares. At other times its longer reads would only wear the disk.
 		sh.PlanProofs(c.Offsets, c.Seed)
 	} else {

@@ -75,6 +75,9 @@ func (h *Host) planFronts(sh *shelf.Shelf, req api.ReadRequest) {
 	})
 }
 
+// isHelping reports whether the host is serving a rebuilder, who needs every seek that other work can spare.
+func (h *Host) isHelping() bool { return h.helps.Load() > 0 }
+
 func isRepair(class rpc.Class) bool { return class == rpc.Repair || class == rpc.ExtraRepair }
 
 func (h *Host) askLoad(context.Context, rpc.Caller, rpc.None) (api.Load, error) {

@@ -181,6 +181,9 @@ func (d Deadline) ProgressLead() time.Duration { return d.Move() * 2 / 3 }
 // SpeedLife is for how long the speed of a rebuild is remembered.
 func (d Deadline) SpeedLife() time.Duration { return 2 * d.Grace() }
 
+// SummaryLife is for how long a host that is busy with repairs may list an unchanged shelf without reading it again. It outlasts a storm.
+func (d Deadline) SummaryLife() time.Duration { return 2 * time.Duration(d) }
+
 // ExtantWait is how long after its loss a shelf that its holder still has may wait for other repairs.
 // The rest of the deadline is enough for n−k liars to be tried first.
 func (d Deadline) ExtantWait() time.Duration { return time.Duration(d) * 2 / 3 }

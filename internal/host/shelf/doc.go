@@ -17,6 +17,7 @@
 //
 // No slot, head or list is cached, and no file stays open between uses, so what is
 // deleted or overwritten behind the host's back shows at the next use.
+// Only [Shelf.Summarize] may be told to repeat itself.
 // Callers check signatures. What is on the disk is taken to have been checked,
 // so a shelf outlives the revocation of the keeper that ordered it.
 //

@@ -162,6 +162,7 @@ func (s *Shelf) writeHead(old Head, r record) error {
 	if err != nil {
 		return err
 	}
+	defer s.store.summaries.forget(s.ID)
 	for _, i := range []int{1 - old.copy, old.copy} {
 		if err := s.sync(); err != nil {
 			return err

@@ -230,6 +230,7 @@ func (s *Shelf) logPlaces(l *placeLog, places group.List) error {
 		}
 		l.add(added)
 		s.store.index.forget(s.ID)
+		s.store.summaries.forget(s.ID)
 		places = places[len(added):]
 	}
 	return nil

@@ -80,8 +80,9 @@ type Store struct {
 	trust  *identity.Trust
 	secret [32]byte
 
-	index  index
-	nonces purgeNonces
+	index     index
+	summaries summaries
+	nonces    purgeNonces
 	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
 	transit pause.Mutex
 
@@ -100,12 +101,13 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		return nil, fmt.Errorf("list shelves: %w", err)
 	}
 	s := &Store{
-		fs:     fsys,
-		space:  newSpace(fsys, opts),
-		trust:  cmp.Or(opts.Trust, identity.NewTrust(identity.Network{})),
-		nonces: purgeNonces{byShelf: map[nonceKey]purgeNonce{}},
-		inUse:  map[group.ShelfID]*shared{},
-		damage: map[group.ShelfID]map[int64]fault{},
+		fs:        fsys,
+		space:     newSpace(fsys, opts),
+		trust:     cmp.Or(opts.Trust, identity.NewTrust(identity.Network{})),
+		nonces:    purgeNonces{byShelf: map[nonceKey]purgeNonce{}},
+		summaries: summaries{byShelf: map[group.ShelfID]timedSummary{}},
+		inUse:     map[group.ShelfID]*shared{},
+		damage:    map[group.ShelfID]map[int64]fault{},
 	}
 	if opts.Host != nil {
 		s.secret = opts.Host.Secret("holdfast slot tags v1")
@@ -373,6 +375,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	s.space.remove(id)
 	s.nonces.forget(id)
 	s.index.forget(id)
+	s.summaries.forget(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)
