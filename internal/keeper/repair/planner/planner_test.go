@@ -187,6 +187,30 @@ func TestAnExtantShelfThatCannotWaitYieldsOnlyToLostOnesThatHaveAllBegun(t *test
 	}
 }
 
+func TestExtantShelvesLeaveAHostForAStormsLastLostShelf(t *testing.T) {
+	w := newWorld(200, 1)
+	for num := 2; num <= 24; num++ { // They sit in every group, so no shelf could go to them.
+		w.hosts[num].Spare = 0
+	}
+	w.storm = true
+	lost := w.dispatch()[0]
+	var extant []seats.Need
+	since := w.now.Add(-w.deadline.ExtantWait()).UnixMilli()
+	for i := range 400 {
+		rec := seatstest.Sealed(byte(1 + i/2))
+		w.groups[rec.ID] = rec
+		extant = append(extant, seats.Need{Shelf: group.ShelfID{Group: rec.ID, Index: 1 + i%2}, Holder: group.HostNum(2 + i%2), Reason: seats.Lost, SinceMS: since, Extant: true})
+	}
+	moves, rest := w.Dispatch(w.now, w.swarm(), extant)
+	if len(moves) < 300 {
+		t.Errorf("only %d extant shelves began, on hosts that had room for 351", len(moves))
+	}
+	w.End(w.now, lost, Abandoned)
+	if moves, _ = w.Dispatch(w.now, w.swarm(), append([]seats.Need{lost.Need}, rest...)); len(moves) == 0 || moves[0].Shelf != lost.Shelf {
+		t.Error("the lost shelf found no other host")
+	}
+}
+
 func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	w := newWorld(100, 1)
 	rec := w.groups[group.ID{}]

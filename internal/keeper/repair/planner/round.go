@@ -23,6 +23,7 @@ type round struct {
 	Swarm
 	now         time.Time
 	idle        float64         // the weight of the hosts that would take a move
+	busy        float64         // and of those that would not, and have one from this planner
 	capacity    int             // how many moves they would take in all
 	candidates  *placement.Pool // the idle hosts, and some others
 	searched    int             // the cost of failed searches; see maxSearch
@@ -54,6 +55,8 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 		}
 		if p.allot(now, b); b.ready(now) {
 			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, b.atOnce-b.moves)
+		} else if b.moves > 0 {
+			r.busy += h.Weight
 		}
 		for _, order := range h.Orders {
 			if past := p.histories[order.Shelf]; past != nil && len(past.moves) > 0 {
@@ -100,7 +103,8 @@ func (r *round) assign(mv *Move, begun bool) {
 	}
 	mv.sharedBy = b.moves
 	if wasIdle && !b.ready(r.now) {
-		r.idle = max(0, r.idle-r.Hosts[mv.To].Weight)
+		weight := r.Hosts[mv.To].Weight
+		r.idle, r.busy = max(0, r.idle-weight), r.busy+weight
 	}
 }
 
@@ -151,7 +155,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 		return nil
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
-	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.storm && r.awaitsHelpers(need, rec) ||
+	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.leavesHostsIdle(h) || r.storm && r.awaitsHelpers(need, rec) ||
 		lastSources && r.readersBefore(h, rec) >= maxOnLastSources) {
 		return nil
 	}
@@ -196,6 +200,12 @@ func (r *round) yieldsToLost(h *history) bool {
 		manyLost = r.Pool.Len() / 8
 	}
 	return h.need.Extant && mayWait && !h.need.Endangered && r.lostMoves*max(r.Planners, 1) > manyLost
+}
+
+// leavesHostsIdle reports whether an extant shelf must leave the last eighth of the hosts to a storm's lost shelves. Else all hosts
+// would begin long rebuilds just as those end, and one of them that then needed another host would have to wait.
+func (r *round) leavesHostsIdle(h *history) bool {
+	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && (r.lostMoves > 0 || r.lostWaiting) && r.idle < (r.idle+r.busy)/8
 }
 
 // followsLost reports whether an extant shelf that can wait no longer should still yield on the links. It does if a storm's
