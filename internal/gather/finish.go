@@ -71,9 +71,9 @@ func (c *race) finish(ctx context.Context) {
 func (c *race) score(q *request, now time.Time, link linkEstimate) {
 	host := q.candidate.Peer.ID
 	if q.running() && q.lateness >= lateBy {
-		c.scores.noteTime(host, max(q.lateness*c.lateBefore(host), c.slowness(q, now, link)), now)
+		c.scores.noteTime(host, min(max(q.lateness*c.lateBefore(host), c.slowness(q, now, link)), c.mostSlowness(host)), now)
 	} else if !q.running() {
-		c.scores.noteTime(host, c.slowness(q, now, link), now)
+		c.scores.noteTime(host, min(c.slowness(q, now, link), c.mostSlowness(host)), now)
 	}
 	if q.withheld != nil {
 		c.scores.penalize(host, costLacking, now)

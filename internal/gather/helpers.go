@@ -53,6 +53,15 @@ func (c *race) lateBefore(host identity.ID) float64 {
 	return math.Exp2(c.peers.Slowness(host))
 }
 
+// mostSlowness returns the most that a race may hold against a host. A rebuild asks one host for a head, so it has no
+// peers to show how long disks take. One late head must therefore not cost a helper its lanes.
+func (c *race) mostSlowness(host identity.ID) float64 {
+	if c.reader || c.form != api.Heads || !c.code.SharesAreSymbols() {
+		return math.Inf(1)
+	}
+	return 2 * math.Exp2(c.peers.Slowness(host))
+}
+
 // favourLanes raises the costs of the stand-ins. None counts as quicker than the median helper: that would not end the batch sooner,
 // and hosts that have not been asked lately always seem idle.
 func (c *race) favourLanes() {
