@@ -27,6 +27,22 @@ type Host struct {
 	Guest      bool
 }
 
+// nowhere is a machine or region that no host is in.
+const nowhere = "\x00"
+
+// Besides returns what h adds to the counts of machines, regions and newcomers, if it competes for one seat
+// with a host that is counted already. Otherwise that seat would count twice, and even a limit of n could be reached.
+func (h Host) Besides(counted Host) Host {
+	if h.Machine == counted.Machine {
+		h.Machine = nowhere
+	}
+	if h.Region == counted.Region {
+		h.Region = nowhere
+	}
+	h.Newcomer = h.Newcomer && !counted.Newcomer
+	return h
+}
+
 // Limits is the most slots of one group that may share a fate. A host never
 // has two, whatever the limits.
 type Limits struct {

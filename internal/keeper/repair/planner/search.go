@@ -25,10 +25,13 @@ func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, ex
 	s.seated = r.Seated(rec, h.need.Shelf.Index)
 	for i, seat := range rec.Seats {
 		if other, ok := r.onTimeMove(rec, i); ok && other.To != seat.Host && i != h.need.Shelf.Index {
-			if !r.host(seat.Host).Member { // The new host will replace it.
+			holder, successor := r.host(seat.Host), r.host(other.To).Host
+			if holder.Member { // Either of them may end up with the seat.
+				successor = successor.Besides(holder.Host)
+			} else {
 				s.seated = slices.DeleteFunc(s.seated, func(h placement.Host) bool { return h.Num == seat.Host })
 			}
-			s.seated = append(s.seated, r.host(other.To).Host)
+			s.seated = append(s.seated, successor)
 		}
 	}
 	return s
