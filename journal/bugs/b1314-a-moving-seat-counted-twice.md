@@ -8,7 +8,7 @@ All that time some other seat of its group was being rebuilt early, for a silent
 
 ## Cause
 The search for a host counted both that holder and its successor against the limits of placement, since either may end up with the seat. That made n hosts, without the seat to be filled.
-Where all hosts are newcomers, or on one machine, even the loosest limit of n then admitted nobody. Where all are in one region, the limit for a machine was loosened with no need.
+Where all hosts are newcomers, or on one machine, even the loosest limit of n then admitted nobody.
 
 ## Fix
 A successor counts only for what it does not share with the holder (`Host.Besides` in `keeper/placement`).
