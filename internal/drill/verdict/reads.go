@@ -42,11 +42,29 @@ func (h *history) leftNoTrace(acks []ack, fetch record.Span) bool {
 }
 
 // allWentBack reports whether the catalog, and every host that ran, went back to an old disk at some time.
+// If most hosts did, those need not have that had left for good by then, or joined only afterwards.
 func (h *history) allWentBack(since record.Span) bool {
+	kept := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return h.under(host, record.Forgets).Touches(since) })
+	most := 2*len(kept) < len(h.hosts)
 	remembers := func(host string) bool {
-		return !h.under(host, record.Forgets).Touches(since) && since.Minus(h.under(host, record.Down)).Length() > 0
+		return since.Minus(h.under(host, record.Down)).Length() > 0 && (!most || h.outlivedCatalog(host, since))
 	}
-	return h.catalogLost(since) && !slices.ContainsFunc(h.hosts, remembers)
+	return h.catalogLost(since) && !slices.ContainsFunc(kept, remembers)
+}
+
+// outlivedCatalog reports whether the catalog was lost during s, after a host had joined and before it left for good.
+func (h *history) outlivedCatalog(host string, s record.Span) bool {
+	for _, node := range h.Nodes {
+		if node.Name == host {
+			s.From = max(s.From, node.Joined)
+		}
+	}
+	for _, down := range h.under(host, record.Down) {
+		if down.To >= record.Forever {
+			s.To = min(s.To, down.From)
+		}
+	}
+	return s.From <= s.To && h.catalogLost(s)
 }
 
 // erasedUnseen reports whether the drill had destroyed every slot of a store by t, and before

@@ -229,6 +229,11 @@ var cases = []struct {
 	}},
 	{"not found after every node has gone back", "", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d", "e") }},
 	{"or all but one host, which has a later mark", "remembered", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d") }},
+	{"unless that host had left for good", "", func(s *story) { s.deniedWithHostAway(record.Span{From: at(20), To: record.Forever}) }},
+	{"but not if it left only afterwards", "remembered", func(s *story) { s.deniedWithHostAway(record.Span{From: at(30), To: record.Forever}) }},
+	{"or came back", "remembered", func(s *story) { s.deniedWithHostAway(span(20, 30)) }},
+	{"a host that joins afterwards has no later mark either", "", func(s *story) { s.deniedWithHostJoining(30) }},
+	{"but one that joined just before has", "remembered", func(s *story) { s.deniedWithHostJoining(20) }},
 	{"not found, of a file that a lying keeper took and whose slots were all erased at once", "", func(s *story) {
 		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
 		s.eraseAll("a", "b", "c").fetch(61, failed(record.NotFound))
@@ -1130,6 +1135,16 @@ func (s *story) deniedAfterRollback(nodes ...string) {
 		s.fault(node, 21, 22, down, record.Forgets)
 	}
 	s.fetch(61, failed(record.NotFound))
+}
+
+func (s *story) deniedWithHostAway(away record.Span) {
+	s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d")
+	s.Faults = append(s.Faults, record.Fault{Span: away, Nodes: []string{"e"}, Effects: []record.Effect{down}})
+}
+
+func (s *story) deniedWithHostJoining(joined float64) {
+	s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d")
+	s.Nodes[slices.IndexFunc(s.Nodes, func(n record.Node) bool { return n.Name == "e" })].Joined = at(joined)
 }
 
 func (s *story) eraseAll(hosts ...string) *story {
