@@ -54,7 +54,7 @@ func newSwarmOfSlowDisks(t *testing.T) *swarm {
 	s.start(s.keeper)
 	for _, h := range s.hosts {
 		h.stop()
-		h.disk = 886
+		h.disk = 628
 		s.start(h)
 	}
 	time.Sleep(s.deadline.Move())

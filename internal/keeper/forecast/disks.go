@@ -11,13 +11,13 @@ import (
 const (
 	// seekBytes gives a disk of 150 MB a second its 150 seeks. It undersells one that does not spin.
 	seekBytes = 1e6
-	// proofSeeks is for one slot in a period. A large one takes three, and small ones share theirs.
-	proofSeeks = 2
+	// proofSeeks is for one slot in a period. In a storm a large one takes up to three, and the others share theirs.
+	proofSeeks = 1.4
 	// A helper makes slotSeeks for each slot, and one more for each laneBytes of shares: a tile's, at 8 of 24.
 	slotSeeks, laneBytes = 1.5, 336e3
-	// diskInefficiency is how much longer than its disks' floor a storm takes. Full disks make helpers
-	// late, and those who stand in for them read 16 times as much.
-	diskInefficiency = 2.4
+	// diskInefficiency is how much longer than its disks' floor a storm takes. Those who stand in for
+	// lost or slow helpers read 16 times as much, and each batch waits for the fullest of its helpers' disks.
+	diskInefficiency = 1.7
 )
 
 // diskBacklog returns how long the hosts' disks take over a storm, in the time that proofs leave them.

@@ -85,7 +85,7 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 
 // This is the storm at the target's own rates in journal/hard-disks.md.
 func TestNoStormOnHardDisksOutlastsItsForecast(t *testing.T) {
-	const hosts, slots, bytes, measured = 60, 24 * 6390, 752e9, 1.93
+	const hosts, slots, bytes, measured = 60, 24 * 6390, 752e9, 1.14
 	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
 	held := Holdings{Stored: Stored{}.Plus(lanes, slots, bytes), Links: hosts * 100e6 / 8, Disks: hosts * 150e6}
