@@ -870,3 +870,29 @@ In none was a file lost, read wrongly, denied or left short of slots, and no hos
 - On unlimited links a rebuild ends before it can be caught, so the scenario has links of 20 Mbit/s and shelves of 4 MiB. In the runs that were kept, the shelf that was caught had no whole slot yet. In 120004 it had 87% of them.
 - Closing the network leaves out a host that is still too old, and does not say so. The changelog now does.
 - The scenario has no file of over 256 MiB. Apart from it, one of 300 MiB was stored by 0f04413, and then by 4d5ccbb2 under the lane code: from disk, from a pipe and through the gateway. It was not stored again, and read right.
+
+## Before release 0.1.0
+A second model, which had written none of the code, made these runs on eight cores of a busy virtual machine, four or five scenarios at once. The hypervisor took 13% of the machine's time on average.
+
+| commit | scenarios | seeds | verdict |
+|---|---|---|---|
+| 9345cde7 | all 32 of that time | 31001 to 31032 | kept. The only excuse used was `no-room`, in `thin-reader`, which has just n hosts |
+| 9345cde7 | the new `objects`, `budgets` and `recode` | 31101 to 31103 | kept |
+| 9345cde7 | `names` | 31104 | P90 broken by the check itself: see below |
+| 7251f951 | `upgrade`, `objects`, `budgets`, `parts`, `recode` | 31105 to 31109 | kept |
+| 7251f951 | `catalog-flood`, `hosts`, `rollback`, `storm`, with `--code lanes` | 31110, 31111, 31113, 31114 | kept |
+
+In 31104 a read overlapped both the write of a path and its deletion, and did not have the path. The judge took that for a read of the deletion, and so a later read of the bytes seemed stale.
+But the read can as well have come before the write. The judge now allows that if the read began in time. With the read's start moved past the end of the write, it still fails the record.
+
+In `budgets` the hosts that were looked at held a twenty-fifth of their budget, and not a fifth. Proofs come thirty times as often at that deadline, and a host goes by the traffic that it has seen.
+
+### Two late seeds of the drill
+Eight fresh seeds of `drill promises --hosts 32 --k 4 --n 12` ran there two at a time: 31201 to 31206 on 984a48dd, and 31207 and 31208 on 26a4159a. Six kept every promise, and none lost a file or gave a wrong answer.
+The other two ran together, with the drill's own timers nearly a second late. In both, keepers' calls to etcd timed out while no keeper was at fault.
+
+- **31202 broke `bounded`.** No proof was seen for 5.9 s of a flood, where 5 s are allowed. A keeper lost its session just then. At that deadline a session lasts about two seconds.
+- **31201 broke `repaired` and `warned`.** The slowest slot was back after 31.2 s of the 30, and one `status` lacked its warning. The drill had destroyed every slot of one file in that group, and then the catalog.
+  Rebuilds of its 12 shelves kept passing their limit of two seconds, so ever more hosts got strays of the group. It had 66 failed moves, and no other group over three. A seat whose host died meanwhile had to wait.
+  The rebuilds probably waited for stalling liars to supply the destroyed file, but that was not shown. Seeds 1 to 10 of the simulator with `--faults client-lost-file,liar-stall,liar-trickle,host-kill`,
+  which have the true deadline, all passed, and no rebuild in them passed its limit.
