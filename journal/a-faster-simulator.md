@@ -73,3 +73,6 @@ We had suspected the checker's sweeps of the disks, and the trace. The sweeps ar
 The profile is flat: some 75,000 calls a seed through `net/http` and TLS, nearly half of them pings, and their handshakes. Allocation is 17%
 across all of that. A longer beat would be the next large gain, but would change how soon a silence is noticed. The seed in 500 that lasts a
 week takes about a minute.
+
+At 9345cde a fresh seed took about 16 s, and eight that we profiled took 23 s each on crowded cores. We looked for one new cost, and found none: the profile was as flat as before. Allocation was 15%, handshakes 13% and
+keepers' ticks 10%, and no function had over 4.1% to itself.

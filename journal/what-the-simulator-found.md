@@ -109,7 +109,7 @@ A model that wrote neither read both. The old rules were wrong: one asked for st
 The first is a little wider than its reason, since it takes in the grace after such a fault, as the rule for the last deadline does. Of seven faults planted in the two, three passed the judge's own tests. Each of those now has a case.
 
 ## The long tail
-The aim was that under 0.2% of fresh seeds fail. We expected a few causes to explain most failures, and meant to mend the commonest first. That guess was wrong: of the nineteen failures below, no two had the same cause.
+The aim was that under 0.2% of fresh seeds fail. We expected a few causes to explain most failures, and meant to mend the commonest first. That guess was wrong: of the failures below, no two had the same cause.
 So a fix lowers the rate by too little to measure, and the rate falls only with the number of seeds that have been run and traced.
 
 | commit | fresh seeds | failed |
@@ -130,9 +130,11 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 20664 | `one-copy` | [B1053](bugs/b1053-restarted-hosts-keep-a-try-that-was-given-up.md): two clients of a crowd were each acknowledged on a copy of their own, while a host was unplugged | product |
 | 277 | `readable` | [B1166](bugs/b1166-short-turns-kept-a-reader-from-slow-hosts.md): a reader's turns at two copies were too short for slow hosts | product |
 | 20199 | `repaired` | [B278](bugs/b278-the-only-free-host-is-slow.md): the only honest free host was very slow, and the keepers kept restarting | product, not mended |
-| 20694 | `warned` | A host erased a slot unseen, and vanished before its next challenge. The loss is dated from the silence, as in seed 200367 above | product, not mended |
-| 28345 | `repaired` | Two minutes late. The only keeper kept restarting, so a dead host was gone only after 13 minutes. No seat then moved for 19 more, probably because a stolen key's orders had begun a recovery scan | product, not mended |
-| 28269 | `not-robbed` | A host got two seats while a copy of the keepers ran. A catalog that was lost later took those seats for vacant, and filled them. We did not find out why | not known |
+| 20694 | `warned` | [B1312](bugs/b1312-a-slot-that-is-erased-before-its-host-vanishes.md): a host erased a slot unseen, and vanished before its next challenge, as in seed 200367 above | product, a limit |
+| 28345 | `repaired` | [B1311](bugs/b1311-restarts-and-a-scan-add-up.md): the only keeper kept restarting, and a silence and a recovery scan added up to 32 minutes | product, a limit |
+| 40223 | `progress` | [B1313](bugs/b1313-a-second-loss-goes-by-the-first-waits-tally.md): after a second lost catalog, stores waited for the admin | product, a limit |
+| 28269 | `not-robbed` | [B1310](bugs/b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md): a needless order replaced a shelf's assignment | product |
+| 40422 | `repaired` | [B1314](bugs/b1314-a-moving-seat-counted-twice.md): a seat that was moving counted twice, so no other of its group could move | product |
 | 1208 | `no-keeper` | The liars' proxy did not pass on the calls of a sweep, so every liar also hid from readers | drill |
 | 1060 | `repaired` | A slot was whole on a successor for 20 minutes. When most hosts then went, it was rebuilt on its first host, and the judge dated that loss from the first | checker |
 | 314 | `not-robbed` | A stand-in gave way to a host that had begun its shelf sooner, and the judge took that for an old report | checker |
@@ -140,5 +142,6 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 22049 | `progress` | A closed network had n fit hosts, but too few of them were invited | checker |
 | 24120 | `readable` | The catalog was lost, and then full from before the hosts came back. The client that may not ask hosts could not find the files | checker |
 | 24152 | `names` | Every keeper and every host went back to before a name's first write, and it was `not_found`. Files already had that excuse, which is [B55](bugs/b55-the-admins-word.md) | checker |
+| 40667 | `remembered` | Every machine went back to a backup, which is B55 again. The judge expected a later mark from hosts that had died before that, or joined after it | checker |
 
 Each change to the checker rests on the planted faults alone, so the product cannot earn its excuse. Each has cases on both sides of its edge in `verdict_test.go`.
