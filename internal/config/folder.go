@@ -27,10 +27,15 @@ func LoadKey(dir string) (*identity.Self, error) {
 	return self, nil
 }
 
-// SaveKey writes a folder's key, and makes the folder if need be. It never replaces a file.
+// SaveKey is [WriteKey], but makes the folder if need be.
 func SaveKey(dir string, self *identity.Self) error {
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
+	return WriteKey(dir, self)
+}
+
+// WriteKey writes a folder's key. It never replaces a file.
+func WriteKey(dir string, self *identity.Self) error {
 	return writeFile(KeyFile(dir), self.EncodePEM(), disk.RenameNew)
 }

@@ -18,6 +18,9 @@ in `/etc/fstab`, while no disk is mounted at it (`disk.Mounts`). A folder that h
 
 Keepers never made a key, but they made their index again beneath the disk, and now follow the same rules. So does `host --count`, which also starts a host again that has failed, once its disk is there.
 
+A folder could still be made again if it went while its host was starting, after the settings had been read. CI met that once, with a host of a `--count`.
+Now only a start that finds no settings makes the folder (`TestAFolderThatGoesWhileItsNodeStartsIsNotMadeAgain` in `cli`).
+
 Two other ways were rejected. A flag for the first start would break the commands in the guides, and would stay in the service's flags as `--join` does. Refusing to make the folder's parents misses `/mnt/disk/holdfast`, whose parent is always there.
 
 ## Cost

@@ -21,16 +21,18 @@ const folderCheckInterval = time.Second
 
 var errUnmounted = errors.New("no disk is mounted")
 
-// inFolder runs a node in its folder, which it makes if need be and locks. The node does not
+// inFolder runs a node in its folder, which it locks but never makes. The node does not
 // start while its disk is not mounted. If the folder goes or is replaced, the node is stopped with an
 // error, so that whatever supervises it starts it again.
 func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data *disk.Pinned) error) error {
 	mounts := mountsOf(network)
-	if err := makeFolder(dir, mounts); err != nil {
+	if err := checkMounted(dir, mounts); err != nil {
 		return err
 	}
 	unlock, err := config.Lock(dir)
-	if err != nil {
+	if disk.IsMissing(err) {
+		return folderGone(dir, disk.ErrGone)
+	} else if err != nil {
 		return err
 	}
 	defer unlock()
@@ -60,13 +62,21 @@ func folderGone(dir string, err error) error {
 	return fmt.Errorf("%s: %w; check that its disk is connected and mounted, and start again", dir, err)
 }
 
-// makeFolder makes a node's folder, unless a disk that it needs is missing.
-func makeFolder(dir string, mounts disk.Mounts) error {
+// checkMounted fails if a disk that a node's folder needs is missing.
+func checkMounted(dir string, mounts disk.Mounts) error {
 	if point, record := missingDisk(dir, mounts); point != "" {
 		if record == mounts.Table {
 			record = "its line in " + record
 		}
 		return fmt.Errorf("%w at %s, and %s needs it: mount it, and start again. If that disk is gone for good, remove %s", errUnmounted, point, dir, record)
+	}
+	return nil
+}
+
+// makeFolder makes a new node's folder, unless a disk that it needs is missing.
+func makeFolder(dir string, mounts disk.Mounts) error {
+	if err := checkMounted(dir, mounts); err != nil {
+		return err
 	}
 	if err := config.MakeDir(dir); err != nil {
 		return fmt.Errorf("%w; choose a --dir that you can write to", err)

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -35,5 +38,19 @@ func TestANodeDoesNotStartWithoutItsDisk(t *testing.T) {
 		if _, missing := os.Stat(dir); errors.Is(err, errUnmounted) != c.refused || (missing != nil) != (c.refused && c.files == nil) {
 			t.Errorf("%s: got %v, and then %v", c.name, err, missing)
 		}
+	}
+}
+
+func TestAFolderThatGoesWhileItsNodeStartsIsNotMadeAgain(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "node")
+	err := inFolder(t.Context(), dir, identity.Network{}, slog.New(slog.DiscardHandler), func(context.Context, *disk.Pinned) error { return nil })
+	if !errors.Is(err, disk.ErrGone) {
+		t.Errorf("the start ended with %v", err)
+	}
+	if _, err := hostKey(dir, identity.Network{}); err == nil {
+		t.Error("the host got a new key")
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder was made again")
 	}
 }

@@ -54,7 +54,9 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	addHostFlags(cmd, &settings)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if saved, err := config.LoadHost(*dir); err == nil {
+		saved, err := config.LoadHost(*dir)
+		isNew := errors.Is(err, fs.ErrNotExist)
+		if err == nil {
 			if flags.Changed("link") {
 				saved.Up, saved.Down = 0, 0 // or they would overrule it unseen
 			}
@@ -64,7 +66,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 			} else if err := checkMoreHosts(*dir, saved.Count, settings.Count, *invitation); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if !isNew {
 			return usagef("%v", err)
 		} else if *invitation == "" {
 			return usagef("%s holds no host yet: give the network's invitation with --join", *dir)
@@ -75,6 +77,11 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 		}
 		if err != nil {
 			return usagef("%v", err)
+		}
+		if isNew {
+			if err := makeFolder(*dir, mountsOf(settings.Network)); err != nil {
+				return err
+			}
 		}
 		return runHostFolder(cmd.Context(), *dir, settings, secret, newLog(cmd))
 	}
@@ -244,7 +251,7 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 				config.KeyFile(dir), config.DataDir(dir))
 		}
 		self = identity.NewAnyone(network)
-		return self, config.SaveKey(dir, self)
+		return self, config.WriteKey(dir, self)
 	case err != nil:
 		return nil, usagef("%v", err)
 	case self.Role() != identity.Anyone || self.Network() != network:
