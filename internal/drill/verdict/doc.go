@@ -64,7 +64,7 @@
 //   - A slot is sound if some host that has it, seated or not, runs, tells no lies, and has had it since the
 //     store or for a grace.
 //   - A fetch that asks only keepers may fail if the catalog was lost, and has since refused writes whenever
-//     the file had k slots in reach. Any other fetch must then find the hosts.
+//     the file had had k slots in reach for a fifth of a grace. Any other fetch must then find the hosts.
 //
 // # Rule: repaired
 //
@@ -72,7 +72,7 @@
 //   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host.
 //   - If a lost catalog seats that host again, since it has rebuilt the slot, or has been back while its
 //     successor is unfit, the time runs from the last stat that named a sound one. So it does if the host
-//     rebuilds the slot while its successor is unfit and the repair clock stands still.
+//     rebuilds the slot, or is back, while its successor is unfit and the repair clock stands still.
 //   - At the end no host has to keep two slots of a file (but for a stray whose slot has had no host to go to
 //     for a deadline, in a swarm that is short of hosts), and no file is below k for want of slots that had
 //     been lost for over two graces, and could have been noticed.

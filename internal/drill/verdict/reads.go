@@ -82,10 +82,18 @@ func checkReadable(h *history, f *Finding) {
 }
 
 // unlearnable reports whether the catalog has lost a file, and has refused writes whenever k of its slots were in reach since.
+// Hosts that come back less than a fifth of a grace before it fills may not have shown their shelves yet.
 func (h *history) unlearnable(acks []ack, fetch record.Span) bool {
 	return !slices.ContainsFunc(acks, func(a ack) bool {
 		return a.placing == nil || !slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
-			unable := h.under(h.members[0], record.NoWrites).Plus(h.tooFewSlots(a.placing))
+			full := h.under(h.members[0], record.NoWrites)
+			unable := full
+			for _, away := range h.tooFewSlots(a.placing) {
+				if showing := (record.Span{From: away.To, To: away.To.Add(h.grace / 5)}); full.Touches(showing) {
+					away.To = showing.To
+				}
+				unable = unable.Plus(record.Spans{away})
+			}
 			return a.To < loss.To && loss.To < fetch.From && record.Span{From: loss.To, To: fetch.To}.Minus(unable).Length() == 0
 		})
 	})

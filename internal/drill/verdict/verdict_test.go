@@ -215,6 +215,8 @@ var cases = []struct {
 	{"a lost catalog that is full knows no file", "", func(s *story) { s.unreadAfterLoss(21).Via = record.ViaKeepersOnly }},
 	{"but the hosts do", "readable", func(s *story) { s.unreadAfterLoss(21) }},
 	{"and so does one that filled up later", "readable", func(s *story) { s.unreadAfterLoss(35).Via = record.ViaKeepersOnly }},
+	{"a catalog that fills just as the hosts return knows no file either", "", func(s *story) { s.unreadAfterReturn(34.5) }},
+	{"but a fifth of a grace is time enough to learn of it", "readable", func(s *story) { s.unreadAfterReturn(33.5) }},
 	{"not found with no keeper", "remembered no-keeper", func(s *story) {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
@@ -583,6 +585,9 @@ var cases = []struct {
 	{"it may rebuild the slot for a dead successor, if no other host is free", "", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z") }},
 	{"but not if one is", "repaired", func(s *story) { s.rebuildsForSuccessor("x", "y", "z") }},
 	{"and that loss has a deadline too", "repaired", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z").seats(125, "a", "b", "c") }},
+	{"or take the seat back with the slot that it has kept", "", func(s *story) { s.returnsForSuccessor("e", "x", "y", "z") }},
+	{"again only if no other host is free", "repaired", func(s *story) { s.returnsForSuccessor("x", "y", "z") }},
+	{"and again with a deadline", "repaired", func(s *story) { s.returnsForSuccessor("e", "x", "y", "z").seats(125, "a", "b", "c") }},
 	{"a slot that a host rebuilds in its first return is lost anew", "repaired", func(s *story) { s.rebuiltOnAbsentee(34.2).status(50) }},
 	{"and must be counted in its turn", "repaired counted", func(s *story) { s.rebuiltOnAbsentee(34.2).status(62) }},
 	{"and warned of", "repaired warned", func(s *story) { s.rebuiltOnAbsentee(34.2).status(63).Lost = 1 }},
@@ -1102,6 +1107,13 @@ func (s *story) deniedWhileAway(hosts ...string) {
 	s.fetch(40, failed(record.NotFound))
 }
 
+// unreadAfterReturn has two hosts away from before the catalog is lost, until shortly before it is full at 35 s.
+func (s *story) unreadAfterReturn(back float64) {
+	s.fault("a", 19, back, down)
+	s.fault("b", 19, back, down)
+	s.unreadAfterLoss(35).Via = record.ViaKeepersOnly
+}
+
 // unreadAfterLoss has the catalog lost at 20 s, refuse writes from some time on, and a fetch fail at 40 s.
 func (s *story) unreadAfterLoss(full float64) *record.Fetch {
 	s.loseCatalog(20).fault("k", full, 50, record.NoWrites)
@@ -1304,19 +1316,24 @@ func (s *story) reseatsAbsentee(ofSuccessor ...record.Effect) *story {
 	return s
 }
 
-// rebuildsForSuccessor has a be mostly down from 20 s on, and hand its slot over to d. When d has died, a rebuilds
-// the slot while some hosts are full, and e does later.
+// rebuildsForSuccessor is [story.returnsForSuccessor], but a has handed its slot over, and must rebuild it.
 func (s *story) rebuildsForSuccessor(full ...string) *story {
+	s.lose("a", 0, 40)
+	s.gain("a", 0, 80)
+	return s.returnsForSuccessor(full...)
+}
+
+// returnsForSuccessor has a be mostly down from 20 s on, and lose its seat to d. When d has died, a gets
+// the seat back while some hosts are full, and e rebuilds the slot later.
+func (s *story) returnsForSuccessor(full ...string) *story {
 	s.fault("a", 20, forGood, down)
 	s.Faults[len(s.Faults)-1].Firm = span(20, 24)
 	s.gain("d", 0, 35)
-	s.lose("a", 0, 40)
 	s.seats(69, "d", "b", "c")
 	s.fault("d", 72, forGood, down)
 	for _, host := range full {
 		s.fault(host, 72, 82, record.Full)
 	}
-	s.gain("a", 0, 80)
 	s.seats(86, "a", "b", "c")
 	s.gain("e", 0, 90)
 	return s
