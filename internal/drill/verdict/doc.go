@@ -107,6 +107,7 @@
 //     on as many distinct hosts as before.
 //   - That successor was running within the move before the drop, and only the drill can have taken its slot
 //     since.
+//   - A liar that a store replaced before its acknowledgement may free that upload, while the host that was named has the slot.
 //   - A slot rebuilt within the grace may be lost to a crash or a failing disk.
 //   - No slot is dropped while the holder of another has been silent for half a grace, if the keepers are
 //     calm, some host is free and nothing delayed the order. A successor whose slot the drill has destroyed

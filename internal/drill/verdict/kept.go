@@ -26,7 +26,7 @@ func (h *history) drops() (drops []drop) {
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
-				if c.went == never || c.destroyed || p.replacedBeforeAck(c) {
+				if c.went == never || c.destroyed || p.replacedBeforeAck(c) || h.liarPassedOver(p, c) {
 					continue
 				}
 				if h.settled(p, c, c.went.From) || !h.under(c.host, record.Down, record.Full).Touches(c.perhaps()) {
@@ -36,6 +36,16 @@ func (h *history) drops() (drops []drop) {
 		}
 	}
 	return drops
+}
+
+// liarPassedOver reports whether a holding is an upload to a liar, in whose place the store then took another host. Nobody
+// need have challenged it, and a host frees such a slot without keeping it in the trash.
+func (h *history) liarPassedOver(p *placing, c *holding) bool {
+	i := c.slot.Index
+	return h.under(c.host, record.Dishonest).Touches(c.came) && i < len(p.ackedOn) && c.host != p.ackedOn[i] &&
+		slices.ContainsFunc(p.holdings[i], func(named *holding) bool {
+			return named.host == p.ackedOn[i] && c.came.To < named.came.From && named.came.From <= p.acked && named.went.From > c.went.To
+		})
 }
 
 func checkKept(h *history, f *Finding) {

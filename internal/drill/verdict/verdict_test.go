@@ -522,6 +522,8 @@ var cases = []struct {
 	{"or is lost in a crash, perhaps unsynced", "", func(s *story) { s.loseRebuilt().fault("d", 30.5, 31.5, down) }},
 
 	{"a dropped slot skips the trash", "trash", func(s *story) { s.handOver().Sweeps[len(s.Sweeps)-1].Trashed = nil }},
+	{"so may an upload to a liar that the store replaced", "", func(s *story) { s.freesReplacedUpload().fault("d", 1, forGood, dishonest) }},
+	{"but not one to an honest host", "trash", func(s *story) { s.freesReplacedUpload() }},
 	{"the trash is emptied after a week", "", func(s *story) { s.handOver().empty(week + 1) }},
 	{"or sooner", "trash", func(s *story) { s.handOver().empty(week - 1) }},
 	{"or never", "trash", func(s *story) { s.handOver().settle(30 * (week + day + 2)) }},
@@ -1105,6 +1107,14 @@ func (s *story) deniedWhileAway(hosts ...string) {
 	}
 	s.fault("k", 21, 22, down, record.Forgets)
 	s.fetch(40, failed(record.NotFound))
+}
+
+// freesReplacedUpload has d get a slot before a does, whom the acknowledgement names, and free it later.
+func (s *story) freesReplacedUpload() *story {
+	s.gain("d", 0, 8)
+	s.lose("d", 0, 30)
+	s.Sweeps[len(s.Sweeps)-1].Trashed = nil
+	return s
 }
 
 // unreadAfterReturn has two hosts away from before the catalog is lost, until shortly before it is full at 35 s.
