@@ -41,3 +41,4 @@ The first was fitted to one seed, which took 0.78. It is also about the most at 
 All three storms of the first row outlasted the forecast, by up to 0.04, so it has no slack. The 1.03 was one slot; the rest had healed by 0.94.
 For the last row, the older codes were given back nearly their old allowance. That storm was not run again.
 The drill's swarm takes stores again. [Seeks](hard-disks.md) have a term of their own, which is the limit on hard disks.
+[A storm on real machines](hard-disks.md#the-second-answer) later took the allowance for links to 1.52.

@@ -3,7 +3,7 @@
 - **Problem.** On real machines a storm took 0.78 of the deadline, but 1.07 with disks capped at 150 operations a second ([the run](latency-in-a-storm.md#the-answer)).
 - **Options.** Batches of whole tiles; a cache in the host; reads that are planned, with the system's cache as their buffer; a queue with priorities; a few turns for each kind of caller.
 - **Choice.** Planned reads, turns, and a term for seeks in the forecast.
-- **Figure.** That storm now takes 0.85. But at the target's own rates 2 PB takes 1.93, so keepers admit 1.1 PB on hard disks, which took 0.86.
+- **Figure.** That storm now takes 0.85. At the target's own rates 2 PB took 1.93, and [now takes 1.08](#the-second-answer). Keepers admit 1.6 PB on hard disks, and 1.67 took 0.82.
 
 ## What a host does
 - **It plans its reads** (`disk.Planned`). The system's read-ahead is off. A request says which extents it will want, and the first read in each megabyte of one has the system fetch that megabyte.
@@ -60,3 +60,43 @@ No real hard disk was timed. The cap charges a whole seek for a short hop, and n
 ## A second question for real machines
 Which calls make the seeks of row 4, and does 2 PB heal in time once the needless ones are gone? The same sixty machines run the same storm, with a build that counts
 the reads that reach the disk by their callers. They get a third core, since two were three quarters busy.
+
+## The second answer
+Each storm ran once. Rows 6 to 11 and 13 began from the same disks, and lost the same hosts.
+
+| | reads a second | TCP | heal time | MB of shares a second, a host |
+|---|---|---|---|---|
+| 6. near reads are merged | 180 | BBR | 1.33 | 5.5 |
+| 7. and [no stand-in for a helper that only waits for its disk](what-helpers-read.md); no log is read for a proof | 180 | BBR | 1.14 | 6.0 |
+| 8. and inventories spare their seeks: 7251f951 | 150 | BBR | 1.14 | 6.1 |
+| 9. as 8, and helpers read the next tile ahead: not kept | 150; no cap | BBR | 1.22; 0.96 | 5.4; 6.8 |
+| 10. as 8 | no cap | CUBIC | 0.82 | 7.9 |
+| 11. **2e387c57** | 150 | CUBIC | **1.08** | 6.2 |
+| 12. the same with 5,100 files on 59 hosts, the weight of 1.67 PB | 150 | CUBIC | **0.82** | 7.0 |
+| 13. as 11. A fourth machine had failed by itself a minute before, so it does not count | no cap | CUBIC | 0.84 | 7.8 |
+
+No fetch failed, no running honest host lost a shelf, fetch p99 was at most 1.5 times calm, restores kept 0.58 of their links, and no host had over 194 MiB. Row 12 was full, with a forecast of 0.90, and took no stores.
+In the others hosts claimed quick disks, so that they took 0.97 of the stores or more. Two more runs were spoiled by hosts that our script started late. The 6,390 files are 1.95 PB, to be exact.
+
+- **Merged reads.** A helper opens a slot with a read that reaches its lane, if that is within a megabyte. While it helps, its proofs take the slots' sizes from the packing list, and read cells and fronts together where they are near.
+  That cut their reads of slots from 55 to 38 a second, but doubled their bytes, so a calm host does not do it. Row 6 also has the third core, which did nothing for the storm with no cap.
+- **Inventories** took 38 reads a second in row 7, since they came more often than once a period. A host that is helping now repeats what it last read of a sealed shelf that it has not changed.
+  At the target that saves 2 to 14 a second. Here it let the cap be a true 150.
+- **The log** is written after the head, so the one read of both was two on the disk.
+
+**The roofline.** A host has 150 seeks. Proofs take 42, and readers and scrubs 8. A megabyte of shares takes about 8.5: 2.9 for lanes, 1.6 for their slots' fronts, 2.4 for stand-ins, and the rest for heads and
+reads that the file system splits. So disks that were always busy would pass 11.8 MB a second, or 9.8 here, where heads and lists take 17 reads for the target's one. To heal in 0.85 takes 7.6.
+Row 11 got 6.2, with disks 0.83 busy on average. We think that each batch waits for the fullest of its 16 disks.
+
+**What failed, or was not built.**
+- Reading ahead should have hidden that wait, and did not. Its capped run also began before the hosts had caught up with their proofs.
+- Five rebuilds at once, in place of three, passed about an eighth more in the spoiled runs. It takes 12 MiB more, and was not tried on slow links. It is the next thing to try.
+- Proofs that run ahead in a calm. A storm is longer than a period, so to spare a fifth of its proofs takes a third more all day.
+- The fronts in the host's memory would take 400 MB.
+- We blamed the two cores for row 2. It was BBR: hosts sent 9.8 MB a second, and received 7.8.
+
+**The forecast** now has 1.4 seeks for a proof and an inefficiency of 1.7, fitted to row 8 and tested by rows 11 and 12. That admits 1.6 PB. The older codes get the same, unmeasured.
+Row 10 outlasted its forecast by 0.07, so the allowance for links went from 1.47 to 1.52 under the lane code. Links of 100 Mbit/s then admit 1.9 PB.
+
+**What to distrust.** The cap counts reads and writes apart, which the first answer missed. So 21 writes a second went uncharged, against the 16 reads too many. Nor does it charge seeks for 33 MB a second, a fifth of a real disk's time,
+and merging gains less there. On the other side, it charges a whole seek for a short hop, and the cache was emptied every ten seconds.

@@ -380,7 +380,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1100](b1100-a-host-keeps-a-false-limit.md) | a host that finds its own limit can take a trickle for it, and is slow to learn better | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |
-| [B1132](b1132-storms-on-real-machines-outlast-the-forecast.md) | on real machines whose disks are not the limit, a storm takes up to a quarter longer than its forecast | **open** |
+| [B1132](b1132-storms-on-real-machines-outlast-the-forecast.md) | where hosts' kernels use BBR and their disks are not the limit, a storm takes a quarter longer than its forecast | **open** |
 | [B1140](b1140-a-claim-came-before-its-host.md) | a claim that came before its host's record was dropped | fixed |
 | [B1142](b1142-challenges-of-frozen-hosts-ended-pings.md) | challenges of frozen hosts ended the pings of slow ones | fixed |
 | [B1160](b1160-a-mostly-silent-host-voided-every-check.md) | a host that went silent at each read could void every check | fixed |

@@ -1,14 +1,14 @@
-# B1132: on real machines whose disks are not the limit, a storm takes up to a quarter longer than its forecast
+# B1132: where hosts' kernels use BBR and their disks are not the limit, a storm takes a quarter longer than its forecast
 
 Status: open. Effect: repair.
 
 ## How it showed
-Two storms on 60 machines with round trips of 60 ms took 0.85 and 0.93 of a deadline of two minutes. The forecast for their links is about 0.75. [The runs](../hard-disks.md#the-answer).
-A swarm with quick disks that is filled to the limit of 0.85 might so miss the deadline.
+Storms on 60 machines with links of 100 Mbit/s and round trips of 60 ms took 0.93 and 0.96 of a deadline of two minutes. The forecast for their links is 0.77. [The runs](../hard-disks.md#the-second-answer).
+A swarm of such hosts that is filled to the limit of 0.85 might so miss the deadline.
 
 ## Cause
-Not traced. The allowance for links comes from storms on one machine, whose round trips are scaled with the deadline. These were not, so they weigh 15 times as much as at the default deadline.
-In the slower run the machines' two cores were also three quarters busy, much of that with the network's tunnels.
+Those machines used the congestion control BBR, and about an eighth of what hosts sent never arrived. The machines' network devices had dropped packets, probably in BBR's bursts. A host picks another control only on links under 7 Mbit/s.
+Under CUBIC, which most systems use, the same storm took 0.82, and the forecast was raised to cover that. Until hosts choose their own, set `net.ipv4.tcp_congestion_control` to `cubic`.
 
 ## Tests
-`TestB1132AStormOnRealMachinesOutlastsTheForecastForLinks` in `keeper/forecast` is the expected failure. It compares the forecast with the measured storm, and runs none.
+`TestB1132AStormUnderBBROutlastsTheForecastForLinks` in `keeper/forecast` is the expected failure. It compares the forecast with the measured storm, and runs none.

@@ -52,9 +52,9 @@ const (
 	slotBytes = 3000
 	// linkInefficiency is how much longer than its links' floor a storm takes. Headers, readers and stores keep part of each link,
 	// and the last shelves cannot fill it. This and proofBytes are as measured in journal/a-true-forecast.md.
-	linkInefficiency = 1.47
+	linkInefficiency = 1.52
 	// olderCodesInefficiency comes on top for codes that move twice the bytes that were lost, or more. Their last shelves take longer.
-	olderCodesInefficiency = 0.15
+	olderCodesInefficiency = 0.1
 )
 
 // HealTime returns the longest that a slot would wait, from its loss, if a

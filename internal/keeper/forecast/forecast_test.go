@@ -83,14 +83,31 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 	}
 }
 
-// This is the storm at the target's own rates in journal/hard-disks.md.
-func TestNoStormOnHardDisksOutlastsItsForecast(t *testing.T) {
-	const hosts, slots, bytes, measured = 60, 24 * 6390, 752e9, 1.14
+// machineStorm is one of the storms at the target's own rates in journal/hard-disks.md.
+type machineStorm struct {
+	hosts, files, bytes, disk int64
+	measured                  float64
+}
+
+// forecast returns a share of the deadline. Three hosts had a fifth of their links.
+func (s machineStorm) forecast() float64 {
+	const usable = 0.96
 	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
-	held := Holdings{Stored: Stored{}.Plus(lanes, slots, bytes), Links: hosts * 100e6 / 8, Disks: hosts * 150e6}
-	if share := HealTime(network, held).Minutes() / 2; share < measured-0.05 || share > measured+0.1 {
-		t.Errorf("it healed in %v deadlines, and the forecast is %.3f", measured, share)
+	held := Holdings{Stored: Stored{}.Plus(lanes, 24*s.files, s.bytes), Links: s.hosts * (usable * 100e6 / 8), Disks: s.hosts * s.disk}
+	return HealTime(network, held).Minutes() / 2
+}
+
+func TestNoStormOnRealMachinesOutlastsItsForecast(t *testing.T) {
+	for name, s := range map[string]machineStorm{
+		"2 PB on hard disks":    {60, 6390, 752e9, 150e6, 1.08},
+		"the same under BBR":    {60, 6390, 752e9, 150e6, 1.14},
+		"1.67 PB on hard disks": {59, 5100, 634e9, 150e6, 0.82},
+		"2 PB on quick disks":   {60, 6390, 752e9, 500e6, 0.82},
+	} {
+		if share := s.forecast(); share < s.measured-0.05 || share > s.measured+0.1 {
+			t.Errorf("%s: it healed in %v deadlines, and the forecast is %.3f", name, s.measured, share)
+		}
 	}
 }
 
@@ -104,14 +121,11 @@ func TestSmallSlotsShareTheirSeeks(t *testing.T) {
 	}
 }
 
-func TestB1132AStormOnRealMachinesOutlastsTheForecastForLinks(t *testing.T) {
-	const hosts, usable, slots, bytes, measured = 60, 0.96, 24 * 6390, 752e9, 0.93
-	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
-	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
-	held := Holdings{Stored: Stored{}.Plus(lanes, slots, bytes), Links: usable * hosts * 100e6 / 8, Disks: hosts * 500e6}
+func TestB1132AStormUnderBBROutlastsTheForecastForLinks(t *testing.T) {
+	s := machineStorm{60, 6390, 752e9, 500e6, 0.96}
 	var late error
-	if share := HealTime(network, held).Minutes() / 2; share < measured-0.05 {
-		late = fmt.Errorf("it healed in %v deadlines, and the forecast is %.3f", measured, share)
+	if share := s.forecast(); share < s.measured-0.05 {
+		late = fmt.Errorf("it healed in %v deadlines, and the forecast is %.3f", s.measured, share)
 	}
 	knownbug.Shows(t, "B1132", late)
 }
