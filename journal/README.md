@@ -127,7 +127,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |
 | [Rebuilding from 16 helpers instead of 15](one-more-helper.md) | What brought a region inside its bar, and what that costs. |
 | [The lane code: one byte on the wire for each byte lost](the-lane-code.md) | A rebuild copies symbols, at the price of more disk. |
-| [What helpers read for the shares that they send](what-helpers-read.md) | Stand-ins are most of it, and why they cannot be fewer. |
+| [What helpers read for the shares that they send](what-helpers-read.md) | Stand-ins are most of it: how full disks multiplied them, and why they cannot be fewer. |
 | [The default code and its shape](the-default-code.md) | The lane code at 8 of 24, and the figures of five shapes that lost. |
 | [Keeping repair from doing its work many times over](checked-progress.md) | A keeper checks a rebuild's progress before it starts more hosts. |
 | [The target's storm](the-targets-storm.md) | A benchmark with the target's mix of files and share of proofs. |

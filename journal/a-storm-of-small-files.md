@@ -3,7 +3,7 @@
 - **Problem.** `drill storm --true-weight --link 1200kbit --liar --random 0.05 --over 0` took 1.16 to 1.23 deadlines, against a floor of 0.45. Keepers took a fifth of the uploads, and nobody knew for what.
 - **Options.** Rarer probes, or shorter ones; fewer tests of the keeper's link, and fewer inventories; an earlier start; smaller pieces; another order of repairs.
 - **Choice.** All but rarer probes and another order.
-- **Figure.** Three fresh seeds took 0.92, 0.92 and 1.03, and keepers a seventh of the uploads. The last misses the deadline, by one slot.
+- **Figure.** Three fresh seeds took 0.92, 0.92 and 1.03, and keepers a seventh of the uploads. The last missed the deadline by one slot; [later runs](#the-straggler) are below.
 
 ## How we knew
 A temporary build logged every call's path and bytes, every request of every race, and every move. A script sampled the links' counters, and three seconds of packets.
@@ -78,6 +78,15 @@ Seed 553680184 had healed all but one of its 3,532 slots by 0.94, and that one a
 
 That build was 66db0c31 with one more rule: in a storm, a slow host gets no extra move before a seat's third step. Slow hosts are the only idle ones, so they get nearly all extra moves, and win about one in ten.
 The rule showed no gain against row 4, and may be what left that slot without a rival, so it was not kept; it is commit cce86241. The other suspect is the liar's shelves, which by then keep every host busy.
+
+## The straggler
+We could not make it happen again, but row 4's trace has a cause that fits. Once the last lost shelf has begun, the liar's shelves begin on every host, the largest first, with about 15 s of work for each.
+A lost shelf that then needs another host finds none, and the straggler was 16 s late. So those shelves now leave an eighth of the hosts idle until the lost ones have ended.
+The eighth is of the hosts that are idle or have our own moves, so hosts that merely say that they are busy cannot hold the liar's shelves up.
+
+With that rule, before 8a06d532, two fresh seeds took 0.91 and 0.94, on eight cores each with `--calm 0.15`. In both, the last nine shelves ended within 2 s.
+At 2e387c57, seeds 201972159, 130933838 and 870700101 took 1.23, 1.23 and 1.33, with 1.43 to 1.47 wire bytes for each byte lost.
+Meanwhile the virtual machine's cores waited 3,935 s for real ones, and ran for 7,181. In the quiet runs they waited 53 s.
 
 ## The bottleneck now
 Bytes. Ordinary uploads run at 0.90 to 0.98. Proofs and operators take 0.18 of them, and the wire adds over a quarter to each share.

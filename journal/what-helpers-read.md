@@ -53,3 +53,53 @@ A tenth of its lanes were on hosts that were gone, lying or slow, which with the
 - **A cheaper stand-in.** We found no check among the stored symbols with fewer than two whole rows in it, so the missing symbol seems to need 16 others.
 - **Batches of whole tiles** would halve a helper's seeks in files over 16 MiB, and double a rebuild's memory. Try it if hard disks prove to be the limit.
 - **A seventeenth lane,** shared with one slot of the same class, lets a rebuild miss one helper for nothing. By arithmetic that halves the stand-ins, for about 2.5 in all. It takes 6% more disk and upload, and another format.
+
+## Stand-ins on full disks
+[On hard disks](hard-disks.md#the-answer) stand-ins went from an eighth of the helpers to over a quarter. We gave the model disks, and it did the same, for five reasons:
+- A helper that had sent nothing yet was taken to need its wait again for each burst. So one with a lane of 170 KB was late just after the median one had finished.
+- A helper that was dropped with no byte sent was remembered as 64 times slower than others, for minutes. A stand-in needs seven seeks to a lane's two, so it was late too, and then lost its own lanes.
+- A second in which every request waited for a disk counted as an idle link, which makes all of them late.
+- A request's due shrank with its size, and as our other requests ended. A disk's queue does neither.
+- A head is asked of one host, which had no peers to excuse its wait. A new test found this one, by failing one time in three.
+
+The rule is now that **a helper which has answered has its longest silence counted once, against its peers' times, and a stand-in's counts by the seek.**
+A host answers before it reads the slot, so one that is gone is replaced as soon as before. Repeated lateness multiplies, and a head can at most double what is held against a host.
+
+These rows are `-storm.hosts 60 -storm.mbit 100 -storm.files 3 -storm.mib 31 -storm.shelves 8 -storm.gone 0.035 -storm.told=false -storm.piece 16384`, once each, in a build that reused replies and checked no hashes.
+One pair of columns adds `-storm.seeks 50 -storm.grace 40s`, and the other `-storm.seeks 32 -storm.grace 20s`. Times are against the links' floor, as above.
+
+| | read, at 50 seeks | time | read, at 32 | time |
+|---|---|---|---|---|
+| as it was | 4.50 | 2.45 | 5.17 | 3.96 |
+| the wait counts once, and is remembered as no more than it was | 3.06 | 2.15 | | |
+| and a stand-in's counts by the seek | 2.74 | 2.09 | 3.33 | 3.35 |
+| and an idle link makes no helper late that has answered | | | 2.88 | 3.23 |
+| and the due does not shrink as other requests end | 2.62 | 2.07 | 2.47 | 3.11 |
+| or with the batch's size: **kept** | | | 2.55 | 3.15 |
+
+With no limit on seeks nothing moved: 2.67 and 1.25 became 2.67 and 1.26. The rule for heads was not timed alone. [Real machines](hard-disks.md#the-second-answer) bore the gain out.
+
+**The price** is paid to helpers that answer and then withhold. In `TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut` a rebuild of 4.1 s took 7.4, 9.4 and 34 s with 1, 7 and 15 of them, under the last row but one. It had taken 5.2, 7.4 and 39.
+
+Not kept:
+- **A dearer stand-in while disks are full,** which a rebuilder can tell from how much of its replies' time is one wait. We had expected this to be the cure.
+  Beside the fourth row it gained 2% of the time at most, in four pairs, and lost 1% in one. It is commit af365ff4.
+- **A dearer stand-in always,** at six times the median and not three. Beside the second row it gave 2.83 and 2.12, and 2.70 and 2.12 if lateness also began at 4.5 times the due.
+  But where links are the limit, a storm ends with the few helpers that have most to send, and stand-ins are their only relief.
+  One real storm at eight times took 0.93, and one at 1.9 times took 1.11, on a machine so short of processor that neither says anything.
+
+## On fresh seeds
+Three storms ran side by side, with the commands and builds in [the manual](../docs/performance.md#healing).
+
+| | seeds | heal time | forecast | wire bytes a lost byte | read for a byte sent |
+|---|---|---|---|---|---|
+| 5% at once | 955536206, 352205332, 916774341 | 0.77, 0.78, 0.83 | 0.78 | 1.21, 1.21, 1.23 | 3.86, 3.86, 3.68 |
+| a region | 526625339, 809512021, 996605284 | 0.48, 0.49, 0.53 | | 1.19, 1.21, 1.21 | 3.55, 3.57, 3.60 |
+| large files, no liar | 296539487, 785961117, 397481063 | 0.74, 0.75, 0.76 | 0.76 to 0.77 | 1.17, 1.16, 1.19 | 3.08, 3.03, 3.23 |
+| 20% at once | 287880504, 116208851, 365904384 | 3.74, 3.87, 4.05 | | 1.21, 1.22, 1.25 | 5.65, 5.66, 5.83 |
+
+Seed 916774341 lost 5.2% of the bytes and took 100.2 s, which is about 0.055 over its forecast for 5%. The forecast has since been raised by 0.025.
+In seed 365904384 one honest host lost its seats for 11 slots. We have no log of why.
+
+**The goal of 3 is still missed on one machine,** where no disk is full. In a trace of the first row, before these changes, stand-ins were asked for 231 MB.
+About 80 were for the five slow hosts, 75 for those that were gone or lying, and 50 for helpers with long queues. Under 30 came from lateness.
