@@ -102,4 +102,4 @@ Seed 916774341 lost 5.2% of the bytes and took 100.2 s, which is about 0.055 ove
 In seed 365904384 one honest host lost its seats for 11 slots. We have no log of why.
 
 **The goal of 3 is still missed on one machine,** where no disk is full. In a trace of the first row, before these changes, stand-ins were asked for 231 MB.
-About 80 were for the five slow hosts, 75 for those that were gone or lying, and 50 for helpers with long queues. Under 30 came from lateness.
+About 80 were for the five slow hosts, 75 for those that were gone or lying, and 50 for helpers with long queues. About 40 came from lateness, or the memory of it.
