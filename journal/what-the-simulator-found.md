@@ -117,7 +117,8 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 94cfec7 | 812, from 20001 | 6 |
 | just before d620e9f | 316, from 22001 | 2 |
 | d620e9f | 436, from 24001 | 4 |
-| just before b11e632, with every fix below | 441, from 28001 | 2 |
+| just before b11e632, with the fixes up to B1166 | 441, from 28001 | 2 |
+| 9345cde to 26a4159 | 512, from 40001, most of them chosen for having at most 18 hosts | 3 |
 
 | seed | broke | cause | what was wrong |
 |---|---|---|---|
@@ -145,3 +146,27 @@ So a fix lowers the rate by too little to measure, and the rate falls only with 
 | 40667 | `remembered` | Every machine went back to a backup, which is B55 again. The judge expected a later mark from hosts that had died before that, or joined after it | checker |
 
 Each change to the checker rests on the planted faults alone, so the product cannot earn its excuse. Each has cases on both sides of its edge in `verdict_test.go`.
+
+## The release's seeds
+At 2e387c5 seeds 1 to 540 passed, and 22 of the fresh seeds 50001 to 53000 failed. That is 0.73%, so the aim of 0.2% was missed, and the fixes above have not lowered the rate that we measure.
+In none did the product lose a file, give a wrong byte or acknowledge a store wrongly. One has a `not_found` that B55 allows. Two models traced them, and no product code was changed for them.
+
+| seed | broke | cause | what was wrong |
+|---|---|---|---|
+| 50269, 50678, 51441, 51539, 51637, 51927, 52554, 52595 | various | Seven causes, which [B1315](bugs/b1315-rare-mixes-of-faults.md) lists | product, not mended |
+| 52248 | `settled`, `progress` | [B730](bugs/b730-hosts-that-answer-only-probers.md), after a large outage. This is the worst of them, since repairs and stores never began again | product, open |
+| 52048 | `not-robbed` | [B731](bugs/b731-a-league-after-a-lost-catalog.md), with the file of a client that had vanished | product, open |
+| 50786 | `warned` | [B753](bugs/b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | product, open |
+| 52229 | `repaired` | [B278](bugs/b278-the-only-free-host-is-slow.md) | product, open |
+| 50106 | `progress` | [B1313](bugs/b1313-a-second-loss-goes-by-the-first-waits-tally.md) | product, a limit |
+| 50834 | `repaired` | [B1311](bugs/b1311-restarts-and-a-scan-add-up.md) | product, a limit |
+| 51237 | `not-robbed` | [B48](bugs/b48-stolen-key.md): a stolen key moved a seat between honest hosts | product, a limit |
+| 52159 | `not-robbed` | The cost that [B1163](bugs/b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) states. From the trace alone | product, a limit |
+| 52620 | `progress` | It had 19 stores of the 20 needed. Forgers spoiled the rest ([B42](bugs/b42-spoiled-stores.md)), and the repair clock stood still for 85 minutes of 120. From the record alone | product, a limit |
+| 51688 | `remembered` | [B55](bugs/b55-the-admins-word.md): every machine went back to a backup, but for a host that had been banned before it, and so had no later mark | checker, not changed |
+| 52642 | `warned` | The drill erased all of a file's slots, as none of its hosts was idle. Stored again, its dead copy was retired, and was just then being rebuilt | checker, not changed |
+| 50588 | `readable` | A lost catalog filled 14 s after the hosts came back. Only the client that may not ask hosts failed | checker |
+| 50693 | `repaired` | As seed 1060, but the first host had kept its slot | checker |
+| 50803 | `trash` | A liar that a store had replaced before its acknowledgement freed that upload | checker |
+
+The judge now passes the last three. Each of those changes widens an excuse a little, and a second model read them. The 22 include those three seeds.

@@ -403,3 +403,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | **limit** |
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
+| [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **limit** |

@@ -16,3 +16,6 @@ Such a group's sources can have more than two rebuilds reading from them, but on
 
 ## Tests
 `TestTwoSeatsThatKeepFailingDoNotKeepTheLastSourcesFromTheOthers` in `planner`.
+
+## What is left
+The failures are counted in memory, so it comes back under a keeper that restarts every few minutes: see [B1315](b1315-rare-mixes-of-faults.md).

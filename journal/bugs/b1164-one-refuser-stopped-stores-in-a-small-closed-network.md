@@ -17,3 +17,6 @@ An operator that can make hosts refuse can have them drawn last, but only where 
 
 ## Tests
 `TestAGroupIsOpenedThoughNoSpareHostMayTakeARefusersSeat` in `internal/keeper`.
+
+## What is left
+With more refusers than that, stores can still time out: see [B1315](b1315-rare-mixes-of-faults.md).

@@ -6,6 +6,8 @@ Status: limit.
 Found by the simulator: seed 40223 at 9345cde, with B1310 fixed, broke `progress` (P28). The keepers went back to old disks while most hosts were away, and their seats had moved to the few that were left.
 Five hosts with over half of the seats in the tally then left for good, and their seats moved again. The wait had not ended when the catalog was lost a second time. No store was taken for 80 minutes, until the admin ran `end-wait`, as each refusal and `status` advised.
 
+A restart forgets the same. In seed 50106 at 2e387c5, five hosts with 41 of the tally's 72 seats died or were expelled during the wait. The restarted keeper had never heard them, and refused stores.
+
 ## Why it stays
 A tally keeps the seats of the last complete catalog until a wait ends, since the keepers that were replaced first may still be running with those hosts.
 The second catalog had heard enough of them to rule that out, and the third cannot. To pass that on, the signed tally would need a new field, for a case that takes two losses and that one command ends.

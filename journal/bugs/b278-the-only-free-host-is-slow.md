@@ -5,6 +5,7 @@ Status: partly fixed. Effect: repair.
 ## How it showed
 Found by the simulator: seed 73047 at the commit that fixed B276, traced by a developer who wrote none of the code at fault. The keepers kept restarting, and every free host sat on its moves
 but one, which was honest and very slow. A seat stayed lost for over a deadline (P4). That the slow host is the cause there is inferred: the tests below show it without the liars.
+In seed 52229 at 2e387c5 no keeper restarted. Five waits for the slow host timed out, and the seat moved after 42 minutes.
 
 ## Cause
 A keeper gave a move up if its host left one poll unanswered for a short time while its pings were late too. A host that answers two minutes late never finished one.
@@ -29,4 +30,4 @@ then stopped for good, it moved in 19 s and 23 s. These runs were not repeated w
 A second model made both free hosts run for 0.15 s in every 3 s, at a deadline of 120 s, and paused the first that began the shelf. The file was whole on the other 27 s and 32 s after its holder's death.
 
 ## Known issue
-If the only free host takes minutes for each answer, and the keepers restart every few minutes too, a lost shelf is not rebuilt until one of those ends. Add a host.
+If the only free host takes minutes for each answer, a lost shelf may not be rebuilt until it is quicker, above all if the keepers keep restarting. Add a host.

@@ -5,6 +5,7 @@ Status: open. Effect: repair.
 ## How it showed
 Found by the simulator: seed 101279 at 6c635dc, traced by a developer who wrote none of the code at fault. A lost slot was rebuilt and proved on a host in the second of its brief returns.
 That host was down again within seconds. When the first loss was 29 minutes old, `status` did not warn of its age. It did count the slot as lost, and had other warnings.
+Seed 50786 at 2e387c5 shows the same with a host that was not yet known to be mostly down, since the catalog had been full.
 
 ## Cause
 A group that is down to k slots takes any disk, even that of a host that is mostly down ([B273](b273-repair-onto-a-host-that-is-mostly-down.md)).
