@@ -76,6 +76,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Files of any size, in parts](files-in-parts.md) | Parts are subtrees of the file's BLAKE3, so its content ID stays the same. |
 | [A crowd on one file](a-crowd-on-one-file.md) | Readers take parts in a random order, and ask hosts for their queues. |
 | [Names: the listing](names.md) | How paths are listed, and small files packed. |
+| [Each interface, timed](each-interface-timed.md) | The pieces of a multipart object are begun early. Wider pipes showed no gain. |
 | [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
 | [Paths that a disk takes for one](paths-that-a-disk-takes-for-one.md) | A restore must not succeed with a file missing. |
 

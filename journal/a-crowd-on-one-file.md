@@ -70,6 +70,7 @@ It then gave these, in hosts' worth of upload for 48 readers, as means of three 
 | **any of the nearest six** | 110 | 126 | 158 | 250 |
 | any within 16 of the reader | 111 | 118 | 160 | 245 |
 
-Real processes gained about half of that: 51% for a pipe, and 40 and 45% for gateways, all on machines short of processor.
+Real processes gained less, and still miss half: 46% for pipes and 44% for gateways, at 1 Mbit/s on a quiet machine. On machines short of processor, pipes gave 51%, and gateways 40 and 45%.
+Drawing from the nearest three gave gateways 45% too.
 A trace showed where the rest goes. Once far parts have filled a reader's temporary files, it has only the part before it under way, and that took 45 s of a run of 287.
 More files would mend that, but temporary space is to stay under 2 GiB.

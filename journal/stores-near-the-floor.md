@@ -98,6 +98,35 @@ the limit, though that was not traced. Memory that a machine has never touched i
 
 Not tried: summing a fingerprint as the upload arrives. Its seed must not be known until the slots are fixed, so the keeper would have to send it to the hosts beforehand.
 
+## At the release
+Five alternating runs of 2e387c57:
+
+| times 0f04413 | goal | of the medians | round by round |
+|---|---|---|---|
+| store 256 MiB | 1.25 | 1.83 | 1.72–2.36 |
+| store 2 GiB | 1.5 | **1.19** | 1.10–1.73 |
+| store small files | 1.2 | 1.21 | 1.14–1.37 |
+| a lone store's time | 1.1 at most | 1.09 | 0.88–1.14 |
+| fetch small files | 0.9 | 0.94 | 0.88–1.06 |
+| fetch 256 MiB | 0.9 | 0.91 | 0.81–1.19 |
+
+The last four pass by less than the noise. On another machine two rounds of small stores gave 1.05 and 1.18.
+
+### The store of 2 GiB
+On that other machine, whose disk took 2.2 GB/s, this store was run alone and traced second by second. In MB/s, once each:
+
+| | this version | 0f04413 | floor |
+|---|---|---|---|
+| the machine's first run | 206 | | |
+| later | 307 | 163 | 887 |
+| with all files in memory | 325 | 170 | |
+| through the Go package, with no spool | 331 | | |
+
+Over seven of the eight cores were busy throughout, and almost none waited for the disk. So the parts do overlap, the gateway's spool costs 7%, and the ratio there is 1.9. The first run spent twice the time in the kernel.
+
+In the release's runs the store followed 6 GB of other writes. It took about the same processor time for each GB as a store of 256 MiB, but kept only three to six cores busy, and the floor fell to 369 with three busy.
+That points to the virtual disk. Those runs were not traced, and why the store then reaches only 0.44 of the floor is not known. Its writes are 32 KiB each, where the floor's are 128 KiB and in order.
+
 ## Wrong guesses, and a bug
 - I expected fuller batches to gain far more. Much of what is left is for each file, in 24 hosts: its writes, its proof and its fingerprint.
 - I took the copies for slow instructions, and they were misses of the cache.
