@@ -39,3 +39,19 @@ To spare each host's oldest ping would let 1,536 frozen hosts stop all pings for
 4. Do the joins, the lost catalog and the memory still meet their bars?
 
 The first two need 32 keepers and over half an hour, so the third has a swarm of its own, with half of the shelves.
+
+## The answers
+2e387c57 ran with one line added, which logged each call that a budget ended. The two swarms ran at once, for 478 core-hours. [Performance](../docs/performance.md#40000-hosts) has the figures.
+To save time the hosts froze before the recovery scan had ended, so on 32 keepers operators began only 40 s before the moves. A member was killed at the freeze, and another keeper cut off ten minutes later.
+
+1. **No.** Of 319 answers from single keepers, 94% took a second or less, and the longest 6.1 s. Half were not `sure`. Twelve more calls were refused for want of etcd, which a client hides by asking another keeper.
+2. **None failed,** but the slowest store took 68 s. Etcd stalled twice, and once before the second keeper was lost, so we were wrong to blame that loss. About 200,000 moves' writes timed out, and were made again.
+   They were on 23 keepers, including one of the two members that were left. The other member and six keepers had none. So probably most keepers hung on one member, which fell behind. We did not record who used which.
+3. **None,** with up to 109,689 moves. The budgets ended 27,000 calls, all pings of frozen hosts. Up to four slow hosts were still shown as silent for a moment. All had healed after 12m15s, and no other seat moved.
+4. **The lost catalog does not.** It took 13m25s, where the last run took 9m27s. Its hosts were all good after 7m36s. The hypervisor stole about 6% of the keepers' time, and 27% of one's, but we have not excluded a slower build.
+   Half of the shelves took 8m20s on 16 keepers. Anonymous memory peaked at 3.41 GiB on a member, and 3.55 on the keeper that was cut off.
+
+## What is left
+- **Members do a full share of a keeper's work,** besides feeding the other keepers' mirrors. Spreading keepers evenly over them, and giving them fewer hosts and groups, is the next thing to try for answers 1, 2 and 4.
+- **A keeper can run out of ports.** On 16 keepers 30,000 moves failed and were made again. On the two whose logs we read, nearly all said `bind: address already in use`, on one of them all within the moves' first minute.
+  A socket that is bound to a source address takes a port to itself, and those machines had 16,384, where Linux usually has 28,232. `IP_BIND_ADDRESS_NO_PORT` in `rpc.dialTCP` should mend it, and has not been tried. Of 32 keepers, only the one that was cut off lost moves to it.

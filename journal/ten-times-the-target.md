@@ -9,7 +9,7 @@ The figures are those of `holdfast plan`, or multiples of [what 40,000 hosts sho
 | proofs a second | 1.2 million | 12 million, for 304 keepers | a set has at most 256 |
 | proofs a second, on one host | 30 | 120, at 1.6 seeks each | a hard disk |
 | a keeper's memory; its index | 3.4 GiB; 7 GiB | about 12 GiB; 71 GiB | an ordinary machine |
-| a lost catalog | 11 minutes | over an hour, with 6 million groups | one etcd takes about 8,000 writes a second |
+| a lost catalog | 9 to 13 minutes | over an hour, with 6 million groups | one etcd takes about 8,000 writes a second |
 | a count of the hosts | 75 ms | 190 ms | none yet |
 | hosts that may join before the first store | 40,000 | 100,000 | 50,000 |
 | bytes that heal in time | 2 PB | 10 PB | links of 100 Mbit/s admit 5.2 PB |
