@@ -385,9 +385,9 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1142](b1142-challenges-of-frozen-hosts-ended-pings.md) | challenges of frozen hosts ended the pings of slow ones | fixed |
 | [B1160](b1160-a-mostly-silent-host-voided-every-check.md) | a host that went silent at each read could void every check | fixed |
 | [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
-| [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |
+| [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | **partly fixed** |
 | [B1163](b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) | hosts that were down hid that a keeper was cut off from others | fixed |
-| [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | fixed |
+| [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | **partly fixed** |
 | [B1165](b1165-a-stuck-stray-kept-unproved-uploads.md) | a stray that had to stay kept a vanished client's slots too | fixed |
 | [B1166](b1166-short-turns-kept-a-reader-from-slow-hosts.md) | short turns at two copies kept a reader from its slow hosts | fixed |
 | [B1200](b1200-parts-fetched-ahead-were-not-checked-again.md) | parts that were fetched ahead came back from the disk unchecked | fixed |
@@ -403,4 +403,4 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | **limit** |
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
-| [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **limit** |
+| [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **open** |

@@ -1,6 +1,6 @@
 # B1162: two seats that kept failing stopped the repair of the rest of their group
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Found by the simulator: seed 20351 at 94cfec7 broke `repaired` (P4, P58). A lost shelf that its own holder could have rebuilt was not ordered for 100 minutes. Every free host was a liar.

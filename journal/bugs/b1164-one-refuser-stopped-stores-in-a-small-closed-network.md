@@ -1,6 +1,6 @@
 # B1164: one host that refused shelves stopped stores in a small closed network
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by the simulator: seed 24314 broke `progress` (P28). A third of the stores timed out, though the honest hosts could have filled a group.

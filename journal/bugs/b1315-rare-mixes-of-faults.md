@@ -1,8 +1,8 @@
 # B1315: under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat
 
-Status: limit.
+Status: open. Effect: repair.
 
-These are faults of the product that have not been mended. Most could be. They are not listed as open only because none has a test yet.
+These are faults of the product that have not been mended. Most could be. Each has a saved plan in `.ci/known-failures`.
 
 ## How it showed
 Found by [the release's 3,000 seeds](../what-the-simulator-found.md#the-releases-seeds). Each replays at 2e387c5 with `drill sim --seeds N`. None lost a file.
