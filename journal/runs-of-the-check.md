@@ -896,3 +896,25 @@ The other two ran together, with the drill's own timers nearly a second late. In
   Rebuilds of its 12 shelves kept passing their limit of two seconds, so ever more hosts got strays of the group. It had 66 failed moves, and no other group over three. A seat whose host died meanwhile had to wait.
   The rebuilds probably waited for stalling liars to supply the destroyed file, but that was not shown. Seeds 1 to 10 of the simulator with `--faults client-lost-file,liar-stall,liar-trickle,host-kill`,
   which have the true deadline, all passed, and no rebuild in them passed its limit.
+
+## Release 0.1.0
+On 127e8ac7, the release's code, ten scenarios at a time ran on 18 cores and three seeds of the drill on the other 14, for 22 minutes. That overloaded the machine: the hypervisor took 29% of its time, and up to 60%.
+No run lost a file, gave wrong bytes, denied a stored file or acknowledged a store falsely. None was repeated, so it is not known which would fail on a quiet machine.
+
+**35 of the 36 scenarios were kept,** on seeds 32001 to 32036, and `upgrade` from 0f04413 is one of them. `revival`, seed 32002, broke P17. By the keepers' count, the eight hosts that it kills had a third of the seats.
+An unknown ID then stays `unavailable`, `status` says why, and `end-wait --yes` gives up `not_found`. That is the guard against [B21](bugs/b21-second-catalog.md), for which the judge has no allowance. It was not changed.
+
+**12 of 20 seeds of `drill promises --hosts 32 --k 4 --n 12` kept every promise,** of 33001 to 33020. The last six were all kept, as the machine grew quieter.
+
+| seed | its timers' worst delay | rules | what was seen |
+|---|---|---|---|
+| 33001 | 0.7 s | `repaired`, `progress` | A slot's first new host went away, and its second began to stall. 946 stores of the 1,000 needed |
+| 33003 | 0.9 s | `repaired`, `liars-caught`, `warned`, `no-keeper` | A slot was rebuilt on a liar, and was back after 30.3 s of the 30, with no warning. One read through the gateway timed out, in a flood just after a lost catalog |
+| 33007 | 1.3 s | `repaired`, `settled`, `progress` | `stat` named a lost holder for too long, a shelf still moved at the end, and stores timed out for want of a quorum. Not traced |
+| 33008 | 1.4 s | `repaired`, `liars-caught`, `progress` | Liars' slots took up to 37.7 s, and there were 828 stores. Not traced |
+| 33009 | 1.7 s | `kept`, `progress` | A replaced shelf went to the trash 3.0 s into another holder's silence, where 2.5 s are allowed. 913 stores |
+| 33012 | 0.8 s | `kept` | A shelf went to the trash just after another seat's new holder had had its disk emptied. It is the judge's [false alarm](a-quicker-gate.md#two-more-false-alarms), with a successor of under a grace |
+| 33013 | 1.3 s | `warned` | One `status` did not warn of a trickling liar's slot. Not traced |
+| 33014 | 0.6 s | `kept` | As in 33009, for three shelves and up to 3.9 s. In both a call to etcd had just failed, but that it delayed the orders was not shown |
+
+In each case of `kept`, another host had the slot that was dropped. Seed 33012 also shows the rebuilds of 31201 again: several in a row passed their limit, for a file that could not be rebuilt then.
