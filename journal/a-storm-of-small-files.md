@@ -87,6 +87,7 @@ The eighth is of the hosts that are idle or have our own moves, so hosts that me
 With that rule, before 8a06d532, two fresh seeds took 0.91 and 0.94, on eight cores each with `--calm 0.15`. In both, the last nine shelves ended within 2 s.
 At 2e387c57, seeds 201972159, 130933838 and 870700101 took 1.23, 1.23 and 1.33, with 1.43 to 1.47 wire bytes for each byte lost.
 Meanwhile the virtual machine's cores waited 3,935 s for real ones, and ran for 7,181. In the quiet runs they waited 53 s.
+To tell that from a regression, three more fresh seeds ran at e550b32a, whose repair is the same: 600781994, 477937483 and 388043685. They took 0.92, 0.92 and 0.93, against a forecast of 0.95, and the cores waited 275 s.
 
 ## The bottleneck now
 Bytes. Ordinary uploads run at 0.90 to 0.98. Proofs and operators take 0.18 of them, and the wire adds over a quarter to each share.
