@@ -56,8 +56,8 @@ func TestEachGroupCountsUnderItsOwnCode(t *testing.T) {
 	}
 }
 
-// These are the slowest storms of each kind in journal/a-true-forecast.md. A weight is what a host holds, in deadlines of
-// its link, and five hosts of the hundred had a fifth of that link.
+// These are the slowest storms of each kind on a quiet machine: see journal/a-true-forecast.md.
+// A weight is what a host holds, in deadlines of its link, and five hosts of the hundred had a fifth of that link.
 func TestNoStormOutlastsItsForecast(t *testing.T) {
 	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	msr, _ := erasure.UsualCode(erasure.Regenerating, 8, 24)
@@ -68,8 +68,8 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 		slots            int64 // of a host
 		measured         float64
 	}{
-		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.80},
-		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 0.91},
+		"the target's mix":    {lanes, 6.7 * 1.28, 2e6 / 8, 2 * time.Minute, 738 * time.Second, 535, 0.83},
+		"small files":         {lanes, 6.7 * 1.28, 1.2e6 / 8, 3 * time.Minute, 0, 690, 0.94},
 		"the release's limit": {msr, 5, 1.2e6 / 8, 3 * time.Minute, 0, 515, 0.99},
 	} {
 		const hosts, usable = 100, 0.96
