@@ -172,6 +172,9 @@ func TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser(t *testing.T) {
 		t.Errorf("a stored page has the headers %v", header)
 	}
 	get("/page.html", 304, "If-None-Match", header.Get("ETag"))
+	get("/page.html", 200, "If-Match", header.Get("ETag"))
+	get("/large", 412, "If-Match", header.Get("ETag"))
+	get("/large", 412, "If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT")
 	for path, want := range map[string]string{"/a//b": "3", "@1/a/b": "4", "/large": "6789", "/joined": "9end"} {
 		if got, _ := get(path, 206, "Range", "bytes=-4"); got != want {
 			t.Errorf("%s ends in %q", path, got)

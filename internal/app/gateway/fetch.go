@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 // immutable is the caching of a file: a content ID never names other bytes.
@@ -24,20 +25,21 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		refuse(w, refusal, client.Usage, "this gateway serves only a file's own bytes: ask for no format, or for "+rawType)
 		return
 	}
-	etag := `"` + cid.String() + `"`
+	d := newDownload(w, r, contentType, immutable, conditional.Validators{ETag: cid.String()})
 	if contentType == rawType { // A cache must not take one type for the other.
-		etag = `"` + cid.String() + `.raw"`
+		d.current.ETag += ".raw"
 	}
-	d := &download{w: w, contentType: contentType, etag: etag, caching: immutable}
-	if !d.answerIfUnchanged(r) {
-		g.inTurn(w, r, func() error {
-			file, err := g.find(r, cid)
-			if err == nil {
-				g.sendRange(d, r, file)
-			}
-			return err
-		})
+	// A caller that has the tag has the file, whatever the swarm says. "*" asks whether there is one.
+	if !strings.Contains(d.asked.IfNoneMatch, "*") && d.asked.IfMatch == "" && d.answerByPreconditions() {
+		return
 	}
+	g.inTurn(w, r, func() error {
+		file, err := g.find(r, cid)
+		if err == nil && !d.answerByPreconditions() {
+			g.sendRange(d, r, file)
+		}
+		return err
+	})
 }
 
 // inTurn runs serve as one of the downloads, and answers with its error, if any.
@@ -65,14 +67,10 @@ func (g *Gateway) find(r *http.Request, cid client.ContentID) (File, error) {
 
 // sendRange answers with what a request asks for of a file.
 func (g *Gateway) sendRange(d *download, r *http.Request, file File) {
-	ranges := r.Header.Get("Range")
-	if unless := r.Header.Get("If-Range"); unless != "" && unless != d.etag {
-		ranges = ""
-	}
-	d.part, d.size = partOf(ranges, file.Size()), file.Size()
-	if d.part.status == http.StatusRequestedRangeNotSatisfiable {
-		d.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
-		refuse(d.w, d.part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
+	d.part = d.asked.Part(d.current, file.Size())
+	if d.part.Status == http.StatusRequestedRangeNotSatisfiable {
+		d.w.Header().Set("Content-Range", d.part.ContentRange())
+		refuse(d.w, d.part.Status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
 		return
 	}
 	g.send(d, r, file)
@@ -81,7 +79,7 @@ func (g *Gateway) sendRange(d *download, r *http.Request, file File) {
 func (g *Gateway) send(d *download, r *http.Request, file File) {
 	var err error
 	if r.Method != http.MethodHead {
-		err = file.CopyRange(r.Context(), d, d.part.from, d.part.to)
+		err = file.CopyRange(r.Context(), d, d.part.From, d.part.To)
 	}
 	switch {
 	case err == nil:
@@ -102,36 +100,41 @@ func (g *Gateway) breakOff(r *http.Request, err error) {
 	panic(http.ErrAbortHandler)
 }
 
-// hasTag reports whether a list of entity tags has the given one, weak or strong.
-func hasTag(list, etag string) bool {
-	for tag := range strings.SplitSeq(list, ",") {
-		if strings.TrimPrefix(strings.TrimSpace(tag), "W/") == etag {
-			return true
-		}
-	}
-	return false
-}
-
 // download is a response that commits to success only with its first byte.
 type download struct {
 	w           http.ResponseWriter
 	contentType string
-	etag        string
 	caching     string
-	part        part
-	size        int64
+	asked       conditional.Request
+	current     conditional.Validators
+	part        conditional.Part
 	begun       bool
 }
 
-// answerIfUnchanged answers, and reports true, if the caller has the file already.
-func (d *download) answerIfUnchanged(r *http.Request) bool {
-	if !hasTag(r.Header.Get("If-None-Match"), d.etag) {
-		return false
+func newDownload(w http.ResponseWriter, r *http.Request, contentType, caching string, current conditional.Validators) *download {
+	return &download{w: w, contentType: contentType, caching: caching, asked: conditional.Of(r.Header.Values), current: current}
+}
+
+// answerByPreconditions answers, and reports true, if the caller has the file already or wants only another.
+func (d *download) answerByPreconditions() bool {
+	status := d.asked.CheckRead(d.current)
+	switch status {
+	case http.StatusNotModified:
+		d.setValidators()
+		d.w.WriteHeader(status)
+	case http.StatusPreconditionFailed:
+		refuse(d.w, status, client.Usage, "this is not the file that If-Match or If-Unmodified-Since asks for: fetch it again from its start")
 	}
-	d.w.Header().Set("ETag", d.etag)
-	d.w.Header().Set("Cache-Control", d.caching)
-	d.w.WriteHeader(http.StatusNotModified)
-	return true
+	return status != 0
+}
+
+func (d *download) setValidators() {
+	h := d.w.Header()
+	h.Set("Cache-Control", d.caching)
+	h.Set("ETag", `"`+d.current.ETag+`"`)
+	if !d.current.Modified.IsZero() {
+		h.Set("Last-Modified", d.current.Modified.UTC().Format(http.TimeFormat))
+	}
 }
 
 func (d *download) begin() {
@@ -146,16 +149,15 @@ func (d *download) begin() {
 		h.Set("Content-Disposition", "attachment")
 	}
 	h.Set("X-Content-Type-Options", "nosniff")
-	h.Set("Content-Length", strconv.FormatInt(d.part.to-d.part.from, 10))
+	h.Set("Content-Length", strconv.FormatInt(d.part.To-d.part.From, 10))
 	h.Set("Accept-Ranges", "bytes")
-	h.Set("ETag", d.etag)
-	h.Set("Cache-Control", d.caching)
+	d.setValidators()
 	// With its buffering on, nginx reads nothing for as long as a slow reader takes over a gigabyte.
 	h.Set("X-Accel-Buffering", "no")
-	if d.part.status == http.StatusPartialContent {
-		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.part.from, d.part.to-1, d.size))
+	if d.part.Status == http.StatusPartialContent {
+		h.Set("Content-Range", d.part.ContentRange())
 	}
-	d.w.WriteHeader(d.part.status)
+	d.w.WriteHeader(d.part.Status)
 }
 
 func (d *download) Write(p []byte) (int, error) {

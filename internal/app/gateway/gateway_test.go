@@ -145,24 +145,24 @@ func TestRangesAndConditions(t *testing.T) {
 		{[]string{"Range: bytes=2-4", `If-Range: "` + cid + `"`}, 206, "234", "bytes 2-4/10"},
 		{[]string{"Range: bytes=2-4", `If-Range: "other"`}, 200, "0123456789", ""},
 		{[]string{`If-None-Match: "other", W/"` + cid + `"`}, 304, "", ""},
+		{[]string{"If-None-Match: *"}, 304, "", ""},
+		{[]string{"Range: bytes=2-4", `If-Match: "` + cid + `"`}, 206, "234", "bytes 2-4/10"},
+		{[]string{"Range: bytes=2-4", `If-Match: "other"`}, 412, "", ""},
 	} {
 		res, body := do(t, "GET", url, "", c.headers...)
-		if res.StatusCode != c.status || c.status != 416 && body != c.body || res.Header.Get("Content-Range") != c.contentRange {
+		if res.StatusCode != c.status || c.status < 400 && body != c.body || res.Header.Get("Content-Range") != c.contentRange {
 			t.Errorf("%v: %s %q %v", c.headers, res.Status, body, res.Header)
 		}
 	}
 }
 
-func FuzzPartOf(f *testing.F) {
-	for _, header := range []string{"bytes=0-0", "bytes=-5", "bytes=5-", "bytes=-", "bytes=1-9223372036854775807", "lines=1-2"} {
-		f.Add(header, uint32(10))
-	}
-	f.Fuzz(func(t *testing.T, header string, size uint32) {
-		p := partOf(header, int64(size))
-		if p.from < 0 || p.from > p.to || p.to > int64(size) || p.status == 206 && p.from == p.to || p.status == 200 && p.to-p.from != int64(size) {
-			t.Fatalf("%q of %d bytes: %+v", header, size, p)
+func TestAFileThatWasNeverStoredMeetsNoCondition(t *testing.T) {
+	url := serve(t, &shelf{}, Config{}) + "/ipfs/" + client.ContentID{}.String()
+	for _, header := range []string{"If-None-Match: *", "If-Match: *", `If-Match: "other"`} {
+		if res, _ := do(t, "GET", url, "", header); res.StatusCode != 404 {
+			t.Errorf("%s: %s", header, res.Status)
 		}
-	})
+	}
 }
 
 func TestErrorsHaveTheirStatus(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 const (
@@ -57,13 +58,12 @@ func redirectToFolder(w http.ResponseWriter, folder string) error {
 
 // serveObject disregards the object's content type: a page that a browser ran would have the dashboard's origin.
 func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object client.Object) error {
-	d := &download{w: w, contentType: plainType, etag: `"` + object.Content.Sum().String() + `"`, caching: revalidate}
-	if d.answerIfUnchanged(r) {
+	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: object.Modified})
+	if d.answerByPreconditions() {
 		return nil
 	}
 	file, err := g.findContent(r, object.Content)
 	if err == nil {
-		w.Header().Set("Last-Modified", object.Modified.UTC().Format(http.TimeFormat))
 		g.sendRange(d, r, file)
 	}
 	return err

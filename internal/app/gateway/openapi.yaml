@@ -51,8 +51,9 @@ paths:
         in: header
         description: One range of bytes. A request for several gets the whole file.
         schema: {type: string, examples: ["bytes=0-1023", "bytes=1024-", "bytes=-512"]}
-      - {name: If-Range, in: header, description: The file's ETag., schema: {type: string}}
-      - {name: If-None-Match, in: header, description: The file's ETag., schema: {type: string}}
+      - &ifRange {name: If-Range, in: header, description: "The file's ETag. With another, or a date, the answer is the whole file.", schema: {type: string}}
+      - &ifMatch {name: If-Match, in: header, description: "ETags, or *.", schema: {type: string}}
+      - &ifNoneMatch {name: If-None-Match, in: header, description: "ETags, or *.", schema: {type: string}}
     get:
       operationId: fetchFile
       summary: Fetch a file, or a range of it
@@ -63,6 +64,7 @@ paths:
         "400": {$ref: "#/components/responses/Usage"}
         "404": {$ref: "#/components/responses/NotFound"}
         "406": {$ref: "#/components/responses/Usage"}
+        "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
         "503": {$ref: "#/components/responses/TryLater"}
     head:
@@ -74,6 +76,11 @@ paths:
       - {name: name, in: path, required: true, description: "LABEL~OWNER, or the LABEL of one of the gateway's own operator's. With @N after it, version N, which needs no keeper.", schema: {type: string}}
       - {name: path, in: path, required: true, description: "A key, which may have slashes. One that is empty or ends in a slash gives an index page in HTML.", schema: {type: string}}
       - {name: Range, in: header, description: As for a file., schema: {type: string}}
+      - *ifRange
+      - *ifMatch
+      - *ifNoneMatch
+      - {name: If-Modified-Since, in: header, description: "A date. Two versions can share a second, so prefer the ETag.", schema: {type: string}}
+      - {name: If-Unmodified-Since, in: header, description: Likewise., schema: {type: string}}
     get:
       operationId: fetchByName
       summary: Fetch a file of a name's latest version, or a range of it
@@ -85,6 +92,7 @@ paths:
         "304": {description: The caller's copy is the latest.}
         "400": {$ref: "#/components/responses/Usage"}
         "404": {description: "The swarm is sure that there is no such name, or that its latest version has no such path."}
+        "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
         "503": {$ref: "#/components/responses/TryLater"}
     head:
