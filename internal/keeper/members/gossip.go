@@ -71,7 +71,9 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Status.Standing != "" && (h.Dated > since || h.Status.Standing != api.Good) {
 			p := h.Status
-			p.Age = time.Since(h.StatusAt)
+			if !h.StatusAt.IsZero() {
+				p.Age = new(time.Since(h.StatusAt))
+			}
 			g.Statuses = append(g.Statuses, p)
 		}
 	}
@@ -157,7 +159,9 @@ func (t *hostTable) hear(from identity.ID, statuses []view.Status, skew time.Dur
 			if h.status.Heard == generation {
 				p.Heard = generation
 			}
-			h.status, h.statusAt = p, time.Now().Add(-p.Age)
+			if h.status, h.statusAt = p, (time.Time{}); p.Age != nil {
+				h.status.Age, h.statusAt = nil, time.Now().Add(-*p.Age)
+			}
 		} else {
 			all = false
 		}

@@ -152,9 +152,10 @@ func (s *Service) hearAnswer(v *view.View, from identity.ID, p post) {
 		g.Proved, g.Unsaved, g.DownSinceMS, g.Ages = nil, nil, nil, nil
 	}
 	delay := s.SteadyTime() - r.At
-	for i := range g.Statuses {
-		age := &g.Statuses[i].Age
-		*age = max(*age, *age+delay) // The age of a host that has never answered would overflow.
+	for _, status := range g.Statuses {
+		if status.Age != nil {
+			*status.Age += delay
+		}
 	}
 	g.heard = r.At
 	s.hearGossip(from, g, r.Since, r.At)

@@ -42,7 +42,7 @@ type Status struct {
 	FailedProbes int             `cbor:"18,keyasint,omitempty"` // how many of its latest routine probes, in a row, have failed
 	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
 	Version      api.Version     `cbor:"50,keyasint,omitzero"`
-	Age          time.Duration   `cbor:"20,keyasint"` // of the reply; in gossip only
+	Age          *time.Duration  `cbor:"20,keyasint,omitempty"` // of the reply, or nil if there has been none; in gossip only
 
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has
