@@ -180,7 +180,22 @@ func TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser(t *testing.T) {
 			t.Errorf("%s ends in %q", path, got)
 		}
 	}
-	for path, status := range map[string]int{"/missing": 404, "/missing/": 404, "@2/": 404, "@0/": 400, "/a": 200} {
+	for path, status := range map[string]int{"/missing": 404, "/missing/": 404, "@2/": 404, "@0/": 400, "/a": 200, "/./missing": 404, "/./a/": 200} {
 		get(path, status)
+	}
+	get("/page.html", 200, "If-Modified-Since", header.Get("Last-Modified"))
+
+	longest := strings.Repeat("é", client.MaxKey/2)
+	for _, key := range []string{"12:00", "a/12:00", "./a/b", "slash/", longest} {
+		content, err := c.Upload(t.Context(), strings.NewReader(key))
+		check(t, err)
+		_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: key, Content: content}})
+		check(t, err)
+	}
+	// rclone asks for the first two so.
+	for path, key := range map[string]string{"/./12:00": "12:00", "/a/./12:00": "a/12:00", "/./a/b": "./a/b", "/slash%2F": "slash/", "/" + longest: longest} {
+		if got, _ := get(path, 200); got != key {
+			t.Errorf("%.20s gave %.20q", path, got)
+		}
 	}
 }

@@ -6,13 +6,17 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/ferrowood/holdfast/client"
 )
 
 const (
 	// spareConnections is how many a gateway takes beyond its transfers: those that wait for a turn, or rest between requests.
 	spareConnections = 320
-	// maxHeaderBytes allows a request 8 KiB of headers, as net/http adds as much again. Cut into short fields, they take 25 times that in memory.
-	maxHeaderBytes = 4 << 10
+	// maxHeaderBytes allows for the longest key with every byte escaped. net/http adds 4 KiB, which is for the rest.
+	maxHeaderBytes = 3 * client.MaxKey
+	// maxHeaderLines bounds the memory of those bytes: cut into short fields, they would take 25 times their size.
+	maxHeaderLines = 200
 	// patience is how long a connection that is in no transfer may keep another waiting.
 	patience = 2 * time.Second
 )
@@ -33,6 +37,9 @@ func limitConnections(ctx context.Context, server *http.Server, most int) {
 		return context.WithValue(ctx, spareKey{}, func(spare bool) { c.setSpare(conn, spare) })
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if conn, ok := conn.(*idleConn); ok {
+			conn.awaitHead(state != http.StateActive)
+		}
 		switch state {
 		case http.StateNew: // The server accepts no other until this returns.
 			c.admit(ctx, server)

@@ -112,7 +112,9 @@ type download struct {
 }
 
 func newDownload(w http.ResponseWriter, r *http.Request, contentType, caching string, current conditional.Validators) *download {
-	return &download{w: w, contentType: contentType, caching: caching, asked: conditional.Of(r.Header.Values), current: current}
+	asked := conditional.Of(r.Header.Values)
+	asked.IfModifiedSince = "" // A 304 must be sure, but a file's date is its writer's word, and two versions can share a second.
+	return &download{w: w, contentType: contentType, caching: caching, asked: asked, current: current}
 }
 
 // answerByPreconditions answers, and reports true, if the caller has the file already or wants only another.

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,13 +29,33 @@ func (l idleListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &idleConn{conn, l.idle, l.crowded}, nil
+	return &idleConn{Conn: conn, idle: l.idle, crowded: l.crowded}, nil
 }
 
 type idleConn struct {
 	net.Conn
 	idle    time.Duration
 	crowded func() bool
+
+	inHead    atomic.Bool // the server is reading a request's headers
+	headLines atomic.Int64
+}
+
+func (c *idleConn) awaitHead(inHead bool) {
+	c.inHead.Store(inHead)
+	c.headLines.Store(0)
+}
+
+// Read gives one endless line for the rest of a head that has passed [maxHeaderLines], so that the server refuses it as too large.
+func (c *idleConn) Read(p []byte) (int, error) {
+	if c.headLines.Load() > maxHeaderLines {
+		return copy(p, bytes.Repeat([]byte("x"), len(p))), nil
+	}
+	n, err := c.Conn.Read(p)
+	if c.inHead.Load() {
+		c.headLines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
+	}
+	return n, err
 }
 
 func (c *idleConn) Write(p []byte) (written int, err error) {

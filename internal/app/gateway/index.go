@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"html"
+	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"strings"
@@ -11,49 +14,82 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
+// listing is what an index needs of a [client.Snapshot].
+type listing interface {
+	Version() uint32
+	List(context.Context, client.ListOptions) iter.Seq2[client.Object, error]
+}
+
 // serveIndex lists a folder of a name on one page, as `wget -r` and rclone expect. If the listing
 // fails midway it breaks the connection, so that the part cannot pass for the whole.
-func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request, version *client.Snapshot, folder string) error {
-	page := indexPage{w: w, title: fmt.Sprintf("/%s, version %d", folder, version.Version())}
-	for object, err := range version.List(r.Context(), client.ListOptions{Prefix: folder, Delimiter: "/"}) {
-		if err != nil && !page.begun {
+func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request, version listing, folder string) error {
+	page := &indexPage{w: w, headOnly: r.Method == http.MethodHead}
+	if !r.ProtoAtLeast(1, 1) && !page.headOnly { // HTTP/1.0, which proxies speak, has no chunks: only a length shows a break.
+		if err := writeIndex(r.Context(), &page.length, version, folder); err != nil {
 			return err
-		} else if err != nil {
-			g.breakOff(r, err)
-		}
-		if page.begin(); r.Method == http.MethodHead || page.add(object.Key[len(folder):], object) != nil {
-			return nil // The caller wants no more, or has gone.
 		}
 	}
-	if !page.begun && folder != "" {
-		return rpc.Errorf(client.NotFound, "version %d has nothing under %.200q", version.Version(), folder)
+	err := writeIndex(r.Context(), page, version, folder)
+	if !page.begun {
+		return err
+	} else if err != nil && !page.headOnly {
+		g.breakOff(r, err)
 	}
-	page.begin()
-	fmt.Fprintln(w, "</table>")
 	return nil
 }
 
-type indexPage struct {
-	w     http.ResponseWriter
-	title string
-	begun bool
-}
-
-func (p *indexPage) begin() {
-	if p.begun {
-		return
+// writeIndex writes nothing until it knows that the folder exists.
+func writeIndex(ctx context.Context, w io.Writer, version listing, folder string) error {
+	start := fmt.Sprintf("<!DOCTYPE html>\n<title>/%s, version %d</title>\n<h1>/%[1]s, version %[2]d</h1>\n<table>\n", asText(folder), version.Version())
+	for object, err := range version.List(ctx, client.ListOptions{Prefix: folder, Delimiter: "/"}) {
+		if err == nil {
+			_, err = io.WriteString(w, start+indexRow(object.Key[len(folder):], object))
+		}
+		if start = ""; err != nil {
+			return err
+		}
 	}
-	p.begun = true
-	h := p.w.Header()
-	h.Set("Content-Type", "text/html; charset=utf-8")
-	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	h.Set("X-Content-Type-Options", "nosniff")
-	h.Set("Cache-Control", revalidate)
-	fmt.Fprintf(p.w, "<!DOCTYPE html>\n<title>%s</title>\n<h1>%[1]s</h1>\n<table>\n", asText(p.title))
+	if start != "" && folder != "" {
+		return rpc.Errorf(client.NotFound, "version %d has nothing under %.200q", version.Version(), folder)
+	}
+	_, err := io.WriteString(w, start+"</table>\n")
+	return err
 }
 
-// add writes the row of a file or folder. One that a browser would take for another path has no link.
-func (p *indexPage) add(entry string, object client.Object) error {
+// byteCount is a writer that only counts.
+type byteCount int64
+
+func (c *byteCount) Write(p []byte) (int, error) {
+	*c += byteCount(len(p))
+	return len(p), nil
+}
+
+// indexPage is a response that commits to success only with its first byte.
+type indexPage struct {
+	w        http.ResponseWriter
+	headOnly bool
+	length   byteCount // zero if it is not known
+	begun    bool
+}
+
+func (p *indexPage) Write(b []byte) (int, error) {
+	if h := p.w.Header(); !p.begun {
+		h.Set("Content-Type", "text/html; charset=utf-8")
+		h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cache-Control", revalidate)
+		if p.length > 0 {
+			h.Set("Content-Length", fmt.Sprint(p.length))
+		}
+	}
+	if p.begun = true; p.headOnly {
+		return 0, http.ErrBodyNotAllowed
+	}
+	return p.w.Write(b)
+}
+
+// indexRow returns the row of a file or folder. One that a browser would take for another path has no link.
+func indexRow(entry string, object client.Object) string {
 	step, cell, size := strings.TrimSuffix(entry, "/"), asText(entry), ""
 	if step != "" && step != "." && step != ".." {
 		cell = fmt.Sprintf(`<a href="./%s">%s</a>`, html.EscapeString(url.PathEscape(step)+entry[len(step):]), cell)
@@ -61,8 +97,7 @@ func (p *indexPage) add(entry string, object client.Object) error {
 	if !object.IsPrefix {
 		size = fmt.Sprint(object.Content.Size())
 	}
-	_, err := fmt.Fprintf(p.w, "<tr><td>%s</td><td align=\"right\">%s</td></tr>\n", cell, size)
-	return err
+	return fmt.Sprintf("<tr><td>%s</td><td align=\"right\">%s</td></tr>\n", cell, size)
 }
 
 func asText(s string) string { return html.EscapeString(strings.ToValidUTF8(s, "\uFFFD")) }

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -30,23 +32,39 @@ func (g *Gateway) serveName(w http.ResponseWriter, r *http.Request) {
 			return err
 		case !hasSlash:
 			return redirectToFolder(w, name)
-		case key == "" || strings.HasSuffix(key, "/"):
-			return g.serveIndex(w, r, version, key)
 		}
-		object, err := version.Stat(r.Context(), key)
-		if err == nil {
-			return g.serveObject(w, r, object)
-		} else if client.CodeOf(err) != client.NotFound {
-			return err
-		}
-		for _, err := range version.List(r.Context(), client.ListOptions{Prefix: key + "/"}) {
-			if err != nil {
-				return err
-			}
-			return redirectToFolder(w, path.Base(key))
+		err = g.serveKey(w, r, version, key)
+		if plain := withoutDotSteps(key); client.CodeOf(err) == client.NotFound && plain != key {
+			return g.serveKey(w, r, version, plain)
 		}
 		return err
 	})
+}
+
+// withoutDotSteps drops the steps of a path that lead nowhere. rclone puts one before a name that has a colon, and takes
+// a 404 for a file that has been deleted. A key may have such a step too, so the path is first tried as it came.
+func withoutDotSteps(path string) string {
+	return strings.Join(slices.DeleteFunc(strings.SplitAfter(path, "/"), func(step string) bool { return step == "./" }), "")
+}
+
+// serveKey answers with a file or a folder, unless it returns an error. A last slash that is escaped is part of a file's key.
+func (g *Gateway) serveKey(w http.ResponseWriter, r *http.Request, version *client.Snapshot, key string) error {
+	if key == "" || strings.HasSuffix(cmp.Or(r.URL.RawPath, key), "/") {
+		return g.serveIndex(w, r, version, key)
+	}
+	object, err := version.Stat(r.Context(), key)
+	if err == nil {
+		return g.serveObject(w, r, object)
+	} else if client.CodeOf(err) != client.NotFound {
+		return err
+	}
+	for _, err := range version.List(r.Context(), client.ListOptions{Prefix: key + "/"}) {
+		if err != nil {
+			return err
+		}
+		return redirectToFolder(w, path.Base(key))
+	}
+	return err
 }
 
 // redirectToFolder gives a relative address, which holds behind a proxy too.

@@ -79,8 +79,7 @@ paths:
       - *ifRange
       - *ifMatch
       - *ifNoneMatch
-      - {name: If-Modified-Since, in: header, description: "A date. Two versions can share a second, so prefer the ETag.", schema: {type: string}}
-      - {name: If-Unmodified-Since, in: header, description: Likewise., schema: {type: string}}
+      - {name: If-Unmodified-Since, in: header, description: "A date. Two versions can share a second, so prefer If-Match. If-Modified-Since is disregarded for that reason.", schema: {type: string}}
     get:
       operationId: fetchByName
       summary: Fetch a file of a name's latest version, or a range of it
