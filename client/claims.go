@@ -21,8 +21,9 @@ const (
 	spareClaims   = 1 << 18
 )
 
-// maxSlotsOfEntry is how many slots of one entry a host is believed to have: one with a seat, a stray, and some in its trash.
-const maxSlotsOfEntry = 4
+// A host may claim many slots of one entry: one with a seat, a stray, some in its trash, and an empty place for each store that
+// was given up. A reader first tries the likeliest firstSlotsOfHost, so that a liar delays it little, and then four times as many in each further try.
+const firstSlotsOfHost, maxSlotsOfHost = 4, 1024
 
 // claims is what hosts have said that they hold of some files. It is safe for concurrent use.
 type claims struct {
@@ -78,21 +79,48 @@ func (c *claims) drop(host *rpc.Peer) {
 	delete(c.counts, host)
 }
 
-// locations returns one location for each entry of a file of which enough slots are claimed, with the most claimed
-// first. It leaves out codes whose k is below leastK, under which one host could make up any number of entries.
+// locations returns one location for each entry of a file of which enough slots are claimed, with the most claimed first. After
+// those come the same with more of each host's claims. It leaves out codes whose k is below leastK, under which one host could make up any number of entries.
 func (c *claims) locations(cid ContentID, leastK int) (found []api.Location) {
-	for _, copies := range c.copiesOf(cid) {
-		slices.SortStableFunc(copies, func(a, b api.Location) int { return cmp.Compare(len(a.Sources), len(b.Sources)) })
-		loc := copies[0]
-		if len(copies) > 1 {
-			loc = pool(copies[max(0, len(copies)-claimsPerFile):])[0]
+	byEntry := c.copiesOf(cid)
+	for _, copies := range byEntry { // Of a group's places, the last is most often the one whose store succeeded.
+		slices.SortStableFunc(copies, func(a, b api.Location) int {
+			return cmp.Or(cmp.Compare(len(b.Sources), len(a.Sources)), cmp.Compare(b.Place.Offset, a.Place.Offset))
+		})
+	}
+	for perHost := firstSlotsOfHost; perHost <= maxSlotsOfHost; perHost *= 4 {
+		before, unfinished := len(found), byEntry[:0]
+		for _, copies := range byEntry {
+			loc, hasAll := poolFirst(copies, perHost)
+			if k := loc.Place.Entry.Code.K; k >= leastK && distinctSlots(loc) >= k {
+				found = append(found, loc)
+			}
+			if !hasAll {
+				unfinished = append(unfinished, copies)
+			}
 		}
-		if k := loc.Place.Entry.Code.K; k >= leastK && distinctSlots(loc) >= k {
-			found = append(found, loc)
+		slices.SortStableFunc(found[before:], func(a, b api.Location) int { return cmp.Compare(distinctHosts(b), distinctHosts(a)) })
+		byEntry = unfinished
+	}
+	return found
+}
+
+// poolFirst makes one location of an entry's copies, with no more than the first perHost sources on any one host.
+func poolFirst(copies []api.Location, perHost int) (pooled api.Location, hasAll bool) {
+	taken, others, hasAll := map[identity.ID]int{}, []api.OtherCopies{}, true
+	for i, loc := range copies {
+		loc.Sources = slices.DeleteFunc(slices.Clone(loc.Sources), func(s api.Source) bool {
+			taken[s.Peer.ID]++
+			return taken[s.Peer.ID] > perHost
+		})
+		if hasAll = hasAll && len(loc.Sources) == len(copies[i].Sources); i == 0 {
+			pooled = loc
+		} else if len(loc.Sources) > 0 {
+			others = append(others, asCopyOf(pooled, loc))
 		}
 	}
-	slices.SortStableFunc(found, func(a, b api.Location) int { return cmp.Compare(distinctHosts(b), distinctHosts(a)) })
-	return found
+	pooled.Sources = api.Pool(pooled.Sources, others)
+	return pooled, hasAll
 }
 
 // copiesOf returns, for each entry that is claimed for a file, a location for each of its places.
@@ -101,11 +129,7 @@ func (c *claims) copiesOf(cid ContentID) (byEntry [][]api.Location) {
 		group group.ID
 		place group.Place
 	}
-	type holder struct {
-		host  identity.ID
-		entry int
-	}
-	entries, copies, shelves := map[slot.Entry]int{}, map[copyKey]int{}, map[holder]int{}
+	entries, copies := map[slot.Entry]int{}, map[copyKey]int{}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, one := range c.byFile[cid] {
@@ -113,9 +137,6 @@ func (c *claims) copiesOf(cid ContentID) (byEntry [][]api.Location) {
 		if !known {
 			e, byEntry = len(byEntry), append(byEntry, nil)
 			entries[one.Place.Entry] = e
-		}
-		if shelves[holder{one.host.ID, e}]++; shelves[holder{one.host.ID, e}] > maxSlotsOfEntry {
-			continue
 		}
 		key := copyKey{one.Shelf.Group, one.Place}
 		if _, known := copies[key]; !known {

@@ -46,14 +46,18 @@ func pool(locations []api.Location) (pooled []api.Location) {
 		if i, again := at[loc.Place.Entry]; seen[spot] || isPooled(loc) {
 			continue
 		} else if again {
-			elsewhere := api.Elsewhere{Group: loc.Group, Offsets: [][2]int64{{pooled[i].Place.Offset, spot.Offset}}}
-			pooled[i].Sources = api.Pool(pooled[i].Sources, []api.OtherCopies{{At: elsewhere, Sources: loc.Sources}})
+			pooled[i].Sources = api.Pool(pooled[i].Sources, []api.OtherCopies{asCopyOf(pooled[i], loc)})
 		} else {
 			at[loc.Place.Entry], pooled = len(pooled), append(pooled, loc)
 		}
 		seen[spot] = true
 	}
 	return slices.DeleteFunc(pooled, func(loc api.Location) bool { return !isPooled(loc) })
+}
+
+// asCopyOf returns another copy of a location's entry, for [api.Pool].
+func asCopyOf(loc, other api.Location) api.OtherCopies {
+	return api.OtherCopies{At: api.Elsewhere{Group: other.Group, Offsets: [][2]int64{{loc.Place.Offset, other.Place.Offset}}}, Sources: other.Sources}
 }
 
 func isPooled(loc api.Location) bool {

@@ -219,9 +219,14 @@ func (l *hostLocator) follow(ctx context.Context, p *pass, s *sweep, untilEnd bo
 
 // locations returns those that are worth trying, with any under the root that the caller knows first.
 func (l *hostLocator) locations(p *pass, claimed *claims) []api.Location {
-	found := claimed.locations(p.cid, l.client.trust().Set().LeastK())
-	if i := slices.IndexFunc(found, func(loc api.Location) bool { return loc.Place.Entry.Root == p.root }); i > 0 {
-		found[0], found[i] = found[i], found[0]
+	var found, others []api.Location
+	for _, loc := range claimed.locations(p.cid, l.client.trust().Set().LeastK()) {
+		if loc.Place.Entry.Root == p.root {
+			found = append(found, loc)
+		} else {
+			others = append(others, loc)
+		}
 	}
+	found = append(found, others...)
 	return found[:min(len(found), maxEntriesTried)]
 }

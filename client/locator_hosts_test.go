@@ -209,6 +209,26 @@ func TestAHostThatClaimsTooMuchDisplacesNoOther(t *testing.T) {
 	}
 }
 
+func TestPlacesOfAbandonedStoresHideNoSlot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		for _, tries := range []int{4, 5, 70, 200} {
+			s, data := startRosterSwarm(t, testN), randomFile(large)
+			genuine := s.location(s.mustPut(s.client(patient), data))
+			for i, host := range s.hosts {
+				api.Locate.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.LocateRequest) (api.LocateReply, error) {
+					reply, err := s.locate(host)(ctx, from, req)
+					for try := range tries {
+						reply.Slots = slices.Insert(reply.Slots, 0, api.HeldSlot{Shelf: group.ShelfID{Group: group.ID{byte(try)}, Index: i}, Place: genuine.Place})
+					}
+					return reply, err
+				})
+			}
+			s.keepers[0].Stop()
+			wantFileWithin(t, 10*time.Second, s.reader(), genuine.Place.Entry.CID, data)
+		}
+	})
+}
+
 func TestAPageThatNoKeeperSignedIsNotFollowed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startRosterSwarm(t, testN)
