@@ -55,7 +55,6 @@ func WithRoot(root *Root) PutOption { return func(o *putOptions) { o.root = root
 // A large file is read more than once. If it reads differently, Put returns
 // [ErrChanged]. One of over 256 MiB is stored in parts. If Put fails, those that it has stored
 // stay and count against the quota, and the next Put of that file does not send them again.
-// Above 4 GiB only the reads of each part are compared, so r must not change between parts.
 func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
 	if err := c.mayStore(size); err != nil {
 		return ContentID{}, err

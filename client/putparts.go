@@ -16,23 +16,29 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-// putInParts is [Client.Put] for a file that is larger than a part.
+// putInParts is [Client.Put] for a file that is larger than a part. Parts that were each at rest while they were stored may together
+// be no state of the file, so it is also hashed as a whole. That comes last, so as to delay no refusal, unless its ID is needed sooner.
 func (c *Client) putInParts(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
-	if size > slot.MaxFileSize {
-		return c.putEachPart(ctx, r, size, o)
+	network, err := c.newStore(o).network(ctx)
+	var stored, hashed ContentID
+	switch {
+	case err != nil:
+	case size <= slot.MaxFileSize && mayHaveWholeFiles(network):
+		if hashed, err = hashFile(ctx, r, size, c.partSize()); err == nil {
+			stored, err = c.putIfStoredWhole(ctx, network, hashed, r, size, o)
+		}
+		if err == errNotStoredWhole {
+			stored, err = c.putEachPart(ctx, r, size, o)
+		}
+	default:
+		if stored, err = c.putEachPart(ctx, r, size, o); err == nil {
+			hashed, err = hashFile(ctx, r, size, c.partSize())
+		}
 	}
-	hashed, err := hashFile(ctx, r, size, c.partSize())
-	if err != nil {
-		return ContentID{}, err
+	if err != nil || stored != hashed {
+		return ContentID{}, cmp.Or(err, ErrChanged)
 	}
-	cid, err := c.putIfStoredWhole(ctx, hashed, r, size, o)
-	if err == errNotStoredWhole {
-		cid, err = c.putEachPart(ctx, r, size, o)
-	}
-	if err == nil && cid != hashed { // Each part was at rest while it was stored, but together they may be no state of the file.
-		return ContentID{}, ErrChanged
-	}
-	return cid, err
+	return stored, nil
 }
 
 // hashFile returns the content ID of a file of several parts. It hashes those side by side.
@@ -82,13 +88,8 @@ func mayHaveWholeFiles(network identity.Set) bool {
 }
 
 // putIfStoredWhole stores a file in one piece if the swarm has it so already, as release 0f04413 stored
-// those of up to 4 GiB. That costs every file of such a size one more pass, to find its content ID.
-func (c *Client) putIfStoredWhole(ctx context.Context, cid ContentID, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
-	s := c.newStore(o)
-	network, err := s.network(ctx)
-	if err != nil {
-		return ContentID{}, err
-	}
+// those of up to 4 GiB.
+func (c *Client) putIfStoredWhole(ctx context.Context, network identity.Set, cid ContentID, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
 	var claimed []slot.Entry
 	for loc := range c.locationsOf(ctx, cid) {
 		if e := loc.Place.Entry; e.Kind == slot.File && e.Size == size && network.HasHadCode(e.Code) {
@@ -98,6 +99,6 @@ func (c *Client) putIfStoredWhole(ctx context.Context, cid ContentID, r io.Reade
 	if len(claimed) == 0 {
 		return ContentID{}, errNotStoredWhole
 	}
-	s.options.onlyAs = claimed
-	return s.run(ctx, r, size)
+	o.onlyAs = claimed
+	return c.newStore(o).run(ctx, r, size)
 }
