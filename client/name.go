@@ -86,6 +86,11 @@ func (n *Name) Snapshot(ctx context.Context) (*Snapshot, error) {
 	return n.readLatest(ctx, api.NameRequest{Name: n.id})
 }
 
+// Base returns the version that a write would now build on. That is the latest, or for a name that seems to have none, an empty one with the number zero.
+func (n *Name) Base(ctx context.Context) (*Snapshot, error) {
+	return n.readLatest(ctx, api.NameRequest{Name: n.id, ToWrite: true})
+}
+
 // Skipped returns the versions that the name was resumed without, and that hosts do have. They can be read as NAME@N.
 func (n *Name) Skipped(ctx context.Context) ([]VersionRange, error) {
 	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id, Skipped: true})

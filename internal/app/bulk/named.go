@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -20,7 +21,7 @@ func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, pr
 		}
 		content := object.Content
 		if content.Size() > 0 || !strings.HasSuffix(object.Key, "/") { // Clients of S3 mark a folder so.
-			items = append(items, Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: &namedFile{c, content}})
+			items = append(items, Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: &namedFile{c, content, object.Modified}})
 		}
 	}
 	return items, nil
@@ -28,11 +29,15 @@ func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, pr
 
 // localName is [localName] for the item's path. A key is never tidied, since the result may be another key.
 func (i Item) localName() (string, error) {
-	name, err := localName(i.Path)
-	if i.named != nil && (err != nil || filepath.ToSlash(name) != i.Path) {
+	if i.named != nil && !isPlainPath(i.Path) {
 		return "", errNoPath
 	}
-	return name, err
+	return localName(i.Path)
+}
+
+func isPlainPath(key string) bool {
+	name, err := localName(key)
+	return err == nil && filepath.ToSlash(name) == key
 }
 
 // fetchedBy returns the content ID by which the item can be fetched, or zero.
@@ -66,6 +71,7 @@ func (i Item) pieces() []client.Piece {
 type namedFile struct {
 	client *client.Client
 	client.Content
+	modified time.Time
 }
 
 // find reads a small file, as [Source.Find] does, and so leaves it in the client's cache.

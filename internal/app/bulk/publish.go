@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // A version takes files until it has this many, or this many bytes to pack, or its first has waited this long.
@@ -30,7 +31,7 @@ type publisher struct {
 	before *client.Snapshot // nil if the name is new, or could not be read
 	proved sync.Map         // of client.Stored to a func() bool: whether all slots of that pack passed
 
-	uploaded chan uploaded
+	uploaded chan *uploaded
 	failure  atomic.Pointer[error] // set once a version has failed
 	version  uint32
 }
@@ -43,6 +44,8 @@ type uploaded struct {
 	listed bool // the name had just these bytes under its key
 }
 
+func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err: err} }
+
 // Publish is [Store.Run] into a folder of a name. A file is reported, and removed, only once a version that names it is acknowledged.
 // Standard input takes the folder's own path. It returns the latest such version, or zero. Its error is about the name alone.
 func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name, folder string, paths []string) (version uint32, _ error) {
@@ -53,7 +56,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if errors.Is(err, client.ErrCatalogLost) { // Any other failure may have passed by the time of the first version.
 		return 0, err
 	}
-	p := &publisher{client: c, name: name, folder: folder, before: before, uploaded: make(chan uploaded)}
+	p := &publisher{client: c, name: name, folder: folder, before: before, uploaded: make(chan *uploaded)}
 	if s.publisher = p; before != nil {
 		p.version = before.Version()
 	}
@@ -62,13 +65,9 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		s.Run(ctx, paths)
 	}()
 	for files := p.gather(); len(files) > 0; files = p.gather() {
-		err := p.apply(ctx, files)
-		each(files, widest, func(f uploaded) {
-			if err != nil && !f.listed {
-				f.result = Result{Path: f.result.Path, Err: err}
-			}
-			s.finish(ctx, f.upload, f.result, f.object.Content.Sum())
-		})
+		p.check(ctx, files)
+		p.apply(ctx, files)
+		each(files, widest, func(f *uploaded) { s.finish(ctx, f.upload, f.result, f.object.Content.Sum()) })
 	}
 	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
 		return name.Apply(ctx)
@@ -94,6 +93,12 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) (err error)
 	f.result.Path = p.keyOf(f.upload)
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
+	} else if len(f.result.Path) > client.MaxKey {
+		return rpc.Errorf(rpc.Usage, "a path in a name may have at most %d bytes", client.MaxKey)
+	} else if f.isStream() || f.size() > client.MaxPacked { // Spare the quota. Any other error is left to the check before the version.
+		if err := checkRestorable(client.WithoutRetries(ctx), p.before, f.result.Path); errors.Is(err, errClash) {
+			return err
+		}
 	}
 	var content client.Content
 	if f.isStream() {
@@ -137,9 +142,9 @@ func (p *publisher) sameBefore(ctx context.Context, object client.Object) (clien
 }
 
 // gather returns the files of the next version, in the order of their keys, or none at the end.
-func (p *publisher) gather() (files []uploaded) {
+func (p *publisher) gather() (files []*uploaded) {
 	defer func() {
-		slices.SortFunc(files, func(a, b uploaded) int { return cmp.Compare(a.object.Key, b.object.Key) })
+		slices.SortFunc(files, func(a, b *uploaded) int { return cmp.Compare(a.object.Key, b.object.Key) })
 	}()
 	var due <-chan time.Time
 	for bytes := int64(0); len(files) < versionFiles && bytes < versionBytes; {
@@ -157,23 +162,48 @@ func (p *publisher) gather() (files []uploaded) {
 	return files
 }
 
-func (p *publisher) apply(ctx context.Context, files []uploaded) error {
-	var changes []client.Change
-	for _, f := range files {
-		if !f.listed {
-			changes = append(changes, client.Change{Object: f.object})
+// check fails the files that could not be restored from a version that is built on the latest.
+func (p *publisher) check(ctx context.Context, files []*uploaded) {
+	latest := sync.OnceValues(func() (*client.Snapshot, error) { return p.name.Base(ctx) })
+	each(files, widest, func(f *uploaded) {
+		if failure := p.failure.Load(); failure != nil {
+			f.fail(*failure)
+			return
 		}
+		version, err := latest()
+		if err == nil {
+			err = checkRestorable(ctx, version, f.object.Key)
+		}
+		if err != nil {
+			f.fail(err)
+		}
+		if err != nil && !errors.Is(err, errClash) {
+			p.giveUp(err)
+		}
+	})
+}
+
+// apply has a version with some files acknowledged, or fails those that needed it.
+func (p *publisher) apply(ctx context.Context, files []*uploaded) {
+	files = slices.DeleteFunc(slices.Clone(files), func(f *uploaded) bool { return f.listed || f.result.Err != nil })
+	if len(files) == 0 {
+		return
 	}
-	if failure := p.failure.Load(); failure != nil {
-		return *failure
-	} else if len(changes) == 0 {
-		return nil
+	changes := make([]client.Change, len(files))
+	for i, f := range files {
+		changes[i].Object = f.object
 	}
 	version, err := p.name.Apply(ctx, changes...)
-	if err != nil {
-		p.failure.Store(new(fmt.Errorf("%w, since a version failed: %w", ErrNotTried, err)))
-		return err
+	if err == nil {
+		p.version = version
+		return
 	}
-	p.version = version
-	return nil
+	p.giveUp(err)
+	for _, f := range files {
+		f.fail(err)
+	}
+}
+
+func (p *publisher) giveUp(cause error) {
+	p.failure.Store(new(fmt.Errorf("%w, since a version failed: %w", ErrNotTried, cause)))
 }

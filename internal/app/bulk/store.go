@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -96,7 +97,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 		}
 		if result.Err == nil {
 			result.Err = window.through(u.size(), func() error {
-				if s.removes(u) {
+				if s.removes(u) && ctx.Err() == nil { // That may search every process, and the store fails anyway.
 					if err := s.checkAtRest(u.path); err != nil {
 						return err
 					}
@@ -111,7 +112,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 			return false
 		}
 		if s.publisher != nil && result.Err == nil {
-			s.publisher.uploaded <- file
+			s.publisher.uploaded <- &file
 		} else {
 			s.finish(ctx, u, *result, result.CID)
 		}
@@ -125,7 +126,10 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 	if s.report(result) != nil || result.Err != nil || !s.removes(u) {
 		return
 	}
-	err := s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
+	err := ctx.Err()
+	if err == nil {
+		err = s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
+	}
 	if err == nil {
 		err = remove(ctx, u, sum)
 	}
@@ -245,7 +249,9 @@ func (s *Store) optionsFor(u upload) []client.PutOption {
 	return opts
 }
 
-// open opens a file, if it is still the one that was meant.
+var errSecret = errors.New("it has a Holdfast key or private invitation, and anyone could read it for ever, so it is not stored: move it out, or encrypt it first")
+
+// open opens a file, if it is still the one that was meant, and may be published.
 func (s *Store) open(u upload) (*os.File, error) {
 	f, err := u.open()
 	if err != nil {
@@ -253,6 +259,9 @@ func (s *Store) open(u upload) (*os.File, error) {
 	} else if opened, err := f.Stat(); err != nil || s.excepts(opened) || u.top == "" && !u.isNamed(opened) {
 		f.Close()
 		return nil, cmp.Or(err, errReplaced)
+	} else if isSecret, err := config.IsSecret(f); isSecret || err != nil {
+		f.Close()
+		return nil, cmp.Or(err, errSecret)
 	}
 	return f, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,20 +32,34 @@ func openName(c *client.Client, arg string) (_ *client.Name, prefix string, _ er
 
 func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, arg string, quiet bool) error {
 	name, folder, err := openName(c, arg)
-	if folder = strings.TrimSuffix(folder, "/"); err != nil {
+	if err = cmp.Or(err, checkFolder(folder, paths)); err != nil {
 		return err
-	} else if folder == "." || folder != "" && !fs.ValidPath(folder) {
-		return usagef("%q is not a plain path within a name", folder)
 	}
 	var version uint32
 	err = reportStores(cmd, job, "", quiet, func() (err error) {
-		version, err = job.Publish(ctx, c, name, folder, paths)
+		version, err = job.Publish(ctx, c, name, strings.TrimSuffix(folder, "/"), paths)
 		return err
 	})
 	if version == 0 {
 		return err
 	}
 	return cmp.Or(err, printResult(cmd, nameAndVersion{name.String(), version}, "%v is at version %d\n", name, version))
+}
+
+// checkFolder refuses what follows the label of `put --name`, if no restore could make it.
+func checkFolder(folder string, paths []string) error {
+	const longestStep = 255 // bytes, on most disks
+	plain, endsInSlash := strings.CutSuffix(folder, "/")
+	switch {
+	case plain == "":
+	case plain == "." || !fs.ValidPath(plain):
+		return usagef("%q is not a plain path within a name", plain)
+	case slices.ContainsFunc(strings.Split(plain, "/"), func(step string) bool { return len(step) > longestStep }):
+		return usagef("%.80q could not be restored, since a step of it has over %d bytes", plain, longestStep)
+	case slices.Contains(paths, bulk.Stdin) && (endsInSlash || len(paths) > 1):
+		return usagef("%q cannot be both a folder and the path of standard input: store that by itself, as LABEL/PATH", plain)
+	}
+	return nil
 }
 
 type nameAndVersion struct {
@@ -66,6 +81,9 @@ func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	items, err := bulk.ItemsOf(ctx, c, version, prefix)
 	if err = cmp.Or(err, checkMatched(version, prefix, int64(len(items)))); err != nil {
 		return err
+	}
+	for _, moved := range bulk.SeparateClashes(items) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
 	}
 	return restoreList(ctx, cmd, job, bulk.List{Items: items}, into, quiet)
 }
