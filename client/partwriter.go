@@ -27,7 +27,8 @@ const (
 type partWriter struct {
 	client  *Client
 	options putOptions
-	size    int64 // of the file; zero for a stream
+	size    int64           // of the file; zero for a stream
+	free    map[int64]int64 // the sizes of the parts that the swarm is known to have, by their offsets
 
 	ctx     context.Context // ends when a part has failed
 	stores  *errgroup.Group
@@ -104,11 +105,17 @@ func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, l
 	return nil
 }
 
-// following leaves out the parts that have begun, as a keeper may have charged for those already.
+// following leaves out the parts that have begun, as a keeper may have charged for those already, and those that are free.
 func (w *partWriter) following() int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return max(w.size-w.begun, 0)
+	rest := w.size - w.begun
+	for start, size := range w.free {
+		if start >= w.begun {
+			rest -= size
+		}
+	}
+	return max(rest, 0)
 }
 
 // finish waits for the parts, and stores the list. Only then is the file acknowledged.

@@ -43,40 +43,86 @@ func (c *Client) putInParts(ctx context.Context, r io.ReaderAt, size int64, o pu
 
 // hashFile returns the content ID of a file of several parts. It hashes those side by side.
 func hashFile(ctx context.Context, r io.ReaderAt, size, partSize int64) (ContentID, error) {
-	step := min(partSize, 1<<20) // Both are powers of two, so each step is a whole subtree.
-	nodes := make([]byte, (size+step-1)/step*merkle.HashSize)
+	ids := make([]byte, (size+partSize-1)/partSize*merkle.HashSize)
 	hashers, hashing := errgroup.WithContext(ctx)
 	hashers.SetLimit(min(firstWidth, runtime.GOMAXPROCS(0)))
 	for start := int64(0); start < size && hashing.Err() == nil; start += partSize {
 		hashers.Go(func() error {
-			buffer, part := borrow(int(step)), contextReader{hashing, io.NewSectionReader(r, start, partSize)}
-			defer giveBack(buffer)
-			for at := start; at < min(start+partSize, size); at += step {
-				data := (*buffer)[:min(step, size-at)]
-				if _, err := io.ReadFull(part, data); err != nil {
-					return err
-				}
-				node := merkle.Node(data, at)
-				copy(nodes[at/step*merkle.HashSize:], node[:])
-			}
-			return nil
+			id, err := hashPart(hashing, r, start, min(partSize, size-start))
+			copy(ids[start/partSize*merkle.HashSize:], id[:])
+			return err
 		})
 	}
 	if err := cmp.Or(hashers.Wait(), ctx.Err()); err != nil {
 		return ContentID{}, interrupted(ctx, readFailure(err))
 	}
-	return merkle.Root(nodes), nil
+	return merkle.Root(ids), nil
 }
 
+// hashPart returns the ID of one part of a file.
+func hashPart(ctx context.Context, r io.ReaderAt, start, size int64) (ContentID, error) {
+	const step = 1 << 20 // a power of two, so each step is a whole subtree
+	buffer, part := borrow(step), contextReader{ctx, io.NewSectionReader(r, start, size)}
+	defer giveBack(buffer)
+	var nodes []byte
+	for at := int64(0); at < size; at += step {
+		data := (*buffer)[:min(step, size-at)]
+		if _, err := io.ReadFull(part, data); err != nil {
+			return ContentID{}, err
+		}
+		node := merkle.Node(data, start+at)
+		nodes = append(nodes, node[:]...)
+	}
+	return merkle.NodeAbove(nodes), nil
+}
+
+// putEachPart tries a second time if the file may have been refused for parts that would cost no quota.
 func (c *Client) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
 	w := c.newPartWriter(ctx, o, size)
-	for start := int64(0); start < size; start += c.partSize() {
-		part := io.NewSectionReader(r, start, min(c.partSize(), size-start))
+	cid, err := w.addAll(ctx, r)
+	if CodeOf(err) != Denied {
+		return cid, err
+	}
+	free := c.knownParts(ctx, r, w.begun, size)
+	if len(free) == 0 {
+		return cid, err
+	}
+	w = c.newPartWriter(ctx, o, size)
+	w.free = free
+	return w.addAll(ctx, r)
+}
+
+func (w *partWriter) addAll(ctx context.Context, r io.ReaderAt) (ContentID, error) {
+	for start, partSize := int64(0), w.client.partSize(); start < w.size; start += partSize {
+		part := io.NewSectionReader(r, start, min(partSize, w.size-start))
 		if err := w.add(part, part.Size(), func() {}); err != nil {
 			return ContentID{}, w.giveUp(err)
 		}
 	}
 	return w.finish(ctx)
+}
+
+// knownParts returns the sizes of a file's parts, from an offset on, of which the swarm has a copy.
+// It reads no further if it has neither the first nor the last of those, so a new file is still refused at once.
+func (c *Client) knownParts(ctx context.Context, r io.ReaderAt, from, size int64) map[int64]int64 {
+	known, partSize := map[int64]int64{}, c.partSize()
+	isKnown := func(start int64) bool {
+		if id, err := hashPart(ctx, r, start, min(partSize, size-start)); err == nil {
+			for range c.locationsOf(ctx, id) {
+				return true
+			}
+		}
+		return false
+	}
+	if from >= size || !isKnown(from) && !isKnown((size-1)/partSize*partSize) {
+		return nil
+	}
+	for start := from; start < size; start += partSize {
+		if isKnown(start) {
+			known[start] = min(partSize, size-start)
+		}
+	}
+	return known
 }
 
 var errNotStoredWhole = errors.New("the swarm has no copy of the file in one piece")
