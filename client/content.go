@@ -121,13 +121,15 @@ func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, 
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
 	var copiers []copier
-	for _, p := range content.pieces {
-		copyPiece := c.copyWhole
-		if p.IsPacked() {
-			copyPiece = c.copyPacked
-		}
+	for i := range content.pieces {
+		p := &content.pieces[i] // There may be 10,000, so no copier keeps a copy.
 		if start, end := max(from, 0), min(to, p.Length); start < end {
-			copiers = append(copiers, func(ctx context.Context, w io.Writer) error { return copyPiece(ctx, p, w, start, end) })
+			copiers = append(copiers, func(ctx context.Context, w io.Writer) error {
+				if p.IsPacked() {
+					return c.copyPacked(ctx, *p, w, start, end)
+				}
+				return c.copyWhole(ctx, *p, w, start, end)
+			})
 		}
 		from, to = from-p.Length, to-p.Length
 	}
