@@ -7,13 +7,13 @@ COPY . .
 ARG TARGETOS TARGETARCH
 RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -ldflags='-s -w' -o /image/holdfast ./cmd/holdfast \
  && CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -C s3 -trimpath -ldflags='-s -w' -o /image/holdfast-s3 ./cmd/holdfast-s3 \
- && mkdir /image/data /image/tmp
+ && mkdir /data && mkdir -m 1777 /image/tmp
 
 # The program is static and trusts only its network's key, so it needs nothing else.
 FROM scratch
-COPY --from=build /image/holdfast /image/holdfast-s3 /
-COPY --from=build --chown=65532:65532 /image/data /data
-COPY --from=build --chown=65532:65532 /image/tmp /tmp
+# A folder that is copied by its own name loses its mode, and any user must be able to write to /tmp.
+COPY --from=build /image/ /
+COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 VOLUME /data
 # A keeper, a host, a gateway.
