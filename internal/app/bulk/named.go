@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,23 @@ func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, pr
 		}
 	}
 	return items, nil
+}
+
+// GroupByPack puts together the items whose bytes lie in one stored file, so that a restore fetches that only once.
+func GroupByPack(items []Item) []Item {
+	var groups [][]Item
+	groupOf := map[client.Stored]int{}
+	for _, item := range items {
+		var pack client.Stored
+		if pieces := item.pieces(); len(pieces) > 0 {
+			pack = pieces[0].In
+		}
+		if _, known := groupOf[pack]; !known {
+			groupOf[pack], groups = len(groups), append(groups, nil)
+		}
+		groups[groupOf[pack]] = append(groups[groupOf[pack]], item)
+	}
+	return slices.Concat(groups...)
 }
 
 // localName is [localName] for the item's path. A key is never tidied, since the result may be another key.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -214,13 +215,14 @@ func (p part) syncFolders() (err error) {
 var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
 
 // worthKeeping reports whether a fetch that failed should leave its start for
-// the next run: it was interrupted, or the part is long and the swarm or the time gave out.
+// the next run: it was interrupted, or the part is long and the swarm, the time or the disk's room gave out.
 func (p part) worthKeeping(hidden string, file File, err error) bool {
 	written, statErr := p.root.Lstat(hidden)
 	if !p.resumable || statErr != nil || file.Size() < worthResuming {
 		return false
 	}
-	return errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && written.Size() >= worthResuming
+	mayPass := client.CodeOf(err) == client.Unavailable || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return errors.Is(err, context.Canceled) || mayPass && written.Size() >= worthResuming
 }
 
 // fileInParts is a [File] that may be stored in parts, as [client.File] is.

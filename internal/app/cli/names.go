@@ -85,7 +85,7 @@ func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	for _, moved := range bulk.SeparateClashes(items) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
 	}
-	return restoreList(ctx, cmd, job, bulk.List{Items: items}, into, quiet)
+	return restoreList(ctx, cmd, job, bulk.List{Items: bulk.GroupByPack(items)}, into, quiet)
 }
 
 // checkMatched keeps a mistyped prefix from passing for success.
