@@ -25,6 +25,7 @@ type Content struct {
 type piece struct {
 	listing.Extent
 	name     *slot.Name // whose listing it was read from, if any
+	storedBy *Client    // that uploaded it, if it was not read from a listing
 	unstored []byte     // its bytes, until they are packed
 }
 

@@ -29,6 +29,12 @@ type Change struct {
 	// If, unless it is nil, is given what the key has just before the change, or nil. Its error stops
 	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
 	If func(current *Object) error
+	// From, unless it is empty, makes the change a copy within the name: Content gives way to what that key has
+	// just before the change. If it has nothing, the error is [NotFound].
+	From string
+	// Describe, unless it is nil, returns the attributes to write in place of the object's. It is
+	// called as If is, but before it, and is also given what the key From has, or nil.
+	Describe func(source, current *Object) (Attributes, error)
 }
 
 // IfAbsent is the condition that the key does not exist.
@@ -42,7 +48,11 @@ func IfAbsent(current *Object) error {
 // Apply makes all of some changes in one version, or none, and returns that version's number once it is acknowledged.
 // It begins the name if need be. Any number of writers may use a name at once, on any machines.
 //
-// After an error other than a condition's, the changes may yet take effect. Apply waits for a busy swarm as [Client.Put] does.
+// Calls that change the same key never share a version. Within one call, the last change to a key counts.
+// Content that this client did not upload is first proved to be readable, as by [Client.Verify].
+//
+// After an error other than a condition's, the changes may yet take effect, but never
+// over a change that began after ctx ended. Apply waits for a busy swarm as [Client.Put] does.
 func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ error) {
 	if err := n.CheckWritable(); err != nil {
 		return 0, err
@@ -52,6 +62,9 @@ func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ 
 		if err := n.prepare(ctx, w, &w.changes[i]); err != nil {
 			return 0, err
 		}
+	}
+	if err := n.client.proveBorrowed(ctx, w.changes); err != nil {
+		return 0, err
 	}
 	return n.submit(w)
 }
@@ -93,12 +106,9 @@ func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
 	if c.Delete {
 		c.Object = Object{Key: c.Key}
 	}
-	c.Meta, c.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
-	if c.Modified.IsZero() {
-		c.Modified = time.Now()
-	}
-	if c.MD5 == [16]byte{} {
-		c.MD5, c.Parts = c.Content.MD5(), c.Content.parts
+	c.Content.pieces = slices.Clone(c.Content.pieces)
+	if c.MD5 == c.listedMD5 { // It describes the content that was read, which the caller may have replaced.
+		c.MD5 = [16]byte{}
 	}
 	for i, p := range c.Content.pieces {
 		if p.Version > 0 && *p.name != n.id { // A row can point only into the versions of its own name.
@@ -110,11 +120,46 @@ func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
 		}
 		w.unstored += len(c.Content.pieces[i].unstored)
 	}
+	err := c.setAttributes(c.Attributes)
+	row := c.row()
+	w.rowBytes += row.Weight()
+	return err
+}
+
+// setAttributes gives a change a copy of a, with the defaults filled in, and checks the result.
+func (c *Change) setAttributes(a Attributes) error {
+	c.Attributes, c.Meta = a, maps.Clone(a.Meta)
+	if c.Modified.IsZero() {
+		c.Modified = time.Now()
+	} else if !time.Unix(0, c.Modified.UnixNano()).Equal(c.Modified) {
+		return rpc.Errorf(Usage, "%.80q is dated %v, and a name holds only the years 1678 to 2261", c.Key, c.Modified)
+	}
+	if c.MD5 == [16]byte{} {
+		c.MD5, c.Parts = c.Content.MD5(), c.Content.parts
+	}
 	row := c.row()
 	if err := row.Validate(); err != nil {
 		return rpc.Errorf(Usage, "%v", err)
 	}
-	w.rowBytes += row.Weight()
+	return nil
+}
+
+// proveBorrowed checks that the stored files which some changes point at can be read, but for those that c has
+// stored itself. Any other may have been lost since it was listed, or be in another network.
+func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
+	borrowed := map[Stored]bool{}
+	for _, change := range changes {
+		for _, p := range change.Content.pieces {
+			if !p.isUnstored() && p.storedBy != c {
+				borrowed[p.holder()] = true
+			}
+		}
+	}
+	for verdict := range c.Verify(ctx, slices.Collect(maps.Keys(borrowed)), ProofsOnly) {
+		if verdict.Err != nil && (verdict.Proved == 0 || !isReadable(verdict)) {
+			return interrupted(ctx, rpc.Errorf(Unavailable, "the content to be written is in %v, which cannot be read: %v", verdict.CID, verdict.Err))
+		}
+	}
 	return nil
 }
 
@@ -160,17 +205,27 @@ func (q *writeQueue) add(w *write) bool {
 	return idle
 }
 
-// next takes a batch. If there is none, the server must end.
+// next takes a batch. If there is none, the server must end. A version has one row for a key,
+// so a write that uses a key which the batch changes already keeps its place for the next.
 func (q *writeQueue) next() (batch []*write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	taken := 0
-	for bytes := 0; taken < len(q.waiting) && bytes < maxBatchBytes; taken++ {
-		if w := q.waiting[taken]; w.ctx.Err() == nil {
+	changed, bytes := map[string]bool{}, 0
+	clashes := func(c Change) bool { return changed[c.Key] || changed[c.From] }
+	var later []*write
+	for _, w := range q.waiting {
+		switch {
+		case w.ctx.Err() != nil:
+		case bytes >= maxBatchBytes || slices.ContainsFunc(w.changes, clashes):
+			later = append(later, w)
+		default:
 			batch, bytes = append(batch, w), bytes+w.rowBytes+w.unstored
+			for _, c := range w.changes {
+				changed[c.Key] = true
+			}
 		}
 	}
-	q.waiting, q.serving = slices.Delete(q.waiting, 0, taken), len(batch) > 0
+	q.waiting, q.serving = later, len(batch) > 0
 	return batch
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -50,13 +52,10 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		if err := b.storePacks(ctx); err != nil {
-			return err
-		}
-		changes, accepted, err := b.decide(ctx, base)
+		changes, accepted := b.decide(ctx, base)
 		switch {
-		case err != nil || !accepted && fresh:
-			return err
+		case !accepted && fresh:
+			return nil
 		case accepted:
 			if err := b.store(ctx, base, changes); !errors.Is(err, api.ErrOvertaken) {
 				return err
@@ -66,17 +65,16 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 	return rpc.Errorf(Busy, "other writers kept changing %q; try again", n.id.Label)
 }
 
-// storePacks stores the batch's small files, unless they fit in the version itself.
-func (b *versionBatch) storePacks(ctx context.Context) error {
+// storePacks stores the small files of some changes, unless they fit in the version itself.
+func (b *versionBatch) storePacks(ctx context.Context, changes []*Change) error {
 	var pieces []*piece
 	rowBytes, size := 0, 0
-	for _, w := range b.writes {
-		rowBytes += w.rowBytes
-		for _, c := range w.changes {
-			for i, p := range c.Content.pieces {
-				if p.isUnstored() {
-					pieces, size = append(pieces, &c.Content.pieces[i]), size+len(p.unstored)
-				}
+	for _, c := range changes {
+		row := c.row()
+		rowBytes += row.Weight()
+		for i, p := range c.Content.pieces {
+			if p.isUnstored() {
+				pieces, size = append(pieces, &c.Content.pieces[i]), size+len(p.unstored)
 			}
 		}
 	}
@@ -118,43 +116,83 @@ func (c *Client) putSmallFiles(ctx context.Context, files [][]byte) error {
 	return storing.Wait()
 }
 
-// decide runs the writes' conditions in order, as if each came right after the last. It returns the latest change to each key.
-func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string]*Change, accepted bool, _ error) {
+// decide returns the change to each key, from the writes that are still wanted and whose conditions hold.
+// It runs after base was read, at every try. The commit is conditional on base, so no write lands
+// over a change that began after it was last wanted.
+func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string]*Change, accepted bool) {
 	changes := map[string]*Change{}
 	for _, w := range b.writes {
-		own := make(map[string]*Change, len(w.changes))
-		if w.err = nil; w.creates && (accepted || base.Version() > 0) {
+		own := overlay{base, map[string]*Change{}}
+		switch {
+		case w.ctx.Err() != nil:
+			w.err = interrupted(w.ctx, errVersionPending)
+		case w.creates && (accepted || base.Version() > 0):
 			w.err = ErrNameExists
-		}
-		for i := 0; i < len(w.changes) && w.err == nil; i++ {
-			c := &w.changes[i]
-			if c.If != nil {
-				current, err := objectAfter(ctx, base, c.Key, own, changes)
-				if err != nil {
-					return nil, false, err
-				}
-				w.err = c.If(current)
-			}
-			own[c.Key] = c
+		default:
+			w.err = guard.Do(func() error { return own.add(ctx, w.changes) })
 		}
 		if w.err == nil {
-			maps.Copy(changes, own)
+			maps.Copy(changes, own.changes)
 			accepted = true
 		}
 	}
-	return changes, accepted, nil
+	return changes, accepted
 }
 
-// objectAfter returns what a key has once some sets of changes, the latest first, are made to base. It is nil if the key is absent.
-func objectAfter(ctx context.Context, base *Snapshot, key string, changes ...map[string]*Change) (*Object, error) {
-	for _, set := range changes {
-		if c := set[key]; c != nil && c.Delete {
-			return nil, nil
-		} else if c != nil {
-			return new(c.Object), nil
+// overlay is a version with one write's changes on top.
+type overlay struct {
+	base    *Snapshot
+	changes map[string]*Change
+}
+
+// add decides some changes in order. What it keeps shares their pieces, so that those are packed only once.
+func (o overlay) add(ctx context.Context, changes []Change) error {
+	for _, c := range changes {
+		if c.If != nil || c.From != "" || c.Describe != nil {
+			if err := o.resolve(ctx, &c); err != nil {
+				return err
+			}
 		}
+		o.changes[c.Key] = &c
 	}
-	object, err := base.Stat(ctx, key)
+	return nil
+}
+
+// resolve fills in what a change takes from the name, and runs its condition.
+func (o overlay) resolve(ctx context.Context, c *Change) error {
+	var source *Object
+	current, err := o.object(ctx, c.Key)
+	if err == nil && c.From != "" {
+		source, err = o.object(ctx, c.From)
+	}
+	attributes := c.Attributes
+	if source != nil {
+		c.Content, attributes.MD5 = source.Content, [16]byte{}
+	}
+	if err == nil && c.Describe != nil {
+		attributes, err = c.Describe(source, current)
+	}
+	if err == nil && c.If != nil {
+		err = c.If(current)
+	}
+	if err != nil {
+		return err
+	} else if c.From != "" && source == nil {
+		return rpc.Errorf(NotFound, "the name has no key %q to copy", c.From)
+	}
+	return c.setAttributes(attributes)
+}
+
+// object returns a copy of what a key has, or nil.
+func (o overlay) object(ctx context.Context, key string) (*Object, error) {
+	if c := o.changes[key]; c != nil && c.Delete {
+		return nil, nil
+	} else if c != nil {
+		object := c.Object
+		object.Meta, object.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
+		return &object, nil
+	}
+	object, err := o.base.Stat(ctx, key)
 	if CodeOf(err) == NotFound {
 		return nil, nil
 	}
@@ -164,8 +202,12 @@ func objectAfter(ctx context.Context, base *Snapshot, key string, changes ...map
 // store makes the version that follows base, and has it acknowledged.
 func (b *versionBatch) store(ctx context.Context, base *Snapshot, changes map[string]*Change) error {
 	next := draft{number: base.Version() + 1, base: base}
-	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		next.add(changes[key])
+	sorted := slices.SortedFunc(maps.Values(changes), func(a, b *Change) int { return strings.Compare(a.Key, b.Key) })
+	if err := b.storePacks(ctx, sorted); err != nil {
+		return err
+	}
+	for _, c := range sorted {
+		next.add(c)
 	}
 	began := time.Now()
 	contended, err := b.name.publish(ctx, next)

@@ -19,12 +19,15 @@ type Object struct {
 	Content  Content
 	IsPrefix bool // see [ListOptions]
 	Attributes
+
+	listedMD5 [16]byte // the MD5 with which it was read from a name
 }
 
 // Attributes are kept with an object for its readers. Nothing checks them against its bytes.
 type Attributes struct {
 	Modified time.Time // [Name.Apply] sets it to the present if it is zero
-	// MD5 is that of the bytes, or for content joined from Parts, that of their MD5s. If it is zero, [Name.Apply] takes both from the content.
+	// MD5 is that of the bytes, or for content joined from Parts, that of their MD5s. If it is zero, or is
+	// still the one that the object was read with, [Name.Apply] takes both from the content.
 	MD5   [16]byte
 	Parts int
 	// These three are UTF-8, and have at most 16 KiB together.
@@ -46,7 +49,7 @@ func objectOf(name *slot.Name, r listing.Row) Object {
 	for i, extent := range r.Extents {
 		content.pieces[i] = piece{Extent: extent, name: name}
 	}
-	return Object{Key: string(r.Key), Content: content, Attributes: Attributes{
+	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, Attributes: Attributes{
 		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,
 	}}
 }

@@ -32,7 +32,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 		return Content{pieces: []piece{unstoredPiece(start)}, md5: md5.Sum(start)}, nil
 	}
 	sum := md5.New()
-	content, err := storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) {
+	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) {
 		return c.PutStream(ctx, io.TeeReader(io.MultiReader(bytes.NewReader(start), r), sum), opts...)
 	})
 	sum.Sum(content.md5[:0])
@@ -69,7 +69,7 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 		_, err := io.Copy(sum, contextReader{hashing, io.NewSectionReader(f, 0, size)})
 		return readFailure(err)
 	})
-	content, err := storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) { return c.PutOpened(ctx, f, opts...) })
+	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) { return c.PutOpened(ctx, f, opts...) })
 	if err != nil {
 		stop()
 	}
@@ -81,11 +81,11 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 }
 
 // storedContent returns the file that put stores, without its MD5.
-func storedContent(opts []PutOption, put func(...PutOption) (ContentID, int64, error)) (Content, error) {
+func (c *Client) storedContent(opts []PutOption, put func(...PutOption) (ContentID, int64, error)) (Content, error) {
 	root := putOptionsOf(opts).root
 	cid, size, err := put(append(slices.Clip(opts), WithRoot(root))...)
 	if err != nil {
 		return Content{}, err
 	}
-	return Content{pieces: []piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}}}}, nil
+	return Content{pieces: []piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}, storedBy: c}}}, nil
 }

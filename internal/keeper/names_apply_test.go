@@ -1,0 +1,112 @@
+package keeper_test
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestEachWriteToOneKeyIsInTheVersionThatItWasGiven(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		var versions [8]uint32
+		var errs [len(versions)]error
+		var writers sync.WaitGroup
+		for i := range versions {
+			writers.Go(func() { versions[i], errs[i] = s.apply(n, s.change("key", fmt.Sprint(i))) })
+		}
+		writers.Wait()
+		s.must(errors.Join(errs[:]...))
+		for i, version := range versions {
+			s.wantContents(fmt.Sprint("n@", version), contents{"key": fmt.Sprint(i)})
+		}
+	})
+}
+
+// inOneBatch has some writes wait together behind one of the key "first".
+func (s *swarm) inOneBatch(n *client.Name, writes ...func()) {
+	var writers sync.WaitGroup
+	first := s.change("first", "")
+	start := sync.OnceFunc(func() {
+		for _, write := range writes {
+			writers.Go(write)
+			time.Sleep(time.Millisecond)
+		}
+	})
+	first.If = func(*client.Object) error { start(); return nil }
+	_, err := s.apply(n, first)
+	writers.Wait()
+	s.must(err)
+}
+
+func TestACancelledWriteDoesNotLandOnALaterOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n, elsewhere := s.name("n"), s.name("n")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		overtake := sync.OnceFunc(func() {
+			cancel()
+			s.apply(elsewhere, s.change("key", "later"))
+		})
+		beside := s.change("beside", "")
+		beside.If = func(*client.Object) error { overtake(); return nil }
+		s.inOneBatch(n, func() { n.Apply(ctx, s.change("key", "cancelled")) }, func() { s.apply(n, beside) })
+		s.wantContents("n", contents{"first": "", "beside": "", "key": "later"})
+	})
+}
+
+func TestAConditionThatPanicsFailsOnlyItsOwnWrite(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n, faulty := s.name("n"), s.change("faulty", "")
+		faulty.If = func(*client.Object) error { panic("the caller's mistake") }
+		s.inOneBatch(n, func() { s.apply(n, faulty) }, func() { s.apply(n, s.change("beside", "")) })
+		s.wantContents("n", contents{"first": "", "beside": ""})
+	})
+}
+
+func TestARefusedWriteStoresNoPack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n, data := s.name("n"), random(client.MaxPacked)
+		s.write(n, contents{"a": ""})
+		refused := s.change("a", string(data))
+		refused.If = client.IfAbsent
+		if _, err := s.apply(n, refused, s.change("b", string(data[1:]))); !errors.Is(err, client.ErrKeyExists) {
+			t.Fatal(err)
+		}
+		if _, err := s.client.Stat(t.Context(), merkle.Sum(data)); client.CodeOf(err) != client.NotFound {
+			t.Errorf("a look-up of its pack gives %v", err)
+		}
+	})
+}
+
+func TestAnObjectThatIsReadAndChangedIsWrittenAsItIs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n := s.name("n")
+		s.write(n, contents{"a": "old"})
+		object, err := s.snapshotOf("n").Stat(t.Context(), "a")
+		s.must(err)
+		object.Content = s.change("", "new").Content
+		_, err = s.apply(n, client.Change{Object: object})
+		s.must(err)
+		if object, err = s.snapshotOf("n").Stat(t.Context(), "a"); err != nil || object.MD5 != md5.Sum([]byte("new")) {
+			t.Errorf("the new bytes have the ETag %s (%v)", object.ETag(), err)
+		}
+		object.Modified = time.Date(2300, 1, 1, 0, 0, 0, 0, time.UTC)
+		if _, err := s.apply(n, client.Change{Object: object}); client.CodeOf(err) != client.Usage {
+			t.Errorf("a date that a name cannot hold: %v", err)
+		}
+	})
+}
