@@ -43,7 +43,7 @@ func startNetwork(t *testing.T) *network {
 		}
 	}
 	setenv(t, "HOME="+t.TempDir(), "no_proxy=*", "HOLDFAST_UPNP=off", "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1", "RESTIC_PASSWORD=public",
-		"RCLONE_CONFIG_FRONT_TYPE=s3", "RCLONE_CONFIG_FRONT_PROVIDER=Other", "RCLONE_CONFIG_FRONT_ENV_AUTH=true", "RCLONE_RETRIES=1")
+		"RCLONE_CONFIG_FRONT_TYPE=s3", "RCLONE_CONFIG_FRONT_PROVIDER=Other", "RCLONE_CONFIG_FRONT_ENV_AUTH=true", "RCLONE_S3_ACL=public-read", "RCLONE_RETRIES=1")
 
 	n.swarm, err = swarm.Start(t.Context(), swarm.Options{Holdfast: filepath.Join(bin, "holdfast"), Dir: t.TempDir(), Hosts: 48, Keepers: 3})
 	check(t, err)

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -145,11 +146,11 @@ func (f server) do(request, body string, headers ...string) answer {
 	return a
 }
 
-func (f server) send(request, body string, headers []string) (answer, error) {
+func (f server) signed(request, body string, headers []string) (*http.Request, error) {
 	method, path, _ := strings.Cut(request, " ")
 	req, err := http.NewRequest(method, f.url+path, strings.NewReader(body))
 	if err != nil {
-		return answer{}, err
+		return nil, err
 	}
 	const payloadHash = "X-Amz-Content-Sha256"
 	if f.keys.HasKeys() {
@@ -161,9 +162,47 @@ func (f server) send(request, body string, headers []string) (answer, error) {
 	}
 	if f.keys.HasKeys() {
 		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-		if err := signer.SignHTTP(req.Context(), f.keys, req, req.Header.Get(payloadHash), "s3", "us-east-1", time.Now()); err != nil {
-			return answer{}, err
-		}
+		err = signer.SignHTTP(req.Context(), f.keys, req, req.Header.Get(payloadHash), "s3", "us-east-1", time.Now())
+	}
+	return req, err
+}
+
+// wire returns the bytes that [server.do] would send.
+func (f server) wire(t testing.TB, request, body string, headers ...string) string {
+	req, err := f.signed(request, body, headers)
+	check(t, err)
+	var text strings.Builder
+	check(t, req.Write(&text))
+	return text.String()
+}
+
+// connection lets a test choose when each byte of a request is sent.
+type connection struct{ *net.TCPConn }
+
+func (f server) dial(t testing.TB) connection {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	check(t, conn.SetDeadline(time.Now().Add(2*time.Minute)))
+	return connection{conn.(*net.TCPConn)}
+}
+
+func (c connection) send(t testing.TB, text string) {
+	_, err := io.WriteString(c, text)
+	check(t, err)
+}
+
+func (c connection) status(t testing.TB) int {
+	t.Helper()
+	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+	check(t, err)
+	return resp.StatusCode
+}
+
+func (f server) send(request, body string, headers []string) (answer, error) {
+	req, err := f.signed(request, body, headers)
+	if err != nil {
+		return answer{}, err
 	}
 	resp, err := (&http.Client{Timeout: 2 * time.Minute}).Do(req)
 	if err != nil {
@@ -215,8 +254,11 @@ func TestTheVersionNeedsNoConfig(t *testing.T) {
 }
 
 func TestTheProgramUsesOnlyThePublicPackage(t *testing.T) {
-	imports, err := exec.Command("go", "list", "-f", "{{.Imports}}", "../../...").Output()
+	const sharedRules = "github.com/ferrowood/holdfast/internal/app/conditional"
+	imports, err := exec.Command("go", "list", "-f", "{{.Imports}}", "../../...", sharedRules).Output()
 	check(t, err)
+	// The rules of HTTP that it shares with the gateway know nothing of Holdfast, which this checks too.
+	imports = bytes.ReplaceAll(imports, []byte(sharedRules), nil)
 	if !bytes.Contains(imports, []byte("holdfast/client")) || bytes.Contains(imports, []byte("holdfast/internal")) {
 		t.Errorf("it imports %s", imports)
 	}

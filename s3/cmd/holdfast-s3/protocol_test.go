@@ -28,6 +28,7 @@ func TestProtocol(t *testing.T) {
 	for bucket, test := range map[string]func(*testing.T, server, server){
 		"buckets": testBuckets, "objects": testObjects, "list": testListings, "sums": testChecksums,
 		"auth": testSignatures, "rest": testUnsupported, "parts": testMultipart, "refused": testRefusedMultipart,
+		"whole": testUnderstood, "acl": testPrivateACLs, "if": testConditions, "dates": testDates, "self": testCopyOntoItself, "again": testRepeatedComplete,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			a.want(t, 200, "PUT /"+bucket, "")

@@ -3,7 +3,6 @@ package front
 import (
 	"maps"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/backend"
@@ -48,12 +47,9 @@ func headersOf(o client.Object) headers {
 	}
 	for key, field := range h.standard() {
 		*field = backend.GetPtrFromString(o.Meta[key])
-		delete(h.user, key)
 	}
+	maps.DeleteFunc(h.user, func(key, _ string) bool { return strings.HasPrefix(key, "http:") })
 	return h
 }
 
 func quoted(etag string) *string { return new(`"` + etag + `"`) }
-
-// modified is in whole seconds, as the dates that it is compared with are.
-func modified(o client.Object) *time.Time { return new(o.Modified.UTC().Truncate(time.Second)) }

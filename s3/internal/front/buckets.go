@@ -53,14 +53,25 @@ func (f *front) existing(bucket string) (*client.Name, error) {
 	return name, err
 }
 
-// apply returns nil once a version with all of the changes is acknowledged.
-func (f *front) apply(bucket string, changes ...client.Change) error {
+// apply returns nil once a version with all of the changes is acknowledged. It is a condition of
+// theirs that the caller still waits: one that has gone may have sent a later write since.
+func (f *front) apply(request context.Context, bucket string, changes ...client.Change) error {
 	name, err := f.existing(bucket)
 	if err != nil {
 		return err
 	}
 	for i := range changes {
 		changes[i].Key = strings.Clone(changes[i].Key)
+	}
+	if len(changes) > 0 {
+		last := &changes[len(changes)-1]
+		caller, condition := callerOf(request), last.If
+		last.If = func(current *client.Object) error {
+			if err := caller.checkWaiting(); err != nil || condition == nil {
+				return err
+			}
+			return condition(current)
+		}
 	}
 	_, err = name.Apply(f.life, changes...)
 	return f.s3Error(err)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
@@ -30,7 +29,7 @@ func (f *front) list(request context.Context, bucket string, options client.List
 	if err != nil || limit == 0 {
 		return page{}, err
 	}
-	escaped := len(request.(*fasthttp.RequestCtx).QueryArgs().Peek("encoding-type")) > 0
+	escaped := len(httpOf(request).QueryArgs().Peek("encoding-type")) > 0
 	for o, err := range snapshot.List(f.life, options) {
 		switch {
 		case err != nil:
@@ -44,7 +43,7 @@ func (f *front) list(request context.Context, bucket string, options client.List
 			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: &o.Key})
 		default:
 			p.objects = append(p.objects, s3response.Object{
-				Key: &o.Key, ETag: quoted(o.ETag()), LastModified: modified(o), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
+				Key: &o.Key, ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
 			})
 		}
 		p.count, p.last = p.count+1, o.Key

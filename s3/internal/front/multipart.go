@@ -3,7 +3,11 @@ package front
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -16,22 +20,24 @@ import (
 	"github.com/ferrowood/holdfast/client"
 )
 
-func (f *front) CreateMultipartUpload(_ context.Context, in s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
+func (f *front) CreateMultipartUpload(request context.Context, in s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
 	if _, err := f.existing(*in.Bucket); err != nil {
 		return out, err
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
+	attributes := h.attributes()
+	attributes.Modified = httpOf(request).Time()
 	out.Bucket, out.Key = *in.Bucket, *in.Key
 	out.UploadId, err = f.uploads.add(&upload{
-		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: h.attributes(),
+		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]part{},
 		algorithm: types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))),
 		kind:      types.ChecksumType(strings.Clone(string(in.ChecksumType))),
 	})
 	return out, err
 }
 
-func (f *front) UploadPart(_ context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
+func (f *front) UploadPart(request context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	u, err := f.uploads.unfinished(*in.UploadId, *in.Bucket, *in.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -43,21 +49,18 @@ func (f *front) UploadPart(_ context.Context, in *s3.UploadPartInput) (*s3.Uploa
 	if err != nil {
 		return nil, err
 	}
-	u.parts.Store(*in.PartNumber, p)
 	out := &s3.UploadPartOutput{ETag: quoted(p.content.ETag())}
 	p.checksum.addTo(out)
-	return out, nil
+	return out, u.setPart(callerOf(request), *in.PartNumber, p)
 }
 
 // UploadPartCopy reads the range and stores it again, since the part's ETag is the MD5 of those bytes.
-func (f *front) UploadPartCopy(_ context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, _ error) {
-	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
+func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInput) (out s3response.CopyPartResult, _ error) {
+	u, err := f.uploads.unfinished(*in.UploadId, *in.Bucket, *in.Key)
 	if err != nil {
 		return out, err
 	}
-	source, err := f.copySource(*in.CopySource, backend.PreConditions{
-		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch, IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
-	})
+	_, source, err := f.copySource(request, *in.CopySource)
 	if err != nil {
 		return out, err
 	}
@@ -75,27 +78,74 @@ func (f *front) UploadPartCopy(_ context.Context, in *s3.UploadPartCopyInput) (o
 	if err != nil {
 		return out, err
 	}
-	u.parts.Store(*in.PartNumber, p)
 	out.ETag, out.LastModified = quoted(p.content.ETag()), time.Now().UTC()
 	p.checksum.addTo(&out)
-	return out, nil
+	return out, u.setPart(callerOf(request), *in.PartNumber, p)
 }
 
-func (f *front) CompleteMultipartUpload(_ context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, version string, _ error) {
+// CompleteMultipartUpload gives a request that is repeated the first one's answer, and does not write again.
+func (f *front) CompleteMultipartUpload(request context.Context, in *s3.CompleteMultipartUploadInput) (out s3response.CompleteMultipartUploadResult, version string, _ error) {
 	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
 	if err != nil {
 		return out, "", err
 	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.ended.Load() {
+		if err := f.complete(request, u, in); err != nil {
+			return out, "", err // The upload stays, so the client can try again without sending its parts.
+		}
+	} else if u.completed == nil || u.completed.parts != digestOf(in.MultipartUpload.Parts) {
+		return out, "", s3err.GetNoSuchUploadErr(u.id)
+	}
+	out.Bucket, out.Key, out.ETag = in.Bucket, in.Key, quoted(u.completed.etag)
+	u.completed.checksum.addTo(&out)
+	return out, "", nil
+}
+
+// completion is what is remembered of a request to complete an upload.
+type completion struct {
+	parts    [sha256.Size]byte // see [digestOf]
+	etag     string
+	checksum checksum
+	replaced time.Time // the date of the object that it was to replace; zero if there was none
+}
+
+func digestOf(parts []types.CompletedPart) [sha256.Size]byte {
+	var list []byte
+	for _, p := range parts {
+		list = fmt.Appendf(list, "%d %q", aws.ToInt32(p.PartNumber), strings.Trim(aws.ToString(p.ETag), `"`))
+	}
+	return sha256.Sum256(list)
+}
+
+// complete writes an upload to its key, and ends it. The caller holds its lock.
+func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMultipartUploadInput) error {
 	o, err := u.join(in)
 	if err != nil {
-		return out, "", err
-	} else if err := f.put(u.bucket, o, in.IfMatch, in.IfNoneMatch); err != nil {
-		return out, "", err // The upload stays, so the client can try again without sending its parts.
+		return err
 	}
-	f.uploads.remove(*in.UploadId)
-	out.Bucket, out.Key, out.ETag = in.Bucket, in.Key, quoted(o.Content.ETag())
-	parseChecksum(o.Checksum).addTo(&out)
-	return out, "", nil
+	var offered atomic.Pointer[completion] // unless the latest try was refused
+	change := writing(request, o)
+	condition := change.If
+	change.If = func(current *client.Object) error {
+		// An earlier request may have written the object, though it ended in an error.
+		if err := condition(current); err != nil && !(dateOf(current).Equal(o.Modified) && current.ETag() == o.Content.ETag()) {
+			offered.Store(nil)
+			return err
+		}
+		offered.Store(&completion{etag: o.Content.ETag(), checksum: parseChecksum(o.Checksum), replaced: dateOf(current)})
+		return nil
+	}
+	err = f.apply(request, u.bucket, change)
+	if tried := offered.Load(); tried != nil && !errors.Is(err, errCallerGone) {
+		if tried.parts = digestOf(in.MultipartUpload.Parts); err == nil {
+			u.end(tried)
+		} else if u.inDoubt == nil {
+			u.inDoubt = tried
+		}
+	}
+	return err
 }
 
 // join returns the object that a request to complete the upload describes, if it has the size and checksum given there.
@@ -125,8 +175,7 @@ func (u *upload) chosenParts(id string, chosen []types.CompletedPart) (parts []p
 	var last int32
 	for _, c := range chosen {
 		number, etag := aws.ToInt32(c.PartNumber), aws.ToString(c.ETag)
-		stored, _ := u.parts.Load(number)
-		p, ok := stored.(part)
+		p, ok := u.parts[number]
 		if !ok || !backend.AreEtagsSame(etag, p.content.ETag()) || !p.checksum.satisfies(checksumIn(&c)) {
 			return nil, s3err.GetInvalidPartErr(id, number, etag)
 		} else if number <= last {
@@ -137,11 +186,40 @@ func (u *upload) chosenParts(id string, chosen []types.CompletedPart) (parts []p
 	return parts, nil
 }
 
-// AbortMultipartUpload forgets the upload. Parts that were stored stay stored.
-func (f *front) AbortMultipartUpload(_ context.Context, in *s3.AbortMultipartUploadInput) error {
-	_, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
-	if err == nil {
-		f.uploads.remove(*in.UploadId)
+// AbortMultipartUpload succeeds only if the upload has not changed its key, and never will. Parts that were stored stay stored.
+func (f *front) AbortMultipartUpload(request context.Context, in *s3.AbortMultipartUploadInput) error {
+	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
+	if err != nil {
+		return err
 	}
-	return err
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.ended.Load() {
+		return s3err.GetNoSuchUploadErr(u.id)
+	} else if u.inDoubt != nil {
+		return f.abortInDoubt(request, u)
+	}
+	u.end(nil)
+	return nil
+}
+
+// abortInDoubt ends an upload whose completion failed on its way, and may have taken effect or do so yet.
+// An empty version settles that, as the completion's commit is conditional on an earlier one.
+func (f *front) abortInDoubt(request context.Context, u *upload) error {
+	if err := f.apply(request, u.bucket); err != nil {
+		return err
+	}
+	current, err := f.stat(u.bucket, u.key)
+	switch {
+	case err != nil && !errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchKey)):
+		return err
+	case current.Modified.Equal(u.inDoubt.replaced):
+		u.end(nil)
+		return nil
+	case current.Modified.Equal(u.attributes.Modified) && current.ETag() == u.inDoubt.etag:
+		u.end(u.inDoubt)
+	default: // A later write hides whether it took effect.
+		u.end(nil)
+	}
+	return s3err.GetNoSuchUploadErr(u.id)
 }

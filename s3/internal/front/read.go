@@ -2,12 +2,10 @@ package front
 
 import (
 	"context"
-	"fmt"
+	"net/http"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/ferrowood/holdfast/client"
@@ -26,46 +24,47 @@ func (f *front) stat(bucket, key string) (client.Object, error) {
 }
 
 // describe answers a GET but for its body, which is the content from an offset on. A failed condition comes with the headers for a 304.
-func (f *front) describe(in *s3.GetObjectInput) (_ *s3.GetObjectOutput, _ client.Content, from int64, _ error) {
+func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.GetObjectOutput, _ client.Content, from int64, _ error) {
 	o, err := f.stat(*in.Bucket, *in.Key)
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
-		ETag: quoted(o.ETag()), LastModified: modified(o), AcceptRanges: new("bytes"), Metadata: h.user,
+		ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), AcceptRanges: new("bytes"), Metadata: h.user,
 		ContentType: h.contentType, ContentEncoding: h.encoding, ContentDisposition: h.disposition,
 		ContentLanguage: h.language, CacheControl: h.cacheControl, ExpiresString: h.expires,
 	}
-	if err := backend.EvaluatePreconditions(o.ETag(), *modified(o), backend.PreConditions{
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
-	}); err != nil {
+	conditions := conditionsOf(request, "")
+	if err := conditions.checkRead(&o); err != nil {
 		return out, o.Content, 0, err
 	}
-	from, length, isRange, err := backend.ParseObjectRange(o.Content.Size(), aws.ToString(in.Range))
-	if out.ContentLength = &length; isRange {
-		out.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", from, from+length-1, o.Content.Size()))
-	} else if in.ChecksumMode == types.ChecksumModeEnabled {
+	part := conditions.part(&o)
+	out.ContentLength = new(part.To - part.From)
+	switch {
+	case part.Status == http.StatusRequestedRangeNotSatisfiable:
+		httpOf(request).Response.Header.Set("Content-Range", part.ContentRange())
+		return out, o.Content, 0, s3err.GetInvalidRangeErr(conditions.Range, part.Size)
+	case part.Status == http.StatusPartialContent:
+		out.ContentRange = new(part.ContentRange())
+	case in.ChecksumMode == types.ChecksumModeEnabled:
 		sum := parseChecksum(o.Checksum)
 		sum.addTo(out)
 		out.ChecksumType = sum.kind()
 	}
-	return out, o.Content, from, err
+	return out, o.Content, part.From, nil
 }
 
-func (f *front) GetObject(_ context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	out, content, from, err := f.describe(in)
+func (f *front) GetObject(request context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	out, content, from, err := f.describe(request, in)
 	if err == nil {
 		out.Body, err = f.fetch(content, from, *out.ContentLength)
 	}
 	return out, err
 }
 
-func (f *front) HeadObject(_ context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	get, _, _, err := f.describe(&s3.GetObjectInput{
-		Bucket: in.Bucket, Key: in.Key, Range: in.Range, ChecksumMode: in.ChecksumMode,
-		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
-	})
+func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
+	get, _, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode})
 	if get == nil {
 		return nil, err
 	}

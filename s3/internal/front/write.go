@@ -1,7 +1,9 @@
 package front
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -13,21 +15,15 @@ import (
 	"github.com/ferrowood/holdfast/client"
 )
 
-// put writes an object, if the conditions hold in the version just before the one that has it.
-func (f *front) put(bucket string, o client.Object, ifMatch, ifNoneMatch *string) error {
-	change := client.Change{Object: o}
-	if ifMatch != nil || ifNoneMatch != nil {
-		change.If = func(current *client.Object) error {
-			if current == nil {
-				return backend.EvaluateObjectPutPreconditions("", ifMatch, ifNoneMatch, false)
-			}
-			return backend.EvaluateObjectPutPreconditions(current.ETag(), ifMatch, ifNoneMatch, true)
-		}
-	}
-	return f.apply(bucket, change)
+// writing returns the change that gives a key an object, if the request's conditions hold in the version just before.
+func writing(request context.Context, o client.Object) client.Change {
+	conditions := conditionsOf(request, "")
+	return client.Change{Object: o, If: conditions.checkWrite, Describe: func(_, current *client.Object) (client.Attributes, error) {
+		return replacing(current, o.Attributes), nil
+	}}
 }
 
-func (f *front) PutObject(_ context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, _ error) {
+func (f *front) PutObject(request context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, _ error) {
 	if _, err := f.existing(*in.Bucket); err != nil { // before the body takes any quota
 		return out, err
 	}
@@ -37,8 +33,8 @@ func (f *front) PutObject(_ context.Context, in s3response.PutObjectInput) (out 
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
-	o.Checksum = body.checksum.String()
-	if err := f.put(*in.Bucket, o, in.IfMatch, in.IfNoneMatch); err != nil {
+	o.Checksum, o.Modified = body.checksum.String(), httpOf(request).Time()
+	if err := f.apply(request, *in.Bucket, writing(request, o)); err != nil {
 		return out, err
 	}
 	out.ETag, out.ChecksumType = *quoted(o.Content.ETag()), body.checksum.kind()
@@ -46,68 +42,81 @@ func (f *front) PutObject(_ context.Context, in s3response.PutObjectInput) (out 
 	return out, nil
 }
 
-// copySource returns the object that an x-amz-copy-source header names, if it meets the conditions.
-func (f *front) copySource(source string, conditions backend.PreConditions) (client.Object, error) {
+// copySource returns the object that an x-amz-copy-source header names, if it meets the request's conditions.
+func (f *front) copySource(request context.Context, source string) (bucket string, o client.Object, _ error) {
 	bucket, key, version, err := backend.ParseCopySource(source)
 	if err != nil {
-		return client.Object{}, err
+		return "", o, err
 	} else if version != "" {
-		return client.Object{}, notImplemented("versions of objects")
+		return "", o, notImplemented("versions of objects")
+	} else if o, err = f.stat(bucket, key); err != nil {
+		return "", o, err
 	}
-	o, err := f.stat(bucket, key)
-	if err != nil {
-		return o, err
-	}
-	return o, backend.EvaluateCopySourcePreconditions(o.ETag(), *modified(o), conditions)
+	return bucket, o, conditionsOf(request, ofCopySource).checkSource(&o)
 }
 
 // CopyObject gives another key the same stored bytes, and so the same ETag and checksum.
-func (f *front) CopyObject(_ context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, _ error) {
-	o, err := f.copySource(*in.CopySource, backend.PreConditions{
-		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch, IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
-	})
+// Within a bucket it copies what the source has in the version just before its own, so it undoes no other write.
+func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, _ error) {
+	bucket, first, err := f.copySource(request, *in.CopySource)
 	if err != nil {
 		return out, err
-	} else if in.ChecksumAlgorithm != "" && in.ChecksumAlgorithm != parseChecksum(o.Checksum).algorithm {
-		return out, notImplemented("a copy that changes the checksum's algorithm")
 	}
-	o.Key, o.Modified = *in.Key, time.Now()
-	if in.MetadataDirective == types.MetadataDirectiveReplace {
-		a := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
-		o.ContentType, o.Meta = a.ContentType, a.Meta
+	conditions, result := conditionsOf(request, ofCopySource), new(s3response.CopyObjectResult)
+	algorithm, replaces := types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))), in.MetadataDirective == types.MetadataDirectiveReplace
+	given := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
+
+	change, within := writing(request, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
+	if within {
+		change.From = first.Key
 	}
-	out.CopyObjectResult = &s3response.CopyObjectResult{ETag: quoted(o.ETag()), LastModified: modified(o)}
-	return out, f.put(*in.Bucket, o, in.IfMatch, in.IfNoneMatch)
+	change.Describe = func(source, current *client.Object) (a client.Attributes, _ error) {
+		if !within {
+			source = &first
+		}
+		if err := conditions.checkSource(source); err != nil {
+			return a, err
+		} else if algorithm != "" && algorithm != parseChecksum(source.Checksum).algorithm {
+			return a, notImplemented("a copy that changes the checksum's algorithm")
+		}
+		if a = source.Attributes; replaces {
+			a.ContentType, a.Meta = given.ContentType, given.Meta
+		}
+		a.Modified = time.Now()
+		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
+		return replacing(current, a), nil
+	}
+	return s3response.CopyObjectOutput{CopyObjectResult: result}, f.apply(request, *in.Bucket, change)
 }
 
-// deletion of a key that is absent succeeds, whatever its conditions.
-func deletion(key string, conditions backend.ObjectDeletePreconditions) client.Change {
-	change := client.Change{Object: client.Object{Key: key}, Delete: true}
-	if conditions.IsSet() {
+// deletion of a key that is absent succeeds, whatever its conditions: those of HTTP, and those that S3 adds.
+func deletion(request context.Context, key string, more backend.ObjectDeletePreconditions) client.Change {
+	change, given := client.Change{Object: client.Object{Key: key}, Delete: true}, conditionsOf(request, "")
+	if more.IsSet() || given != (conditions{}) {
 		change.If = func(current *client.Object) error {
 			if current == nil {
 				return nil
 			}
-			return backend.EvaluateObjectDeletePreconditions(current.ETag(), current.Modified, current.Content.Size(), conditions)
+			return cmp.Or(given.checkWrite(current), backend.EvaluateObjectDeletePreconditions(current.ETag(), current.Modified, current.Content.Size(), more))
 		}
 	}
 	return change
 }
 
-func (f *front) DeleteObject(_ context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	conditions := backend.ObjectDeletePreconditions{IfMatch: in.IfMatch, IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
-	return &s3.DeleteObjectOutput{}, f.apply(*in.Bucket, deletion(*in.Key, conditions))
+func (f *front) DeleteObject(request context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	conditions := backend.ObjectDeletePreconditions{IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
+	return &s3.DeleteObjectOutput{}, f.apply(request, *in.Bucket, deletion(request, *in.Key, conditions))
 }
 
 // DeleteObjects deletes all of its keys or none.
-func (f *front) DeleteObjects(_ context.Context, in *s3.DeleteObjectsInput) (out s3response.DeleteResult, _ error) {
+func (f *front) DeleteObjects(request context.Context, in *s3.DeleteObjectsInput) (out s3response.DeleteResult, _ error) {
 	var changes []client.Change
 	for _, o := range in.Delete.Objects {
 		if aws.ToString(o.VersionId) != "" {
 			return out, notImplemented("versions of objects")
 		}
-		changes = append(changes, deletion(*o.Key, backend.ObjectDeletePreconditions{IfMatch: o.ETag, IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}))
+		changes = append(changes, deletion(request, *o.Key, backend.ObjectDeletePreconditions{IfMatch: o.ETag, IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}))
 		out.Deleted = append(out.Deleted, types.DeletedObject{Key: o.Key})
 	}
-	return out, f.apply(*in.Bucket, changes...)
+	return out, f.apply(request, *in.Bucket, changes...)
 }

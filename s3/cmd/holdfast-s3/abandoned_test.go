@@ -1,0 +1,147 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+)
+
+// TestInterruptedWrites pauses and kills a front, the keeper and hosts under writes.
+func TestInterruptedWrites(t *testing.T) {
+	s := startSwarmWith(t, swarm.Options{Hosts: 10, Keepers: 1, K: 2, N: 4})
+	a, b := startFront(t, s.Config), startFront(t, s.Config)
+	a.want(t, 200, "PUT /b", "")
+	t.Run("callers that have gone", func(t *testing.T) { testGoneCallers(t, a, b) })
+	t.Run("abort beside complete", func(t *testing.T) { testAbortBesideComplete(t, a, s.Keepers()[0]) })
+	t.Run("abort after a failed complete", func(t *testing.T) { testAbortAfterFailedComplete(t, a, s.Keepers()[0]) })
+	t.Run("upload across a restart", func(t *testing.T) { testUploadAcrossARestart(t, s) })
+	t.Run("copy of a lost object", func(t *testing.T) { testCopyOfLostObject(t, a, s) })
+}
+
+// pause returns once the front has stopped.
+func (f server) pause(t *testing.T) {
+	check(t, f.process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(f.process.Pid, nil, syscall.WUNTRACED, nil)
+	check(t, err)
+}
+
+// testGoneCallers closes only the sending half of each connection, so that it learns when the front is done with the request.
+func testGoneCallers(t *testing.T, a, b server) {
+	a.want(t, 200, "PUT /b/source", "old")
+	u := a.begin(t, "/b/completed")
+	a.want(t, 200, "PUT "+u+"&partNumber=1", "old")
+	resent := a.begin(t, "/b/resent")
+	a.want(t, 200, "PUT "+resent+"&partNumber=1", "new")
+	const deletion = "<Delete><Object><Key>listed</Key></Object></Delete>"
+
+	a.pause(t)
+	var abandoned []connection
+	for _, text := range []string{
+		a.wire(t, "PUT /b/put", "old"),
+		a.wire(t, "PUT /b/copied", "", "X-Amz-Copy-Source: b/source"),
+		a.wire(t, "DELETE /b/deleted", ""),
+		a.wire(t, "POST /b?delete", deletion, "Content-MD5: "+sum("MD5", deletion)),
+		a.wire(t, "POST "+u, completion(partXML(1, "old"))),
+		a.wire(t, "PUT "+resent+"&partNumber=1", "old"),
+	} {
+		conn := a.dial(t)
+		conn.send(t, text)
+		check(t, conn.CloseWrite())
+		abandoned = append(abandoned, conn)
+	}
+	keys := strings.Fields("put copied deleted listed completed")
+	for _, key := range keys {
+		b.want(t, 200, "PUT /b/"+key, "new")
+	}
+	check(t, a.process.Signal(syscall.SIGCONT))
+	for i, conn := range abandoned {
+		if got := conn.status(t); got != 400 {
+			t.Errorf("abandoned request %d got %d", i, got)
+		}
+	}
+	a.want(t, 200, "POST "+resent, completion(partXML(1, "new")))
+	for _, key := range append(keys, "resent") {
+		b.wantObject(t, "/b/"+key, "new")
+	}
+}
+
+func testAbortBesideComplete(t *testing.T, f server, keeper *swarm.Node) {
+	f.want(t, 200, "PUT /b/raced", "old")
+	u := f.begin(t, "/b/raced")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	check(t, keeper.Pause())
+	complete, abort := f.dial(t), f.dial(t)
+	complete.send(t, f.wire(t, "POST "+u, completion(partXML(1, "new"))))
+	time.Sleep(300 * time.Millisecond) // Either may win. This makes the order in which both once did likely.
+	abort.send(t, f.wire(t, "DELETE "+u, ""))
+	time.Sleep(300 * time.Millisecond)
+	check(t, keeper.Resume())
+	got := [2]int{complete.status(t), abort.status(t)}
+	want, oneWon := map[[2]int]string{{200, 404}: "new", {404, 204}: "old"}[got]
+	if !oneWon {
+		t.Fatalf("the Complete and the Abort got %v", got)
+	}
+	f.wantObject(t, "/b/raced", want)
+}
+
+func testAbortAfterFailedComplete(t *testing.T, f server, keeper *swarm.Node) {
+	u := f.begin(t, "/b/doubted")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	check(t, keeper.Kill())
+	f.want(t, 503, "POST "+u, completion(partXML(1, "new")))
+	f.want(t, 503, "DELETE "+u, "") // The front cannot know what became of the Complete.
+	check(t, keeper.Restart())
+	if got := f.untilSure("DELETE "+u, ""); got.status != 204 {
+		t.Errorf("the Abort got %d: %s", got.status, got.body)
+	}
+	f.want(t, 404, "GET /b/doubted", "")
+}
+
+// untilSure repeats a request while it gets 503, for two minutes at most.
+func (f server) untilSure(request, body string) answer {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if got := f.do(request, body); got.status != 503 || time.Since(began) > 2*time.Minute {
+			return got
+		}
+	}
+}
+
+func testUploadAcrossARestart(t *testing.T, s *swarm.Swarm) {
+	f := startFront(t, s.Config)
+	u, data := f.begin(t, "/b/restarted"), random(200_000)
+	f.want(t, 200, "PUT "+u+"&partNumber=1", data)
+	check(t, f.process.Kill())
+	var forgotten error
+	if got := startFront(t, s.Config).do("POST "+u, completion(partXML(1, data))); strings.Contains(got.body, "NoSuchUpload") {
+		forgotten = fmt.Errorf("after a restart, the Complete got %d NoSuchUpload", got.status)
+	} else if got.status != 200 {
+		t.Fatalf("the Complete got %d: %s", got.status, got.body)
+	}
+	knownbug.Shows(t, "B935", forgotten)
+}
+
+func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
+	lost := random(200_000)
+	f.want(t, 200, "PUT /b/lost", lost)
+	reports, err := s.Stat(t.Context(), client.ContentID(merkle.Sum([]byte(lost))).String())
+	check(t, err)
+	slots := reports[0].Slots
+	check(t, s.Node(slots[0].Host).Kill())
+	check(t, s.Node(slots[1].Host).Kill())
+	f.untilSure("PUT /other", "")
+	f.want(t, 200, "PUT /other/readable", "", "X-Amz-Copy-Source: b/lost")
+
+	check(t, s.Node(slots[2].Host).Kill())
+	f.untilSure("PUT /other/sound", "sound")
+	f.want(t, 503, "PUT /other/sound", "", "X-Amz-Copy-Source: b/lost")
+	f.wantObject(t, "/other/sound", "sound")
+}
