@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -129,7 +128,7 @@ func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string
 		case w.creates && (accepted || base.Version() > 0):
 			w.err = ErrNameExists
 		default:
-			w.err = guard.Do(func() error { return own.add(ctx, w.changes) })
+			w.err = own.add(ctx, w.changes)
 		}
 		if w.err == nil {
 			maps.Copy(changes, own.changes)

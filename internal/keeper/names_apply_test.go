@@ -65,16 +65,6 @@ func TestACancelledWriteDoesNotLandOnALaterOne(t *testing.T) {
 	})
 }
 
-func TestAConditionThatPanicsFailsOnlyItsOwnWrite(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		n, faulty := s.name("n"), s.change("faulty", "")
-		faulty.If = func(*client.Object) error { panic("the caller's mistake") }
-		s.inOneBatch(n, func() { s.apply(n, faulty) }, func() { s.apply(n, s.change("beside", "")) })
-		s.wantContents("n", contents{"first": "", "beside": ""})
-	})
-}
-
 func TestARefusedWriteStoresNoPack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -22,7 +22,6 @@ func TestInterruptedWrites(t *testing.T) {
 	a.want(t, 200, "PUT /b", "")
 	t.Run("callers that have gone", func(t *testing.T) { testGoneCallers(t, a, b) })
 	t.Run("abort beside complete", func(t *testing.T) { testAbortBesideComplete(t, a, s.Keepers()[0]) })
-	t.Run("abort after a failed complete", func(t *testing.T) { testAbortAfterFailedComplete(t, a, s.Keepers()[0]) })
 	t.Run("upload across a restart", func(t *testing.T) { testUploadAcrossARestart(t, s) })
 	t.Run("copy of a lost object", func(t *testing.T) { testCopyOfLostObject(t, a, s) })
 }
@@ -93,7 +92,11 @@ func testAbortBesideComplete(t *testing.T, f server, keeper *swarm.Node) {
 	f.wantObject(t, "/b/raced", want)
 }
 
-func testAbortAfterFailedComplete(t *testing.T, f server, keeper *swarm.Node) {
+func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
+	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4, Deadline: time.Minute})
+	f, keeper := startFront(t, s.Config), s.Keepers()[0]
+	f.want(t, 200, "PUT /b", "")
+	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
 	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
 	check(t, keeper.Kill())
