@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -98,5 +99,18 @@ func TestAnObjectThatIsReadAndChangedIsWrittenAsItIs(t *testing.T) {
 		if _, err := s.apply(n, client.Change{Object: object}); client.CodeOf(err) != client.Usage {
 			t.Errorf("a date that a name cannot hold: %v", err)
 		}
+	})
+}
+
+func TestASlowWriterGetsItsTurnBesideASteadyOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		steady, slow := s.name("n"), s.change("slow", "")
+		slow.If = func(*client.Object) error { s.apply(steady, s.change("steady", "")); return nil } // One write comes during each try.
+		_, err := s.name("n").Apply(t.Context(), slow)
+		if err != nil && client.CodeOf(err) != client.Busy {
+			t.Fatal(err)
+		}
+		knownbug.Shows(t, "B1442", err)
 	})
 }

@@ -14,3 +14,6 @@ The first fix also had the gateway answer `If-Modified-Since`. That could give 3
 
 ## Tests
 `TestReadsAreAnsweredAsByTheStandardLibrary` compares every combination of the headers with `http.ServeContent`. `TestRangesAndConditions` tries the gateway.
+
+## In the S3 front
+The front ignored `If-Range`, lists of tags and weak tags. It now uses the same rules as the gateway: `TestProtocol`, under `if`.

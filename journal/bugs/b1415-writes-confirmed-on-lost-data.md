@@ -13,3 +13,6 @@ Before each version, `put --name` reads all of the listing that a restore of eac
 
 ## Tests
 `TestNoFileIsRemovedIntoANameWhoseListingIsLost` in `internal/keeper` fails without the fix.
+
+## In the S3 front
+`Name.Apply` has the hosts prove any content that its client did not upload, so a copy of a lost object gets 503. A copy now waits for those proofs: `TestInterruptedWrites`.

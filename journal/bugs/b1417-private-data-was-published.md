@@ -14,3 +14,6 @@ A file that is named by itself is refused too, as `put network/*` names each one
 
 ## Tests
 `TestKeysAndPrivateInvitationsAreNeitherStoredNorRemoved` in `internal/app/bulk`.
+
+## In the S3 front
+A write with a grant, or any ACL but `public-read` or `public-read-write`, gets 501. Older rclone needs `--s3-acl public-read`: `TestProtocol`, under `acl`.
