@@ -357,7 +357,7 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | fixed |
 | [B947](b947-ls-hid-why-the-highest-version-failed.md) | with no keeper, `ls` did not name a highest version that it had found but could not list | fixed |
 | [B948](b948-a-file-that-changed-between-its-parts.md) | a file that changed between two of its parts was acknowledged as a mix of both states | fixed |
-| [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changes during `put`, but keeps its size and time, is stored as it was read | **limit** |
+| [B949](b949-a-very-large-file-that-changes-unseen.md) | a file of over 4 GiB that changed during `put` was acknowledged as a mix of its states | fixed |
 | [B970](b970-one-lucky-read-ended-a-complaint.md) | a host that seldom served could outlast the deadline by one lucky read | fixed |
 | [B1010](b1010-renewals-fail-behind-a-busy-leader.md) | keepers lost their sessions while etcd's leader was busy | fixed |
 | [B1011](b1011-handshakes-for-callers-that-had-left.md) | an abrupt start of all hosts still fed itself | fixed |
@@ -404,3 +404,27 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
 | [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **open** |
+| [B1402](b1402-abandoned-s3-write-lands-later.md) | an S3 write whose caller had gone landed over a later one | fixed |
+| [B1403](b1403-copy-undoes-a-put.md) | a copy of a key onto itself undid a confirmed PUT | fixed |
+| [B1404](b1404-s3-request-half-understood.md) | a request that the front did not understand was taken for a plain write | fixed |
+| [B1405](b1405-aborted-upload-overwrites.md) | an aborted upload overwrote its key | fixed |
+| [B1406](b1406-confirmed-put-in-no-version.md) | confirmed writes to one key were in no version | fixed |
+| [B1407](b1407-a-resumed-download-mixed-two-objects.md) | a resumed download was half of one object and half of another | fixed |
+| [B1408](b1408-the-gateway-hid-files-with-a-colon.md) | the gateway said 404 to rclone for a file with a colon in its name | fixed |
+| [B1409](b1409-hosts-that-never-answered-counted-as-heard.md) | restored keepers counted hosts that had never answered as heard | fixed |
+| [B1413](b1413-abandoned-stores-hid-a-slot.md) | with no keeper, four abandoned stores hid a whole file | fixed |
+| [B1414](b1414-a-name-that-could-not-be-restored.md) | `put --name` made a name that could not be restored | fixed |
+| [B1415](b1415-writes-confirmed-on-lost-data.md) | writes were confirmed on top of lost data | fixed |
+| [B1416](b1416-object-dated-too-late.md) | a sync never sent a file that was rewritten during its store | fixed |
+| [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
+| [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
+| [B1445](b1445-front-has-no-bounds.md) | an S3 front has no bound on its memory, and idle connections fill it | **open** |
+| [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
+| [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
+| [B1451](b1451-put-remove-outlasted-sigterm.md) | `put --remove` outlasted SIGTERM by minutes | fixed |
+| [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | a long path could not be read over HTTP | fixed |
+| [B1453](b1453-repeated-complete-denied.md) | a repeated Complete denied a stored upload | fixed |
+| [B1455](b1455-a-full-disk-deleted-a-download.md) | a full disk deleted a download that could be resumed | fixed |
+| [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
+| [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
+| [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
