@@ -1,6 +1,6 @@
 # B1442: a slow writer of a name starves beside a steady one
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 `put --name` of 8,000 files beside one write a second stored nothing, and used up the quota. Found by a model that tested S3, on real processes.

@@ -1,6 +1,6 @@
 # B1445: an S3 front has no bound on its memory, and idle connections fill it
 
-Status: open.
+Status: open. Effect: requests.
 
 ## How it showed
 Parts of 128 KiB killed a front that had 2 GiB, and 1,024 idle connections shut everyone out. Found by a model that tested S3, on real processes.
