@@ -179,7 +179,7 @@ func TestAStolenKeeperThatCallsTheNetworkOpenGetsNothingAcknowledged(t *testing.
 
 func TestTheReleasedNetworkIsOpenUntilItsHostsAreInvited(t *testing.T) {
 	t.Parallel()
-	r := unpackReleased(t)
+	r := unpackReleased(t, format1)
 	network, stopKeepers := r.admin(""), r.startKeepers()
 	stopFirst := start(t, "host", r.host(1))
 	for i := 2; i <= releasedHosts; i++ {

@@ -16,26 +16,30 @@ import (
 	"testing"
 )
 
-// The network that release 0f04413 stored. The README beside it says what it holds.
-const (
-	releasedArchive = "testdata/0f04413/network.tar.gz"
-	releasedSHA256  = "475c85cdf5f717e3b2fc632892feec84ab1141c4c49b8905e4eabce76465610c"
+// release names a stopped network that a release stored. The README beside each archive says what it holds.
+type release struct{ commit, sha256 string }
 
-	releasedKeepers, releasedHosts = 3, 7
+var (
+	format1 = release{"0f04413", "475c85cdf5f717e3b2fc632892feec84ab1141c4c49b8905e4eabce76465610c"}
+	format2 = release{"779d6422", "047c928b085e938cf018e5d806e3466cef6c8a14322980697252bdf13a01d474"}
 )
 
-// released is a copy of that network, on ports of its own. Its operator is the network's first.
+// Every archive has the same nodes, at the same addresses.
+const releasedKeepers, releasedHosts = 3, 7
+
+// released is a copy of such a network, on ports of its own. Its operator is the network's first.
 type released struct {
 	operator
 	root      string
 	spareAddr string // for one more host
 }
 
-func unpackReleased(t *testing.T) released {
+func unpackReleased(t *testing.T, of release) released {
 	t.Helper()
+	releasedArchive := filepath.Join("testdata", of.commit, "network.tar.gz")
 	packed, err := os.ReadFile(releasedArchive)
 	check(t, err)
-	if fmt.Sprintf("%x", sha256.Sum256(packed)) != releasedSHA256 {
+	if fmt.Sprintf("%x", sha256.Sum256(packed)) != of.sha256 {
 		t.Fatalf("%s has changed, and it must stay as the release wrote it", releasedArchive)
 	}
 	unzipped, err := gzip.NewReader(bytes.NewReader(packed))
@@ -60,7 +64,7 @@ func unpackReleased(t *testing.T) released {
 		check(t, err)
 		if name := filepath.Base(path); strings.Contains(name, ".toml") {
 			data = []byte(strings.NewReplacer(moves...).Replace(string(data)))
-		} else if name == "invitation.txt" {
+		} else if strings.Contains(name, "invitation") {
 			data = moveInvitation(t, data, moves)
 		}
 		writeSparse(t, path, data)
@@ -88,7 +92,8 @@ func newAddresses() (moves []string, spare string) {
 // program's code, so that the result is still in the released format.
 func moveInvitation(t *testing.T, text []byte, moves []string) []byte {
 	const prefix = "holdfast1:"
-	body, _, _ := strings.Cut(strings.TrimPrefix(string(text), prefix), ".")
+	comment, rest, _ := strings.Cut(string(text), prefix)
+	body, _, _ := strings.Cut(rest, ".")
 	record, err := base64.RawURLEncoding.DecodeString(body)
 	check(t, err)
 	var asCBOR []string
@@ -96,7 +101,7 @@ func moveInvitation(t *testing.T, text []byte, moves []string) []byte {
 		asCBOR = append(asCBOR, string(rune(0x60+len(addr)))+addr) // a text of up to 23 bytes
 	}
 	body = base64.RawURLEncoding.EncodeToString([]byte(strings.NewReplacer(asCBOR...).Replace(string(record))))
-	return fmt.Appendf(nil, "%s%s.%08x\n", prefix, body, crc32.ChecksumIEEE([]byte(body)))
+	return fmt.Appendf(nil, "%s%s%s.%08x\n", comment, prefix, body, crc32.ChecksumIEEE([]byte(body)))
 }
 
 // writeSparse leaves holes for zeros, of which etcd's files have over 400 MB.

@@ -24,14 +24,14 @@ const (
 
 func TestANetworkThatTheReleaseStoredGoesOnWorking(t *testing.T) {
 	t.Parallel()
-	r := unpackReleased(t)
+	r := unpackReleased(t, format1)
 	check(t, r.checkDisks(1, releasedHosts))
 	stopKeepers, stopFirstHost := r.startKeepers(), start(t, "host", r.host(1))
 	for i := 2; i <= releasedHosts; i++ {
 		start(t, "host", r.host(i))
 	}
 	r.awaitStoring(releasedKeepers, releasedHosts)
-	r.awaitProofs()
+	r.awaitProofs(releasedLists...)
 	r.awaitFiles(releasedLists...)
 
 	// Only the catalog knows how much of her quota Alice has used.
@@ -43,7 +43,7 @@ func TestANetworkThatTheReleaseStoredGoesOnWorking(t *testing.T) {
 	r.awaitStoring(releasedKeepers, releasedHosts+1)
 	stopFirstHost()
 	before(t, time.Now().Add(waitLimit), func() error { return r.checkDisks(2, releasedHosts+1) })
-	r.awaitProofs()
+	r.awaitProofs(releasedLists...)
 
 	// Files that are stored again have the roots that they had, and take no more room.
 	r.awaitStoring(releasedKeepers, releasedHosts)
@@ -68,7 +68,7 @@ func TestANetworkThatTheReleaseStoredGoesOnWorking(t *testing.T) {
 		check(t, os.RemoveAll(config.DataDir(r.keeper(i))))
 	}
 	r.startKeepers("--restored")
-	r.awaitProofs()
+	r.awaitProofs(releasedLists...)
 	r.awaitFiles(releasedLists...)
 	r.awaitCount(releasedFiles + 1)
 	r.get(fresh...)
@@ -82,7 +82,7 @@ func TestANetworkThatTheReleaseStoredGoesOnWorking(t *testing.T) {
 func TestTheTrashThatTheReleaseLeftIsRead(t *testing.T) {
 	t.Parallel()
 	const hostWithTrash, loneHolder = 4, 7
-	r := unpackReleased(t)
+	r := unpackReleased(t, format1)
 	r.startKeepers()
 	r.awaitCount(releasedFiles) // before any host could have told the keepers
 	start(t, "host", r.host(hostWithTrash))
@@ -93,7 +93,7 @@ func TestTheTrashThatTheReleaseLeftIsRead(t *testing.T) {
 // An open shelf has no packing list, so only its log can name a slot that has lost its header.
 func TestTheLogThatTheReleaseWroteIsRead(t *testing.T) {
 	t.Parallel()
-	r := unpackReleased(t)
+	r := unpackReleased(t, format1)
 	inspect := func() []shelf.Report {
 		return lines[shelf.Report](t, want(t, done, "inspect", "--json", "--dir", r.host(1)))
 	}
@@ -154,10 +154,10 @@ func (r released) awaitDone(args ...string) {
 	})
 }
 
-// awaitProofs waits until every slot of every list has been proved.
-func (r released) awaitProofs() {
+// awaitProofs waits until every slot of the lists has been proved.
+func (r released) awaitProofs(lists ...string) {
 	r.t.Helper()
-	for _, list := range releasedLists {
+	for _, list := range lists {
 		r.awaitDone("verify", "--config", r.config, "--list", r.list(list))
 	}
 }
@@ -178,18 +178,24 @@ func (r released) awaitCount(files int64) {
 func (r released) awaitFiles(lists ...string) {
 	r.t.Helper()
 	for _, list := range lists {
-		into, originals := r.t.TempDir(), os.DirFS(r.originals(list))
-		r.awaitDone("get", "--config", r.admin("reader.toml"), "--list", r.list(list), "--into", into)
-		check(r.t, fs.WalkDir(originals, ".", func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			original, err := fs.ReadFile(originals, path)
-			check(r.t, err)
-			if restored, err := os.ReadFile(filepath.Join(into, path)); err != nil || !bytes.Equal(restored, original) {
-				return fmt.Errorf("%s of %s was not restored as it was stored (%v)", path, list, err)
-			}
-			return nil
-		}))
+		r.awaitRestore(list, "--config", r.admin("reader.toml"), "--list", r.list(list))
 	}
+}
+
+// awaitRestore runs get with some flags until it succeeds, and compares each file with its original.
+func (r released) awaitRestore(folder string, flags ...string) {
+	r.t.Helper()
+	into, originals := r.t.TempDir(), os.DirFS(r.originals(folder))
+	r.awaitDone(append([]string{"get", "--into", into}, flags...)...)
+	check(r.t, fs.WalkDir(originals, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		original, err := fs.ReadFile(originals, path)
+		check(r.t, err)
+		if restored, err := os.ReadFile(filepath.Join(into, path)); err != nil || !bytes.Equal(restored, original) {
+			return fmt.Errorf("%s of %s was not restored as it was stored (%v)", path, folder, err)
+		}
+		return nil
+	}))
 }
