@@ -13,3 +13,6 @@ The gateway's limit follows from `client.MaxKey`. It also takes only 200 lines, 
 
 ## Tests
 `TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser` and `TestAllThatANameTakesCanBeRestored` in `e2e`.
+
+## What is left
+Only the gateway and `put` are mended. An S3 front still limits headers to 8 KiB, so it cannot serve the longest keys.

@@ -43,7 +43,7 @@ func TestTheTestsAndTheJournalAgreeOnWhatIsOpen(t *testing.T) {
 
 func expectedFailures(t *testing.T) map[string]bool {
 	bugs := map[string]bool{}
-	for _, top := range []string{"client", "cmd", "e2e", "internal"} {
+	for _, top := range []string{"client", "cmd", "e2e", "internal", "s3"} {
 		err := fs.WalkDir(repository, top, func(name string, _ fs.DirEntry, err error) error {
 			if err == nil && strings.HasSuffix(name, "_test.go") {
 				addAll(bugs, shown, read(t, name))
