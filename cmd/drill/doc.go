@@ -78,10 +78,6 @@
 //   - Honest hosts robbed: those that never left and had a slot moved away, and those that left and lost one
 //     within the grace.
 //
-// The last line says whether the heal time counts. It does if no packet was lost for want of processor, no fetch
-// failed, their p99 stayed within twice that of the calm, each restore kept half of its link, no honest host was
-// harmed, and a quarter of the stores were acknowledged. A swarm that is full, before the loss or by it, need take no stores.
-//
 // A bad figure is not an error. The drill fails on wrong bytes, a healed slot that is not on its disk, a node
 // that dies of itself, or a storm that has not ended after --give-up deadlines.
 //

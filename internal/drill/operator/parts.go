@@ -15,12 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-const (
-	// mostAfterFirst is the most bytes that a file has after its first part. More would only cost processor time.
-	mostAfterFirst = 512 << 10
-	// fetchesOfEach is how often each file in parts is read during a run.
-	fetchesOfEach = 6
-)
+// fetchesOfEach is how often each file in parts is read during a run.
+const fetchesOfEach = 6
 
 // useFilesInParts stores some files of two or three parts, and reads each now and then until the run is over.
 func (o *Operators) useFilesInParts(ctx context.Context, length time.Duration, endpoints []Endpoint) {
@@ -40,7 +36,7 @@ func (o *Operators) useFilesInParts(ctx context.Context, length time.Duration, e
 
 func (o *Operators) useFileInParts(ctx context.Context, rng *rand.Rand, end time.Time, endpoints []Endpoint) {
 	part := o.partSize
-	file := load.NewFile(rng.Uint64(), part+1+rng.Int64N(mostAfterFirst))
+	file := load.NewFile(rng.Uint64(), part+1+rng.Int64N(part+part/2))
 	// A store that failed is run again, and so goes on from the parts that it left. One that passed is a duplicate.
 	acked := false
 	for try := 0; try < 2 || !acked && try < 4 && time.Now().Before(end); try++ {

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -197,21 +198,47 @@ func hostMidRepair(s *strike) error {
 	if err != nil {
 		return err
 	}
-	hosts := s.free.take(1, func(n *node) bool { return len(n.spotsOf(cid)) > 0 })
+	acknowledged := s.fullestCopy(cid) // Another is of a try that was given up, which its hosts need not have synced.
+	var spot ledger.Spot
+	holds := func(n *node) bool {
+		spots := n.spotsOf(cid)
+		i := slices.IndexFunc(spots, func(other ledger.Spot) bool { return copyOf(other) == acknowledged })
+		if i >= 0 {
+			spot = spots[i]
+		}
+		return i >= 0
+	}
+	hosts := s.free.take(1, holds)
 	if len(hosts) == 0 {
 		return errNoTarget
 	}
 	defer s.free.giveBack(s.grace(), hosts...)
-	spot := hosts[0].spotsOf(cid)[0]
-	if s.hasAnotherCopy(spot) { // This may be of a try that was given up, which the host need not have synced.
+	if !holds(hosts[0]) {
 		return errNoTarget
 	}
 	return s.cutRepairShort(hosts, spot)
 }
 
-func (s *strike) hasAnotherCopy(spot ledger.Spot) bool {
-	elsewhere := func(other ledger.Spot) bool { return other.Group != spot.Group || other.Offset != spot.Offset }
-	return slices.ContainsFunc(s.hosts(), func(n *node) bool { return slices.ContainsFunc(n.spotsOf(spot.Entry.CID), elsewhere) })
+// fileCopy is where one try put a file.
+type fileCopy struct {
+	group  string
+	offset int64
+}
+
+func copyOf(spot ledger.Spot) fileCopy { return fileCopy{spot.Group, spot.Offset} }
+
+// fullestCopy returns the copy of a file that has the most slots on hosts' disks. Of equals in a group, it is the last try's.
+func (s *strike) fullestCopy(cid slot.ContentID) (fullest fileCopy) {
+	slots := map[fileCopy]int{}
+	for _, host := range s.hosts() {
+		for _, spot := range host.spotsOf(cid) {
+			c := copyOf(spot)
+			if slots[c]++; slots[c] > slots[fullest] || slots[c] == slots[fullest] && c.offset > fullest.offset {
+				fullest = c
+			}
+		}
+	}
+	return fullest
 }
 
 // cutRepairShort damages a slot, and cuts its host's power during the repair. It then undoes

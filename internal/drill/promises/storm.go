@@ -146,9 +146,6 @@ func (s *storm) measure(ctx context.Context) (wrong, err error) {
 	} else if terms.End, err = s.readMeters(); err != nil {
 		return nil, err
 	}
-	if status, err := s.bed.status(ctx); err == nil && status.Full {
-		terms.Full = true
-	}
 	terms.Healed = s.healed
 	s.Record.Write(record.Record{Storms: []record.Storm{terms}})
 	stop()

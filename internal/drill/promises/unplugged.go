@@ -38,8 +38,7 @@ func unpluggedUnderStores(s *strike) error {
 		}
 		// The second host goes on serving keepers and other hosts, so it is not down.
 		unplugged := func() error { return s.during(s.fault(hosts[:1], record.Down), begin, s.wait(moment), end) }
-		unreachable := func() error { return s.during(s.fault(hosts[1:2], record.Slow, record.NoReads), unplugged) }
-		if err := s.during(s.fault(hosts[2:], record.Slow), unreachable); err != nil {
+		if err := s.during(s.fault(hosts[1:2], record.Slow, record.NoReads), unplugged); err != nil {
 			return err
 		} else if err := <-ended; err != nil {
 			return err

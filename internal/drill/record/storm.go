@@ -20,7 +20,7 @@ type Storm struct {
 	SlotScale  float64       `json:",omitempty"` // how many times longer a slot is than a kth of its file; zero for one
 	RepairCost float64       `json:",omitempty"` // bytes of shares for each byte of a slot; zero for one
 	Forecast   time.Duration `json:",omitempty"` // the keepers', as the calm ended, for a loss of 5% at once
-	Full       bool          `json:",omitempty"` // they were refusing stores by then, or once the hosts that left no longer counted
+	Full       bool          `json:",omitempty"` // they were refusing stores by then
 }
 
 // Meter names something that the drill counts.

@@ -63,16 +63,13 @@
 //     quorum and k slots were sound throughout.
 //   - A slot is sound if some host that has it, seated or not, runs, tells no lies, and has had it since the
 //     store or for a grace.
-//   - A fetch that asks only keepers may fail if the catalog was lost, and has since refused writes whenever
-//     the file had had k slots in reach for a fifth of a grace. Any other fetch must then find the hosts.
 //
 // # Rule: repaired
 //
 //   - No slot of an acknowledged file is lost for longer than the deadline.
 //   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host.
 //   - If a lost catalog seats that host again, since it has rebuilt the slot, or has been back while its
-//     successor is unfit, the time runs from the last stat that named a sound one. So it does if the host
-//     rebuilds the slot, or is back, while its successor is unfit and the repair clock stands still.
+//     successor is unfit, the time runs from the last stat that named a sound one.
 //   - At the end no host has to keep two slots of a file (but for a stray whose slot has had no host to go to
 //     for a deadline, in a swarm that is short of hosts), and no file is below k for want of slots that had
 //     been lost for over two graces, and could have been noticed.
@@ -159,8 +156,6 @@
 //   - A later store makes no second copy either, if that held until then.
 //   - A slow host is at fault here, for a store that begins before it has been prompt for a grace.
 //   - A try that one of its own hosts spoiled does not count, since the others keep what they have proved.
-//   - Nor does one that was given up with a slot unsent while a host was out of reach, if k of its hosts were
-//     restarted before they had to free it.
 //   - While the catalog refuses writes, no file is sent in full more than once for each keeper.
 //
 // # Rule: not-blocked
@@ -190,7 +185,7 @@
 //   - A store with no key, over quota, or a grace after its key was revoked ends in denied, and gets no
 //     ticket, unless some host runs, and every node in reach has lost its disk since the revocation and has
 //     not heard of it again.
-//   - A quota need not count a store if the catalog has been lost since that began.
+//   - If the catalog has been lost since the quota was used up, the violation is marked as the open bug B1601.
 //   - A keeper and a host that are in touch for a grace tell each other.
 //   - Hosts refuse orders and tickets from a stranger, an operator and another network's keeper, and etcd
 //     refuses them all.
@@ -233,7 +228,6 @@
 //     a resume if it asks for one, unless over n-k hosts are out of reach or have lost data.
 //   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
 //   - A resume may end in busy if no store could have been taken throughout it.
-//   - A write is owed nothing once the catalog and every host have gone back together to before it (B55).
 //
 // # Rule: settled
 //
@@ -252,5 +246,5 @@
 //   - If so many stores fall wholly within stops of the repair clock, for which a slow host here counts as
 //     absent, that the others are too few, nine in ten of those others are acknowledged.
 //   - So are nine in ten of the last deadline's stores.
-//   - A closed network owes none while too few invited hosts are fit to fill their seats.
+//   - A refusal does not count among those if, throughout it, too few invited hosts were fit to fill their seats.
 package verdict

@@ -77,7 +77,7 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 		since := record.Span{From: w.From, To: r.To}
 		precedes := w.To < r.From && (!r.Pinned || w.Version == r.Version)
 		switch value := r.Contents[w.Key]; {
-		case !w.OK() || w.Name != r.Name || h.undoneEverywhere(since):
+		case !w.OK() || w.Name != r.Name:
 			continue
 		case precedes && (r.Code == record.NotFound || h.shouldSucceed(r, since)):
 			f.violate(r.Span, "%s could not be read, though version %d was acknowledged: %s: %s", r.Name, w.Version, r.Code, r.Error)
@@ -88,15 +88,6 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 		}
 		return
 	}
-}
-
-// undoneEverywhere is [history.leftNoTrace] for a write, whose slots the ledger does not follow. It goes by when the disks
-// were copied, which the record has as an earlier fault of the kind that brought the copies back.
-func (h *history) undoneEverywhere(sinceWrite record.Span) bool {
-	return h.allWentBack(sinceWrite) && slices.ContainsFunc(h.faultsOf[h.members[0]], func(back record.Fault) bool {
-		copiedSince := func(f record.Fault) bool { return f.Kind == back.Kind && sinceWrite.From < f.To && f.From < back.From }
-		return back.Has(record.Forgets) && back.Touches(sinceWrite) && len(back.Nodes) > h.run.N && !slices.ContainsFunc(h.Faults, copiedSince)
-	})
 }
 
 // shouldSucceed reports whether a read failed with no excuse: at the end of the run, or for want of an acknowledged version's commit note.

@@ -57,10 +57,11 @@ type Finding struct {
 type Violation struct {
 	record.Span
 	Account string
+	Bug     string // the open bug that it is a case of, if the record shows that
 }
 
 func (f *Finding) violate(when record.Span, format string, args ...any) {
-	f.Violations = append(f.Violations, Violation{when, fmt.Sprintf(format, args...)})
+	f.Violations = append(f.Violations, Violation{Span: when, Account: fmt.Sprintf(format, args...)})
 }
 
 // Verdict is the judgement of one run.
@@ -110,4 +111,20 @@ func (v *Verdict) Broken() (names []string) {
 		}
 	}
 	return names
+}
+
+// SetAside takes the violations that are cases of some open bugs out of the verdict, and returns them.
+func (v *Verdict) SetAside(bugs []string) (known []Violation) {
+	for i := range v.Findings {
+		var others []Violation
+		for _, violation := range v.Findings[i].Violations {
+			if violation.Bug != "" && slices.Contains(bugs, violation.Bug) {
+				known = append(known, violation)
+			} else {
+				others = append(others, violation)
+			}
+		}
+		v.Findings[i].Violations = others
+	}
+	return known
 }

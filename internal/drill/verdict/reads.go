@@ -38,33 +38,11 @@ func checkRemembered(h *history, f *Finding) {
 // leftNoTrace reports whether the whole swarm has gone back to before a file was stored: the catalog, every slot, and
 // every host that has run since. Nothing can then tell that from a restart, which is the limit that B55 states.
 func (h *history) leftNoTrace(acks []ack, fetch record.Span) bool {
-	return h.allWentBack(record.Span{From: acks[len(acks)-1].From, To: fetch.To}) && h.soundSlots(acks, fetch) == 0
-}
-
-// allWentBack reports whether the catalog, and every host that ran, went back to an old disk at some time.
-// If most hosts did, those need not have that had left for good by then, or joined only afterwards.
-func (h *history) allWentBack(since record.Span) bool {
-	kept := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return h.under(host, record.Forgets).Touches(since) })
-	most := 2*len(kept) < len(h.hosts)
+	since := record.Span{From: acks[len(acks)-1].From, To: fetch.To}
 	remembers := func(host string) bool {
-		return since.Minus(h.under(host, record.Down)).Length() > 0 && (!most || h.outlivedCatalog(host, since))
+		return !h.under(host, record.Forgets).Touches(since) && since.Minus(h.under(host, record.Down)).Length() > 0
 	}
-	return h.catalogLost(since) && !slices.ContainsFunc(kept, remembers)
-}
-
-// outlivedCatalog reports whether the catalog was lost during s, after a host had joined and before it left for good.
-func (h *history) outlivedCatalog(host string, s record.Span) bool {
-	for _, node := range h.Nodes {
-		if node.Name == host {
-			s.From = max(s.From, node.Joined)
-		}
-	}
-	for _, down := range h.under(host, record.Down) {
-		if down.To >= record.Forever {
-			s.To = min(s.To, down.From)
-		}
-	}
-	return s.From <= s.To && h.catalogLost(s)
+	return h.catalogLost(since) && !slices.ContainsFunc(h.hosts, remembers) && h.soundSlots(acks, fetch) == 0
 }
 
 // erasedUnseen reports whether the drill had destroyed every slot of a store by t, and before
@@ -75,30 +53,7 @@ func (h *history) erasedUnseen(a ack, t record.Time) bool {
 	})
 }
 
-func checkReadable(h *history, f *Finding) {
-	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
-		return h.hadQuorum(acks, r) && (r.Via != record.ViaKeepersOnly || h.eachNeeded(acks, r, func(acks []ack) bool { return !h.unlearnable(acks, r.Span) }))
-	})
-}
-
-// unlearnable reports whether the catalog has lost a file, and has refused writes whenever k of its slots were in reach since.
-// Hosts that come back less than a fifth of a grace before it fills may not have shown their shelves yet.
-func (h *history) unlearnable(acks []ack, fetch record.Span) bool {
-	return !slices.ContainsFunc(acks, func(a ack) bool {
-		return a.placing == nil || !slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
-			full := h.under(h.members[0], record.NoWrites)
-			unable := full
-			for _, away := range h.tooFewSlots(a.placing) {
-				if showing := (record.Span{From: away.To, To: away.To.Add(h.grace / 5)}); full.Touches(showing) {
-					away.To = showing.To
-				}
-				unable = unable.Plus(record.Spans{away})
-			}
-			return a.To < loss.To && loss.To < fetch.From && record.Span{From: loss.To, To: fetch.To}.Minus(unable).Length() == 0
-		})
-	})
-}
-
+func checkReadable(h *history, f *Finding) { h.wantRead(f, h.hadQuorum) }
 func checkNoQuorum(h *history, f *Finding) { h.wantRead(f, h.hadLoneKeeper) }
 
 func checkNoKeeper(h *history, f *Finding) {

@@ -186,7 +186,7 @@ func (h *history) wantSeated(f *Finding) {
 				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
 					since := h.lostSince(p, i, s)
-					if h.rebuiltAnew(p, i, served, s, since) || h.backAfterLostCatalog(i, served, s) || h.backAsLastResort(i, served, s) {
+					if h.rebuiltAfterLostCatalog(p, i, s, since) || h.backAfterLostCatalog(i, served, s) {
 						since = max(since, served.From)
 					}
 					lost = record.Span{From: min(lost.From, since), To: s.From}
@@ -204,40 +204,23 @@ func (h *history) wantSeated(f *Finding) {
 	}
 }
 
-// rebuiltAnew reports whether the host that a report names has rebuilt the slot since it lost it: for keepers that cannot know
-// of that loss, or for a successor that was unfit while the repair clock stood still. That is a second loss, and not the first going on.
-func (h *history) rebuiltAnew(p *placing, index int, served, s record.Seats, lost record.Time) bool {
+// rebuiltAfterLostCatalog reports whether the host that a report names has rebuilt the slot anew, for
+// keepers that cannot know that it lost that seat at some time. That is a second loss, and not the first going on.
+func (h *history) rebuiltAfterLostCatalog(p *placing, index int, s record.Seats, lost record.Time) bool {
 	i := newestOn(p.holdings[index], s.Hosts[index], s.To)
-	if i < 0 {
-		return false
-	}
-	came := p.holdings[index][i].came
-	lastResort := served.Hosts != nil && served.To < came.From && h.unfit(served.Hosts[index]).Touches(came) && h.stopped.Touches(came)
-	return came.From > lost && (lastResort || h.catalogLost(record.Span{From: lost, To: came.From}))
+	return i >= 0 && p.holdings[index][i].came.From > lost && h.catalogLost(record.Span{From: lost, To: p.holdings[index][i].came.From})
 }
 
 // backAfterLostCatalog reports whether a catalog that was lost between two reports may have had no better
-// holder than the host that the second names. That too is a second loss.
+// holder than the host that the second names: that host, though mostly down, has been back, and the one that
+// served in the first has been unfit. That too is a second loss.
 func (h *history) backAfterLostCatalog(index int, served, s record.Seats) bool {
-	return slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
-		return served.To <= loss.To && loss.To < s.From && h.wasBack(index, served, s, record.Span{From: loss.To, To: s.From})
-	})
-}
-
-// backAsLastResort reports the same of a stop of the repair clock between two reports, if the seat changed hands.
-func (h *history) backAsLastResort(index int, served, s record.Seats) bool {
-	return slices.ContainsFunc(h.stopped, func(stop record.Span) bool {
-		between := record.Span{From: max(stop.From, served.To), To: min(stop.To, s.From)}
-		return between.From < between.To && h.wasBack(index, served, s, between) && served.Hosts[index] != s.Hosts[index]
-	})
-}
-
-// wasBack reports whether, during some time, the host that a report names was back though mostly down,
-// and the one that had served in an earlier report was unfit.
-func (h *history) wasBack(index int, served, s record.Seats, during record.Span) bool {
 	host := s.Hosts[index]
-	return served.Hosts != nil && h.unfit(served.Hosts[index]).Touches(during) &&
-		h.under(host, record.Down).Touches(s.Span) && during.Minus(h.surelyDown(host)).Length() > 0
+	return served.Hosts != nil && slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
+		since := record.Span{From: loss.To, To: s.From}
+		return served.To <= loss.To && loss.To < s.From && h.unfit(served.Hosts[index]).Touches(since) &&
+			h.under(host, record.Down).Touches(s.Span) && since.Minus(h.surelyDown(host)).Length() > 0
+	})
 }
 
 func (h *history) serves(p *placing, index int, host string, when record.Span) bool {

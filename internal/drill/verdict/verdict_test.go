@@ -26,9 +26,9 @@ var cases = []struct {
 	{"as an older version may", "", func(s *story) { s.nameRead(1, nil).Pinned = true }},
 	{"a name has a key that nobody wrote", "names", func(s *story) { s.readName(30, 1, withKey) }},
 	{"a name is not found", "names", func(s *story) { s.nameRead(0, nil).Code = record.NotFound }},
-	{"unless every node has gone back to before it", "", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
-	{"and not to after it", "names", func(s *story) { s.nameDeniedAfterRollback(22, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
-	{"nor all but one host", "names", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y") }},
+	{"even if every node has gone back to before it", "names", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
+	{"or to after it", "names", func(s *story) { s.nameDeniedAfterRollback(22, "k", "a", "b", "c", "d", "e", "x", "y", "z") }},
+	{"or all but one host has", "names", func(s *story) { s.nameDeniedAfterRollback(15, "k", "a", "b", "c", "d", "e", "x", "y") }},
 	{"a name is unavailable", "", func(s *story) { s.nameRead(0, nil).Code = record.Unavailable }},
 	{"even at the end", "names", func(s *story) {
 		r := s.nameRead(0, nil)
@@ -212,11 +212,11 @@ var cases = []struct {
 		s.fault("k", 19, 22, down)
 		s.fetch(20, failed(record.Unavailable)).Via = record.ViaKeepersOnly
 	}},
-	{"a lost catalog that is full knows no file", "", func(s *story) { s.unreadAfterLoss(21).Via = record.ViaKeepersOnly }},
-	{"but the hosts do", "readable", func(s *story) { s.unreadAfterLoss(21) }},
-	{"and so does one that filled up later", "readable", func(s *story) { s.unreadAfterLoss(35).Via = record.ViaKeepersOnly }},
-	{"a catalog that fills just as the hosts return knows no file either", "", func(s *story) { s.unreadAfterReturn(34.5) }},
-	{"but a fifth of a grace is time enough to learn of it", "readable", func(s *story) { s.unreadAfterReturn(33.5) }},
+	{"a lost catalog that is full must still give a file", "readable", func(s *story) { s.unreadAfterLoss(21).Via = record.ViaKeepersOnly }},
+	{"as must the hosts", "readable", func(s *story) { s.unreadAfterLoss(21) }},
+	{"and a catalog that filled up later", "readable", func(s *story) { s.unreadAfterLoss(35).Via = record.ViaKeepersOnly }},
+	{"so must one that fills just as the hosts return", "readable", func(s *story) { s.unreadAfterReturn(34.5) }},
+	{"or soon afterwards", "readable", func(s *story) { s.unreadAfterReturn(33.5) }},
 	{"not found with no keeper", "remembered no-keeper", func(s *story) {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
@@ -231,11 +231,11 @@ var cases = []struct {
 	}},
 	{"not found after every node has gone back", "", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d", "e") }},
 	{"or all but one host, which has a later mark", "remembered", func(s *story) { s.deniedAfterRollback("k", "x", "y", "z", "a", "b", "c", "d") }},
-	{"unless that host had left for good", "", func(s *story) { s.deniedWithHostAway(record.Span{From: at(20), To: record.Forever}) }},
-	{"but not if it left only afterwards", "remembered", func(s *story) { s.deniedWithHostAway(record.Span{From: at(30), To: record.Forever}) }},
+	{"even if that host had left for good", "remembered", func(s *story) { s.deniedWithHostAway(record.Span{From: at(20), To: record.Forever}) }},
+	{"or left only afterwards", "remembered", func(s *story) { s.deniedWithHostAway(record.Span{From: at(30), To: record.Forever}) }},
 	{"or came back", "remembered", func(s *story) { s.deniedWithHostAway(span(20, 30)) }},
-	{"a host that joins afterwards has no later mark either", "", func(s *story) { s.deniedWithHostJoining(30) }},
-	{"but one that joined just before has", "remembered", func(s *story) { s.deniedWithHostJoining(20) }},
+	{"or joined afterwards", "remembered", func(s *story) { s.deniedWithHostJoining(30) }},
+	{"or joined just before", "remembered", func(s *story) { s.deniedWithHostJoining(20) }},
 	{"not found, of a file that a lying keeper took and whose slots were all erased at once", "", func(s *story) {
 		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
 		s.eraseAll("a", "b", "c").fetch(61, failed(record.NotFound))
@@ -584,11 +584,11 @@ var cases = []struct {
 		s.Faults[0].Effects, s.Faults[0].Firm = []record.Effect{dishonest, record.NoProofs}, record.Span{}
 	}},
 	{"and the seat must move again in time", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).seats(112, "a", "b", "c") }},
-	{"it may rebuild the slot for a dead successor, if no other host is free", "", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z") }},
-	{"but not if one is", "repaired", func(s *story) { s.rebuildsForSuccessor("x", "y", "z") }},
+	{"rebuilding the slot for a dead successor gives its loss no new date, even if no other host is free", "repaired", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z") }},
+	{"or if one is", "repaired", func(s *story) { s.rebuildsForSuccessor("x", "y", "z") }},
 	{"and that loss has a deadline too", "repaired", func(s *story) { s.rebuildsForSuccessor("e", "x", "y", "z").seats(125, "a", "b", "c") }},
-	{"or take the seat back with the slot that it has kept", "", func(s *story) { s.returnsForSuccessor("e", "x", "y", "z") }},
-	{"again only if no other host is free", "repaired", func(s *story) { s.returnsForSuccessor("x", "y", "z") }},
+	{"nor does taking the seat back with the slot that it has kept", "repaired", func(s *story) { s.returnsForSuccessor("e", "x", "y", "z") }},
+	{"whether or not another host is free", "repaired", func(s *story) { s.returnsForSuccessor("x", "y", "z") }},
 	{"and again with a deadline", "repaired", func(s *story) { s.returnsForSuccessor("e", "x", "y", "z").seats(125, "a", "b", "c") }},
 	{"a slot that a host rebuilds in its first return is lost anew", "repaired", func(s *story) { s.rebuiltOnAbsentee(34.2).status(50) }},
 	{"and must be counted in its turn", "repaired counted", func(s *story) { s.rebuiltOnAbsentee(34.2).status(62) }},
@@ -1049,7 +1049,7 @@ var cases = []struct {
 		s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}}
 		s.fault("k", 22, 23, down)
 	}},
-	{"a store over quota is taken after a lost catalog", "", func(s *story) { s.overQuota().fault("k", 21, 22, down, record.Forgets) }},
+	{"a store over quota is taken after a lost catalog", "denied", func(s *story) { s.overQuota().fault("k", 21, 22, down, record.Forgets) }},
 	{"but that was lost before the quota was used", "denied", func(s *story) { s.overQuota().fault("k", 18, 19, down, record.Forgets) }},
 	{"or the keeper only restarted", "denied", func(s *story) { s.overQuota().fault("k", 21, 22, down) }},
 	{"too little is done", "progress", func(s *story) { s.Runs[0].Least.Fetches = 2 }},
@@ -1065,7 +1065,11 @@ var cases = []struct {
 	{"but not once it has been prompt for a grace", "progress", func(s *story) { s.refusedWhileSlow(75.5, "c") }},
 	{"nor if the others are enough", "progress", func(s *story) { s.refusedWhileSlow(60, "d") }},
 	{"a closed network refuses stores with too few invited hosts", "", func(s *story) { s.refusedAtTheEndWith("c", "d") }},
-	{"but not with just enough", "progress", func(s *story) { s.refusedAtTheEndWith("d") }},
+	{"a moment with too few excuses no later refusal", "progress", func(s *story) {
+		s.refusedAtTheEndWith("d")
+		s.fault("c", 121, 122, record.Full)
+	}},
+	{"nor do just enough", "progress", func(s *story) { s.refusedAtTheEndWith("d") }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))

@@ -97,23 +97,26 @@ func checkProgress(h *history, f *Finding) {
 	}
 
 	last := record.Span{From: h.run.To.Add(-h.run.Deadline), To: h.run.To}
-	if h.stopped.Plus(h.tooFewInvited()).Touches(last) {
+	if h.stopped.Touches(last) {
 		return
 	}
-	var tried, acked int
+	var tried, acked, impossible int
 	var refusal record.Outcome
+	tooFewInvited := h.tooFewInvited()
 	for _, s := range h.Stores {
 		if s.Manner != "" || s.From < last.From {
 			continue
 		}
-		if tried++; s.OK() {
+		if !s.OK() && tooFewInvited.Touches(s.Span) && s.Minus(tooFewInvited).Length() == 0 {
+			impossible++
+		} else if tried++; s.OK() {
 			acked++
 		} else {
 			refusal = s.Outcome
 		}
 	}
 	f.Checked++
-	if acked == 0 || acked < tried*9/10 {
+	if acked == 0 && (tried > 0 || impossible == 0) || acked < tried*9/10 {
 		f.violate(last, "only %d of the last deadline's %d stores were acknowledged: %s: %s", acked, tried, refusal.Code, refusal.Error)
 	}
 }
