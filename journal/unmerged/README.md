@@ -5,10 +5,9 @@ None has passed `.ci/run`, or been checked by anyone but the model that wrote it
 | patch | for | what it still needs |
 |---|---|---|
 | `codes-and-key-names` | B1401, B1411, B1412 | Go tests, entries and docs. A shelf that recovery cannot use is still not counted. It relaxes a guard against stolen keys, and changes `TestASilenceThatNobodyConfirmedIsNoCalm` |
-| `doubt-has-an-end` | B730, B752 | A review, and the simulator's seeds |
-| `names-after-a-loss` | Resumes and lists of names (B1430 and on) | The same |
+| `doubt-has-an-end` | B730, B752, B320 | A review, above all of its new excuse in `mayLose`, and the simulator's seeds |
+| `names-after-a-loss` | Resumes and lists of names (B1430 and on) | A review, and the simulator's seeds |
 | `gateway-memory` | B1450 | A review |
-| `stricter-judges` | The excuses and lighter loads that followed failing runs | The simulator's seeds and a review. B1601 (a lost catalog forgets quotas) has no entry, and `taking-back-excuses.md` is not written. It leaves 0f506bc1 and the `kept` half of 05d871ee as they are |
 
 # Finds that have no entry yet
 Models that tested the core, the clients and the admin's tools found these at 779d6422. All are open, and the causes come from reading.
