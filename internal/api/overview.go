@@ -44,12 +44,36 @@ type SwarmOverview struct {
 	// be read. The slots of silent hosts count as lost.
 	Spare      []int64 `cbor:"6,keyasint"`
 	Unreadable int64   `cbor:"7,keyasint"` // files with fewer than k slots in reach
+	// FullSpare has, for each count in Spare, the largest n−k of those files. See [SwarmOverview.WhenWhole].
+	FullSpare []int `cbor:"13,keyasint,omitempty"`
+	Slots     int64 `cbor:"14,keyasint,omitempty"` // of all files, each under its own code
 
 	Hosts         Headcount      `cbor:"8,keyasint"`
 	DepartedHosts int            `cbor:"9,keyasint"`  // not counted elsewhere: gone or banned for longer than a full history, and holding nothing
 	Regions       []Region       `cbor:"10,keyasint"` // the least healthy first
 	MoreRegions   int            `cbor:"11,keyasint"` // that were left out
 	Keepers       []KeeperReport `cbor:"12,keyasint"`
+}
+
+// WhenWhole returns the most slots that any of the files with so many to spare could lose if it were whole.
+// If there is no such file, it goes by the code for new files.
+func (o SwarmOverview) WhenWhole(spare int) int {
+	if spare >= 0 && spare < len(o.FullSpare) && o.FullSpare[spare] > 0 {
+		return o.FullSpare[spare]
+	}
+	return o.Settings.Code.N - o.Settings.Code.K
+}
+
+// Weakest returns how many more slots the weakest readable file could lose, or -1 if there is no such file.
+// That is the file with the smallest part of its spare slots left, since codes differ.
+func (o SwarmOverview) Weakest() int {
+	least := -1
+	for spare, files := range o.Spare {
+		if files > 0 && (least < 0 || spare*o.WhenWhole(least) < least*o.WhenWhole(spare)) {
+			least = spare
+		}
+	}
+	return least
 }
 
 // Sample is the figures that are worth following over time.

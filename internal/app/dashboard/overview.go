@@ -33,7 +33,7 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	p := overviewPage{
 		SwarmOverview: o, Verdict: judge(o), Deadline: time.Duration(o.Settings.Deadline), Bars: bars(o),
 		Lag: inSeconds(o.Report.ProofLag), Unproved: inSeconds(o.Report.OldestUnproved), StormHeal: inSeconds(o.Report.StormHeal),
-		ProofsNeeded: float64(o.Report.Files) * float64(o.Settings.Code.N) / o.Settings.ProofPeriod().Seconds(),
+		ProofsNeeded: slotsOf(o) / o.Settings.ProofPeriod().Seconds(),
 	}
 	for _, warning := range o.Report.Warnings {
 		p.Warnings = append(p.Warnings, hideAddresses(warning, o.Keepers))
@@ -85,7 +85,7 @@ func bars(o api.SwarmOverview) []bar {
 	bars := make([]bar, len(counts))
 	for i, files := range counts {
 		height := percent(tallest * math.Log1p(float64(files)) / most)
-		bars[i] = bar{i - 1, files, toneOf(i-1, o.Settings.Code.N-o.Settings.Code.K), 100 - height, height}
+		bars[i] = bar{i - 1, files, toneOf(i-1, o.WhenWhole(i-1)), 100 - height, height}
 	}
 	return bars
 }

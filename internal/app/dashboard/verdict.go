@@ -1,8 +1,8 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -42,10 +42,14 @@ func toneOf(spare, full int) tone {
 // is never without some: a tenth of the hosts a day, for ten minutes each, is 0.07%.
 const routine = 0.005
 
+// slotsOf returns how many slots all files have. A keeper of 0.1.0 does not say.
+func slotsOf(o api.SwarmOverview) float64 {
+	return float64(cmp.Or(o.Slots, o.Report.Files*int64(o.Settings.Code.N)))
+}
+
 // judge says whether the history is safe. The worst news comes first.
 func judge(o api.SwarmOverview) verdict {
-	code, deadline := o.Settings.Code, time.Duration(o.Settings.Deadline)
-	full, least := code.N-code.K, slices.IndexFunc(o.Spare, func(files int64) bool { return files > 0 })
+	least, deadline := o.Weakest(), time.Duration(o.Settings.Deadline)
 	backlog := o.Now.Lost + o.Now.AtRisk
 	weakest := fmt.Sprintf("The weakest file could lose %s.", counted(least, "more slot"))
 	switch {
@@ -55,8 +59,8 @@ func judge(o api.SwarmOverview) verdict {
 		return verdict{unknown, "Too soon to say", "The keepers are still asking the hosts what they hold."}
 	case o.Unreadable > 0:
 		return verdict{danger, counted(o.Unreadable, "file") + " cannot be read now",
-			fmt.Sprintf("Fewer than %d of their slots are in reach. Bring back any silent or gone hosts that can be: repair resumes by itself.", code.K)}
-	case least >= 0 && toneOf(least, full) == danger:
+			"Too few of their slots are in reach. Bring back any silent or gone hosts that can be: repair resumes by itself."}
+	case least >= 0 && toneOf(least, o.WhenWhole(least)) == danger:
 		return verdict{danger, "Some files are close to loss", weakest + " They are being rebuilt first. Bring back any hosts that can be."}
 	case o.Now.Oldest > deadline:
 		return verdict{danger, "Repair is late",
@@ -77,7 +81,7 @@ func judge(o api.SwarmOverview) verdict {
 			fmt.Sprintf("The keepers are late with a verdict on %s, so these figures may miss losses. %s", counted(o.Report.ComplaintsOverdue, "complaint"), weakest)}
 	case least < 0:
 		return verdict{unknown, "Nothing is stored yet", "Store a file with holdfast put, and it will show here."}
-	case float64(backlog) > routine*float64(o.Report.Files)*float64(code.N):
+	case float64(backlog) > routine*slotsOf(o):
 		return verdict{healing, "The history is safe, and healing",
 			fmt.Sprintf("%s lost or on silent hosts, with %s of the deadline left. %s", counted(backlog, "slot"), span(deadline-o.Now.Oldest), weakest)}
 	case backlog > 0:

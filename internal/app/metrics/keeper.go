@@ -43,16 +43,16 @@ func (r report) files(o *api.SwarmOverview) {
 	r.gauge("swarm_seats_unheard", "Seats whose hosts have yet to show their shelves to a catalog that may be old.", float64(o.Report.SeatsAwaited-o.Report.SeatsHeard))
 	r.gauge("swarm_files_unprotected", "Files that may have been acknowledged, and are in no packing list.", float64(o.Report.FilesUnprotected))
 	r.gauge("swarm_files_unreadable", "Files with fewer than k slots in reach.", float64(o.Unreadable))
-	full := o.Settings.Code.N - o.Settings.Code.K
-	least := full
 	for spare, files := range o.Spare {
 		r.gauge("swarm_files_by_spare", "Files by how many more slots each could lose.", float64(files), "spare", strconv.Itoa(spare))
-		if files > 0 {
-			least = min(least, spare)
-		}
+	}
+	least := o.Weakest()
+	full := o.WhenWhole(least)
+	if least < 0 {
+		least = full
 	}
 	r.gauge("swarm_least_spare_slots", "Slots that the weakest readable file could still lose.", float64(least))
-	r.gauge("swarm_full_spare_slots", "Slots that a whole file could lose: n-k.", float64(full))
+	r.gauge("swarm_full_spare_slots", "Slots that the same file could lose if it were whole: its n-k.", float64(full))
 }
 
 func (r report) repair(o *api.SwarmOverview) {

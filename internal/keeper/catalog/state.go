@@ -29,8 +29,9 @@ type state struct {
 	position     map[group.ID]uint32
 	shelves      map[group.HostNum][]uint32
 	extraSources map[group.HostNum]int // holes that a host might yet fill, should it come back
-	totals       Totals                // all but the files of open groups
-	largestShelf int64                 // in bytes, of any group since the catalog was loaded
+	codes        Codes
+	totals       Totals // all but the files of open groups
+	largestShelf int64  // in bytes, of any group since the catalog was loaded
 	entries      entries
 	unlisted     unlistedFiles
 	spares       spares
@@ -256,6 +257,8 @@ func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
 	s.countExtraSources(rec, +1)
 	s.totals.count(old, -1)
 	s.totals.count(rec, +1)
+	s.codes.count(rec, +1)
+	s.codes.count(old, -1)
 	s.largestShelf = max(s.largestShelf, rec.Contents.Span)
 	return rec
 }

@@ -15,6 +15,8 @@ type Stored struct {
 	Slots  int64
 	Shares int64 // bytes that helpers would send to rebuild them all
 	Reads  int64 // bytes that helpers would read for that
+	// HelperSlots is the slots that helpers would open for that, and HelperBytes is the whole size of those.
+	HelperSlots, HelperBytes int64
 }
 
 // Plus returns the sums with some more slots of one code, which take so many bytes together.
@@ -23,6 +25,7 @@ func (s Stored) Plus(code erasure.Code, slots, bytes int64) Stored {
 	return Stored{
 		Bytes: s.Bytes + bytes, Slots: s.Slots + slots,
 		Shares: s.Shares + int64(float64(bytes)*code.RepairCost()), Reads: s.Reads + int64(float64(bytes)*code.ReadCost()),
+		HelperSlots: s.HelperSlots + slots*int64(code.D), HelperBytes: s.HelperBytes + bytes*int64(code.D),
 	}
 }
 

@@ -45,7 +45,10 @@ func (g *Growth) Lasts(fits func(Stored) bool) (time.Duration, bool) {
 		windows := float64(seconds) / to.at.Sub(from.at).Seconds()
 		grown := func(from, to int64) int64 { return to + int64(min(float64(max(to-from, 0))*windows, 1<<60)) }
 		a, b := from.stored, to.stored
-		return !fits(Stored{Bytes: grown(a.Bytes, b.Bytes), Slots: grown(a.Slots, b.Slots), Shares: grown(a.Shares, b.Shares), Reads: grown(a.Reads, b.Reads)})
+		return !fits(Stored{
+			Bytes: grown(a.Bytes, b.Bytes), Slots: grown(a.Slots, b.Slots), Shares: grown(a.Shares, b.Shares), Reads: grown(a.Reads, b.Reads),
+			HelperSlots: grown(a.HelperSlots, b.HelperSlots), HelperBytes: grown(a.HelperBytes, b.HelperBytes),
+		})
 	})
 	return time.Duration(seconds) * time.Second, seconds < horizon
 }

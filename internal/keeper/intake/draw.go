@@ -213,7 +213,7 @@ func (s *Service) draw(v *view.View, key placement.Key, w constraints) ([]placem
 
 // EnoughHosts reports whether a group could be opened now.
 func (s *Service) EnoughHosts(v *view.View) bool {
-	_, worst := s.draw(v, placement.Key{}, constraints{code: s.Code(), room: slot.Align})
+	_, worst := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: slot.Align})
 	return worst != unusableHost
 }
 

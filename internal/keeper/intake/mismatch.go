@@ -107,6 +107,6 @@ func (s *Service) ReportFalseFingerprints(v *view.View, r *api.SwarmReport) {
 	if len(names) > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts have spoiled stores with false fingerprints, such as %s. Keeper %s has checked that against their slots. "+
 			"Revoke them, and keep at least %d invited hosts, so that stores can do without guests",
-			len(names), strings.Join(names[:min(len(names), maxNamed)], ", "), s.Addr, s.Code().N))
+			len(names), strings.Join(names[:min(len(names), maxNamed)], ", "), s.Addr, s.CodeForNewFiles().N))
 	}
 }

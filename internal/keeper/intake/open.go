@@ -177,7 +177,7 @@ func (s *Service) ShelfSize(v *view.View) int64 {
 	if size := s.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	return placement.ShelfSize(v.HeldByEach(), v.Link, s.Code().RepairCost(), s.Deadline.Move())
+	return placement.ShelfSize(v.HeldByEach(), v.Link, s.CodeForNewFiles().RepairCost(), s.Deadline.Move())
 }
 
 // placeInOpenGroup places t in the best open group whose hosts are no worse than given, if

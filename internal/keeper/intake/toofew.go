@@ -12,7 +12,7 @@ import (
 // TooFewHosts returns the refusal of a store for which no group can be opened. It names the rule that the
 // swarm cannot meet. room is the bytes that the store needs on each host.
 func (s *Service) TooFewHosts(v *view.View, room int64) error {
-	code, members := s.Code(), v.Shape()
+	code, members := s.CodeForNewFiles(), v.Shape()
 	invited, invitedSeats := placement.WithoutGuests(members), placement.InvitedSeats(code)
 	if len(members) < code.N && (len(invited) == len(members) || len(invited) >= invitedSeats) {
 		return rpc.Errorf(rpc.Busy, "a store needs %d hosts and the swarm has %d; add hosts", code.N, len(members))
@@ -21,7 +21,7 @@ func (s *Service) TooFewHosts(v *view.View, room int64) error {
 			"add hosts with a private invitation, such as invitation.txt", code.N, invitedSeats, len(invited), len(members)-len(invited))
 	}
 
-	w, usable := constraints{code: s.Code(), room: room}, 0
+	w, usable := constraints{code: s.CodeForNewFiles(), room: room}, 0
 	for _, h := range invited {
 		if s.gradeOf(v.Host(h.Num), w) != unusableHost {
 			usable++
@@ -51,7 +51,7 @@ func (s *Service) TooFewHosts(v *view.View, room int64) error {
 
 // EnoughHostsButForRoom is [Service.EnoughHosts] as if every host had room.
 func (s *Service) EnoughHostsButForRoom(v *view.View) bool {
-	_, worst := s.draw(v, placement.Key{}, constraints{code: s.Code(), room: math.MinInt64})
+	_, worst := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: math.MinInt64})
 	return worst != unusableHost
 }
 
@@ -72,6 +72,6 @@ func (s *Service) tooFewOutsideInvitation(v *view.View, w constraints) error {
 	return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Retry(), Message: fmt.Sprintf(
 		"%d invitations are in use, so none may hold over %d slots of a file: a store needs %d hosts besides those of invitation %q, and only %d can take one now; "+
 			"add guests or hosts of the other invitations, or leave only two in use with `holdfast invitation revoke`",
-		len(placement.HostsPerInvitation(v.Shape())), v.Limits.PerInvitation, s.Code().N-v.Limits.PerInvitation,
+		len(placement.HostsPerInvitation(v.Shape())), v.Limits.PerInvitation, s.CodeForNewFiles().N-v.Limits.PerInvitation,
 		v.Host(largest.Num).Record.Voucher.Peek().Name, len(usable)-sizes[largest.Invitation])}
 }

@@ -170,10 +170,11 @@ func (s *Service) Count(v *view.View) {
 	v.Counted = now.Real
 	// Newcomers come of age without any record changing.
 	changed := s.shareOut(v)
-	v.Guarded = v.HasOlderHolders(s.Code().K)
-	if changed || v.Guarded != last.Guarded || v.SetNumber != last.SetNumber || now.Real-v.Limited > s.Deadline.Grace() {
-		v.Limits, v.Limited = v.Tightest(s.Code()), now.Real
-		if v.Limits.PerMachine != last.Limits.PerMachine {
+	forNewFiles := s.CodeForNewFiles()
+	v.Codes, v.Guarded = s.Catalog.Codes(), v.HasOlderHolders(forNewFiles.K)
+	if changed || !v.HasLimits(forNewFiles) || v.Guarded != last.Guarded || v.SetNumber != last.SetNumber || now.Real-v.Limited > s.Deadline.Grace() {
+		v.SetLimits(forNewFiles)
+		if v.Limited = now.Real; !v.SamePerMachine(last) {
 			v.Shaped = now.Real
 		}
 	}
@@ -185,20 +186,20 @@ func (s *Service) Count(v *view.View) {
 		s.Catalog.SetProved(time.Now().Add(through - now.Real))
 	}
 	s.countUnfilled(v)
-	v.Room = v.MeasureRoom(s.Code())
+	v.Room = v.MeasureRoom(forNewFiles)
 	v.Room.Largest = s.Catalog.LargestShelf()
 	v.Weigh()
 	v.Reach = reachInSwarm(v)
-	if v.Heard = v.HeardSince(s.Code().K); blind {
+	if v.Heard = v.HeardSince(forNewFiles.K); blind {
 		v.Heard = time.Time{}
 	}
 	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
 	v.TimeRival(s.Deadline, s.generation.Restoring())
-	v.Capacity = v.Measure(s.Code())
+	v.Capacity = v.Measure(forNewFiles)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
 	if v.Refilling, v.Trickling = false, false; v.Session != 0 {
-		v.Refilling, v.Trickling = s.refill.Update(s.Catalog.Totals(), now.Real, s.Settings)
+		v.Refilling, v.Trickling = s.refill.Update(s.Catalog.Totals(), v.Codes, now.Real, s.Deadline)
 	}
 }
 

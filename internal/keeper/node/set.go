@@ -25,14 +25,14 @@ func (c *Config) CheckSet() error {
 	return nil
 }
 
-// Code returns the code for new files. The newest set decides it, whatever the keeper's settings say, so it can
-// change between two calls. Each group has a code of its own.
-func (n *Node) Code() erasure.Code { return n.Self.Trust().Set().Code }
+// CodeForNewFiles goes by the newest set, whatever the keeper's settings say, so it can change between two
+// calls. It says nothing of what is stored: each group has a code of its own.
+func (n *Node) CodeForNewFiles() erasure.Code { return n.Self.Trust().Set().Code }
 
-// CurrentSettings returns the keeper's settings, with [Node.Code] for their code.
+// CurrentSettings returns the keeper's settings, with [Node.CodeForNewFiles] for their code.
 func (n *Node) CurrentSettings() settings.Network {
 	current := n.Settings
-	current.Code = n.Code()
+	current.Code = n.CodeForNewFiles()
 	return current
 }
 

@@ -52,10 +52,10 @@ func (s *Service) Needs(v *view.View) iter.Seq2[*group.Record, []seats.Need] {
 	}
 }
 
-// ownNeeds returns the needs of this keeper's groups. The backlog is the bytes of every shelf in the swarm that has a need.
-func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog int64) {
+// ownNeeds returns the needs of this keeper's groups. The backlog is the bytes that it takes to rebuild every shelf in the swarm that has a need.
+func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog float64) {
 	for rec, needs := range s.Needs(v) {
-		if backlog += int64(len(needs)) * rec.Contents.Span; v.Ours(rec.ID) {
+		if backlog += float64(int64(len(needs))*rec.Contents.Span) * rec.Code.RepairCost(); v.Ours(rec.ID) {
 			own = append(own, needs...)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
@@ -60,7 +61,7 @@ func (s *Service) Run(ctx context.Context) {
 // plan returns the needs of this keeper's groups, the most urgent first.
 func (s *Service) plan(v *view.View) []seats.Need {
 	needs, backlog := s.ownNeeds(v)
-	early := planner.Early(s.Deadline, planner.Floor(s.Code(), backlog, v.Capacity.Links))
+	early := planner.Early(s.Deadline, forecast.TransferTime(backlog, float64(v.Capacity.Links)))
 	if early {
 		s.load.NoteStorm()
 	}

@@ -4,28 +4,28 @@ import (
 	"fmt"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// reportPlacement warns of stand-ins, if the limits for new groups are looser than the ideal, and of the groups that exceed
+// reportPlacement warns of stand-ins, if the limits of any code are looser than the ideal, and of the groups that exceed
 // even those limits: because the swarm was smaller when they were placed, or because repair found room nowhere else.
 func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
 	totals.surplusGuests.report(v, r)
-	code, limits := s.Code(), v.Limits
-	if ideal := placement.Ideal(code); limits.PerMachine > ideal.PerMachine || limits.LargestRegion() > ideal.PerRegion {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: "+
-			"a file may have %d slots on one machine and %d in one region, not %d and %d",
-			limits.PerMachine, limits.LargestRegion(), ideal.PerMachine, ideal.PerRegion))
+	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), v.Limits)
+	for _, count := range v.Codes {
+		if limits, earlier := v.EarlierLimits[count.Code]; earlier {
+			warnOfLooseLimits(r, fmt.Sprint("a file that was stored as ", count.Code), count.Code, limits)
+		}
 	}
-	spare := code.N - code.K
 	warn := func(c crowding, where, advice string) {
 		if c.groups == 0 {
 			return
 		}
-		if c.worst.seats > spare {
+		if c.fatal {
 			where += ", and would be lost with it"
 		}
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d groups are not spread out: some files have %d slots %s (that of host %s). %s",
@@ -35,14 +35,29 @@ func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
 	warn(totals.regions, "in one region", "The slots move only when their hosts leave")
 }
 
+func warnOfLooseLimits(r *api.SwarmReport, file string, code erasure.Code, limits placement.Limits) {
+	if ideal := placement.Ideal(code); limits.PerMachine > ideal.PerMachine || limits.LargestRegion() > ideal.PerRegion {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: "+
+			"%s may have %d slots on one machine and %d in one region, not %d and %d",
+			file, limits.PerMachine, limits.LargestRegion(), ideal.PerMachine, ideal.PerRegion))
+	}
+}
+
 // crowding describes the groups that have too many seats on one machine, or in one region.
 type crowding struct {
 	groups int
 	worst  crowd
+	fatal  bool // the worst has more seats than its group can spare
 }
 
-func (c *crowding) add(ofGroup crowd) {
-	if ofGroup.seats > 0 {
-		c.groups, c.worst = c.groups+1, c.worst.worse(ofGroup)
+func (c *crowding) add(ofGroup crowd, code erasure.Code) {
+	if ofGroup.seats == 0 {
+		return
+	}
+	c.groups++
+	if fatal := ofGroup.seats > code.N-code.K; fatal == c.fatal {
+		c.worst = c.worst.worse(ofGroup)
+	} else if fatal {
+		c.worst, c.fatal = ofGroup, true
 	}
 }

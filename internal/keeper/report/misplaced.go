@@ -57,7 +57,7 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 	m := &s.misplaced
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v, s.Code())) {
+	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v)) {
 		delete(m.found, rec.ID)
 		m.onlySurplus.remove(rec.ID)
 		switch wrong := m.rules.check(v, rec); {
@@ -71,8 +71,8 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 	sum.surplusGuests = m.onlySurplus.sum()
 	for _, wrong := range m.found {
 		if s.ContentsOf(wrong.rec).Files > 0 { // An open group gains files without a new record.
-			sum.machines.add(wrong.machine)
-			sum.regions.add(wrong.region)
+			sum.machines.add(wrong.machine, wrong.rec.Code)
+			sum.regions.add(wrong.region, wrong.rec.Code)
 			sum.standIns.add(wrong)
 			sum.surplusGuests.add(wrong)
 		}

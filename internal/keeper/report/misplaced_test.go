@@ -128,7 +128,7 @@ func TestAReportChecksOnlyTheGroupsThatHaveChanged(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newShiftingSwarm(t)
 		want := func(when string, groups int) {
-			if got := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view(), s.Code()))); got != groups {
+			if got := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view()))); got != groups {
 				t.Errorf("%s, %d groups are checked, want %d", when, got, groups)
 			}
 		}
@@ -154,7 +154,7 @@ func TestAHostThatLeavesHasOnlyItsOwnGroupsWithSurplusGuestsChecked(t *testing.T
 			t.Fatalf("only %d groups have surplus guests", surplus)
 		}
 		s.hosts[0].Record.Standing = api.Gone
-		if got, own := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view(), s.Code()))), s.Catalog.ShelfCount(1); got == 0 || got > own {
+		if got, own := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view()))), s.Catalog.ShelfCount(1); got == 0 || got > own {
 			t.Errorf("%d groups are checked, and the host has %d", got, own)
 		}
 	})

@@ -11,8 +11,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/report/overview"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -126,7 +126,7 @@ func (s *Service) makeOverview(v *view.View, now time.Time) api.SwarmOverview {
 
 	backlog := overview.CountFiles(v, now, s.Catalog.Groups(), s.ContentsOf, &o)
 	o.Now.Lost, o.Now.Oldest = max(o.Now.Lost, r.SlotsLost), max(o.Now.Oldest, time.Duration(r.OldestLoss*float64(time.Second)))
-	o.Now.Floor = planner.Floor(s.Code(), backlog, v.Capacity.Links)
+	o.Now.Floor = forecast.TransferTime(backlog, float64(v.Capacity.Links))
 	overview.CountHosts(v, s.hasDeparted, &o)
 	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), s.overviews.meter.Rate(now, s.proofTotals(v), s.sampleEvery())
 	o.History = s.overviews.history.Record(o.Now, s.sampleEvery())

@@ -2,7 +2,6 @@ package report
 
 import (
 	"maps"
-	"math"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -14,15 +13,14 @@ import (
 
 // placementRules is all that decides whether a group is misplaced, apart from its record.
 type placementRules struct {
-	limits placement.Limits
-	closed bool
-	hosts  []hostPlace // by number
+	limits  placement.Limits // for new groups
+	earlier map[erasure.Code]placement.Limits
+	closed  bool
+	hosts   []hostPlace // by number
 
 	// The same, in tables that fit the processor's cache. Machines, regions and invitations are
 	// all domains here. They are numbered from one, and zero is no domain.
 	domains []hostDomains // by host
-	allowed []int16       // seats of one group, by domain; for a region, its share
-	spare   int           // seats that a file can lose
 	seats   []int16       // by domain; all zero between checks
 }
 
@@ -40,10 +38,10 @@ type hostDomains struct {
 	guest, present              bool
 }
 
-func newPlacementRules(v *view.View, code erasure.Code) placementRules {
+func newPlacementRules(v *view.View) placementRules {
 	r := placementRules{
-		limits: v.Limits, closed: v.Closed, spare: code.N - code.K,
-		hosts: make([]hostPlace, len(v.Hosts)), domains: make([]hostDomains, len(v.Hosts)), allowed: []int16{math.MaxInt16},
+		limits: v.Limits, earlier: v.EarlierLimits, closed: v.Closed,
+		hosts: make([]hostPlace, len(v.Hosts)), domains: make([]hostDomains, len(v.Hosts)), seats: []int16{0},
 	}
 	machines, regions, invitations := map[string]int32{}, map[string]int32{}, map[identity.InvitationID]int32{}
 	for h := range v.All() {
@@ -54,30 +52,30 @@ func newPlacementRules(v *view.View, code erasure.Code) placementRules {
 		if d.guest, d.present = h.Guest, present; !present {
 			continue
 		}
-		d.machine = domainOf(&r, machines, h.Machine, v.Limits.PerMachine)
+		d.machine = domainOf(&r, machines, h.Machine)
 		if h.Region != "" { // Nothing says that hosts with no label fail together.
-			d.region = domainOf(&r, regions, h.Region, v.Limits.PerRegion+v.Limits.Extra[h.Region])
+			d.region = domainOf(&r, regions, h.Region)
 		}
-		if h.Invitation != 0 && v.Limits.PerInvitation > 0 {
-			d.invitation = domainOf(&r, invitations, h.Invitation, 0) // Its limit goes by each group's own code.
+		if h.Invitation != 0 {
+			d.invitation = domainOf(&r, invitations, h.Invitation)
 		}
 	}
-	r.seats = make([]int16, len(r.allowed))
 	return r
 }
 
 // domainOf returns a domain's number, and gives it one if it is new.
-func domainOf[Name comparable](r *placementRules, numbers map[Name]int32, name Name, allowed int) int32 {
+func domainOf[Name comparable](r *placementRules, numbers map[Name]int32, name Name) int32 {
 	if numbers[name] == 0 {
-		numbers[name], r.allowed = int32(len(r.allowed)), append(r.allowed, int16(allowed))
+		numbers[name], r.seats = int32(len(r.seats)), append(r.seats, 0)
 	}
 	return numbers[name]
 }
 
 func (r *placementRules) sameLimits(old placementRules) bool {
-	is, was := r.limits, old.limits
-	return r.closed == old.closed && is.PerMachine == was.PerMachine && is.PerRegion == was.PerRegion &&
-		is.PerInvitation == was.PerInvitation && maps.Equal(is.Extra, was.Extra)
+	same := func(is, was placement.Limits) bool {
+		return is.PerMachine == was.PerMachine && is.PerRegion == was.PerRegion && is.PerInvitation == was.PerInvitation && maps.Equal(is.Extra, was.Extra)
+	}
+	return r.closed == old.closed && same(r.limits, old.limits) && maps.EqualFunc(r.earlier, old.earlier, same)
 }
 
 // hostsChangedSince returns the hosts that have changed in a way that could make a group misplaced.
@@ -110,16 +108,24 @@ func rowOf[Row any](table []Row, num group.HostNum) (row Row) {
 func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	wrong, mayHaveStandIn := misplacement{rec: rec}, false
 	guests, largest := 0, crowd{} // of the invitations
+	limits, spare := v.Swarm.LimitsOf(rec.Code), rec.Code.N-rec.Code.K
 	for i, seat := range rec.Seats {
 		d := rowOf(r.domains, seat.Host)
-		r.count(d.machine, seat.Host, &wrong.machine)
-		r.count(d.region, seat.Host, &wrong.region)
+		if seats := r.count(d.machine); seats > limits.PerMachine {
+			wrong.machine = wrong.machine.worse(crowd{seats, seat.Host})
+		}
+		if seats := r.count(d.region); seats > limits.PerRegion && seats > limits.PerRegion+limits.Extra[r.hosts[seat.Host].region] {
+			wrong.region = wrong.region.worse(crowd{seats, seat.Host})
+		}
+		if limits.PerInvitation == 0 {
+			d.invitation = 0
+		}
 		if r.seats[d.invitation]++; d.invitation != 0 {
 			largest = largest.worse(crowd{int(r.seats[d.invitation]), seat.Host})
 		} else if d.guest && d.present {
 			guests++
 		}
-		if d.guest && i < placement.InvitedSeats(rec.Code) || d.invitation != 0 && int(r.seats[d.invitation]) > rec.Code.N-rec.Code.K {
+		if d.guest && i < placement.InvitedSeats(rec.Code) || d.invitation != 0 && int(r.seats[d.invitation]) > spare {
 			mayHaveStandIn = true
 		}
 	}
@@ -129,10 +135,10 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	}
 	// Shares change with the swarm, a repair that is late may exceed one, and nothing undoes either. So a region counts only if it
 	// could take a file with it, or in an operator's own copy, which may have been given more than the share from the start.
-	if rec.ChosenBy == nil && wrong.region.seats <= r.spare {
+	if rec.ChosenBy == nil && wrong.region.seats <= spare {
 		wrong.region = crowd{}
 	}
-	if guests > 0 && largest.seats+guests > rec.Code.N-rec.Code.K {
+	if guests > 0 && largest.seats+guests > spare {
 		wrong.withGuests = largest.host
 	}
 	if mayHaveStandIn {
@@ -141,9 +147,11 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	return wrong
 }
 
-// count adds a host's seat to a domain's, and notes them in worst if they are too many.
-func (r *placementRules) count(domain int32, host group.HostNum, worst *crowd) {
-	if r.seats[domain]++; r.seats[domain] > r.allowed[domain] {
-		*worst = worst.worse(crowd{int(r.seats[domain]), host})
+// count adds a host's seat to a domain's, and returns how many those are now.
+func (r *placementRules) count(domain int32) int {
+	if domain == 0 {
+		return 0
 	}
+	r.seats[domain]++
+	return int(r.seats[domain])
 }

@@ -41,7 +41,11 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 			r.Trashed += int64(h.Status.Trashed)
 		}
 	}
-	if r.DropSurge = r.Trashed > max(int64(dropSurgeShare*float64(seats)), int64(s.Code().N)); r.DropSurge {
+	oneGroup := s.CodeForNewFiles().N
+	for _, count := range v.Codes {
+		oneGroup = max(oneGroup, count.Code.N)
+	}
+	if r.DropSurge = r.Trashed > max(int64(dropSurgeShare*float64(seats)), int64(oneGroup)); r.DropSurge {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("a surge of drops: hosts have moved %d shelves to the trash within a day, "+
 			"and the swarm has %d. Unless many hosts are leaving, or have just come back or become guests, suspect a stolen keeper's key: remove it, "+
 			"and run `holdfast untrash`, before the day is out", r.Trashed, seats))

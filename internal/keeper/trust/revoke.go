@@ -45,11 +45,11 @@ func deposit[T any](ctx context.Context, k *Service, call rpc.Call[T, rpc.None],
 			saved.Add(1)
 		}
 	})
-	if v.Session == 0 && int(saved.Load()) < k.Code().K || v.CatchingUp() { // so there is no telling how many hosts there are
+	if v.Session == 0 && int(saved.Load()) < k.CodeForNewFiles().K || v.CatchingUp() { // so there is no telling how many hosts there are
 		return node.ErrNoQuorum
 	}
 	members := slices.DeleteFunc(k.Catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != api.Good || trust.Revoked(h.Peer.ID) })
-	if want := min(k.Code().K, len(members)); int(saved.Load()) < want {
+	if want := min(k.CodeForNewFiles().K, len(members)); int(saved.Load()) < want {
 		return rpc.Errorf(rpc.Unavailable, "this keeper has heard, but only %d hosts would remember it if the catalog were lost, and %d should", saved.Load(), want)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 )
@@ -22,30 +23,31 @@ type Capacity struct{ Links, Disks int64 }
 // within the grace, and a brief outage should not stop stores.
 //
 // Guests cannot rebuild the invited hosts' shelves, so they add no more than their part of all shelves.
-func (v *View) Measure(code erasure.Code) Capacity {
-	all := v.capacityOf(code, true)
+func (v *View) Measure(forNewFiles erasure.Code) Capacity {
+	codes := v.codesOr(forNewFiles)
+	all := v.capacityOf(codes, true)
 	if !v.Closed {
 		return all
 	}
-	seats, ofGuests, _ := v.countSeats(code)
-	invited, times := v.capacityOf(code, false), float64(max(1, seats))/float64(max(1, seats-ofGuests))
+	seats, ofGuests, _ := v.countSeats(codes)
+	invited, times := v.capacityOf(codes, false), float64(max(1, seats))/float64(max(1, seats-ofGuests))
 	return Capacity{min(all.Links, int64(times*float64(invited.Links))), min(all.Disks, int64(times*float64(invited.Disks)))}
 }
 
 // countSeats returns how many seats have hosts, how many of them guests hold and may keep, and how many
 // more guests hold than groups have seats for them.
-func (v *View) countSeats(code erasure.Code) (all, ofGuests, surplus int64) {
+func (v *View) countSeats(codes catalog.Codes) (all, ofGuests, surplus int64) {
 	for h := range v.All() {
 		if all += int64(h.Shelves); h.Guest && h.Record.Standing == api.Good {
 			ofGuests += int64(h.Shelves)
 		}
 	}
-	surplus = max(0, ofGuests-all*int64(code.N-placement.InvitedSeats(code))/int64(code.N))
+	surplus = max(0, ofGuests-all*(codes.Seats()-codes.Sum(placement.InvitedSeats))/codes.Seats())
 	return all, ofGuests - surplus, surplus
 }
 
 // capacityOf returns the capacity of the members, with or without the guests.
-func (v *View) capacityOf(code erasure.Code, guests bool) Capacity {
+func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	var holders, others Capacity // their downloads and disks
 	helpers := make([]forecast.Helper, 0, len(v.Hosts))
 	// A host's own figure counts for at most a few typical hosts, since a false one would let in
@@ -67,5 +69,9 @@ func (v *View) capacityOf(code erasure.Code, guests bool) Capacity {
 	if holders.Links > 0 {
 		others = Capacity{min(others.Links, holders.Links/100), min(others.Disks, holders.Disks/100)}
 	}
-	return Capacity{min(forecast.Uploads(code, helpers), holders.Links+others.Links), holders.Disks + others.Disks}
+	var uploads float64 // each code counts for its part of the seats
+	for _, count := range codes {
+		uploads += float64(forecast.Uploads(count.Code, helpers)) * (float64(count.Groups*int64(count.Code.N)) / float64(codes.Seats()))
+	}
+	return Capacity{min(int64(uploads), holders.Links+others.Links), holders.Disks + others.Disks}
 }

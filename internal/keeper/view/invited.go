@@ -10,7 +10,7 @@ import (
 func (v *View) HasStandIn(rec *group.Record) bool { return len(v.Swarm.StandIns(rec)) > 0 }
 
 // MayHaveStandIns reports false if no group can have a stand-in, so that none need be searched.
-func (v *View) MayHaveStandIns() bool { return v.Guests > 0 || v.Limits.PerInvitation > 0 }
+func (v *View) MayHaveStandIns() bool { return v.Guests > 0 || v.Swarm.LimitsInvitations() }
 
 // InvitedHolders returns how many of a group's seats are held by hosts in good standing that are not guests.
 func (v *View) InvitedHolders(rec *group.Record) (n int) {

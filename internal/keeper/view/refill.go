@@ -3,6 +3,7 @@ package view
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
@@ -27,9 +28,9 @@ const (
 
 // Update takes in the catalog's totals, and reports whether the last step of each kind was recent. The
 // catalog must have been loaded, or its loading would count as a step.
-func (r *Refill) Update(t catalog.Totals, now time.Duration, network settings.Network) (bulk, tail bool) {
-	k, n, within := int64(network.Code.K), int64(network.Code.N), network.Deadline.Grace()/5
-	missing := t.Groups*n - t.Seats
+func (r *Refill) Update(t catalog.Totals, codes catalog.Codes, now time.Duration, d settings.Deadline) (bulk, tail bool) {
+	k, n, within := codes.Sum(func(code erasure.Code) int { return code.K }), max(1, codes.Seats()), d.Grace()/5
+	missing := codes.Seats() - t.Seats
 	if now-r.tail.at > within { // A slower trickle must not add up to a step.
 		r.tail.begun = false
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
+var millionGroups = catalog.Codes{{Code: network.Code, Groups: 1e6}}
+
 func TestRepairsWaitOnlyWhileSeatsComeBackFast(t *testing.T) {
 	const all = 24_000_000
 	recovered := func(seats int64) catalog.Totals { return catalog.Totals{Seats: seats, RecoveredSeats: seats / 3} }
@@ -23,7 +25,7 @@ func TestRepairsWaitOnlyWhileSeatsComeBackFast(t *testing.T) {
 		var refill Refill
 		v := View{Phase: Scanning}
 		for ; v.RepairsWait(time.Now(), network.Deadline); v.ScanAge += time.Second {
-			v.Refilling, _ = refill.Update(c.at(int64(v.ScanAge.Seconds())), v.ScanAge, network)
+			v.Refilling, _ = refill.Update(c.at(int64(v.ScanAge.Seconds())), millionGroups, v.ScanAge, network.Deadline)
 		}
 		if v.ScanAge < c.least || v.ScanAge > c.most {
 			t.Errorf("%s: repairs wait for %v, want %v to %v", name, v.ScanAge, c.least, c.most)
@@ -45,7 +47,7 @@ func TestTheLastSeatsAreAwaitedWhileAnEighthOfThemComeEachMinute(t *testing.T) {
 		var bulk, tail bool
 		for now := time.Duration(0); now <= 3*time.Minute; now += time.Second {
 			seats := int64(float64(1e6*n) * (1 - c.missing(now.Minutes())))
-			bulk, tail = refill.Update(catalog.Totals{Groups: 1e6, Seats: seats, RecoveredSeats: seats * k / n}, now, network)
+			bulk, tail = refill.Update(catalog.Totals{Groups: 1e6, Seats: seats, RecoveredSeats: seats * k / n}, millionGroups, now, network.Deadline)
 		}
 		if bulk || tail != c.awaited {
 			t.Errorf("%s: all repairs wait: %v; those of vacant seats: %v", name, bulk, tail)

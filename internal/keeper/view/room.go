@@ -2,9 +2,11 @@ package view
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
@@ -35,8 +37,9 @@ type Room struct {
 // then those of a storm, or of the fullest host if that is more, and those of another day's outages.
 // Hosts that have yet to answer are left out.
 // The guests' room counts only towards their own shelves, since the other seats are for invited hosts.
-func (v *View) MeasureRoom(code erasure.Code) (r Room) {
-	seats, guestSeats, standIns := v.countSeats(code)
+func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
+	codes := v.codesOr(forNewFiles)
+	seats, guestSeats, standIns := v.countSeats(codes)
 	r.Shelf = v.Holdings.Bytes / max(1, seats)
 	var invited, guests struct{ held, owed, free, trash int64 }
 	members, most := 0, int64(0)
@@ -54,7 +57,7 @@ func (v *View) MeasureRoom(code erasure.Code) (r Room) {
 			sum.trash += int64(h.Status.Trashed) * r.Shelf
 		}
 	}
-	if members > code.N {
+	if members > forNewFiles.N || slices.ContainsFunc(codes, func(count catalog.CodeCount) bool { return members > count.Code.N }) {
 		r.Reserve = roomMargin * max(forecast.StormShare, float64(most)/float64(max(1, seats)))
 		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
 		r.Trash = min(invited.trash, int64(maxTrashShare*float64(invited.held)))

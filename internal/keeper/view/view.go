@@ -5,6 +5,7 @@ package view
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -44,27 +45,30 @@ type View struct {
 
 	// The rest may be older, by up to half a beat. Times are steady ones.
 	Counted   time.Duration
-	Hosts     []Host          // by number
-	holders   []seats.Holder  // by number; a storm reads them by the million
-	unusual   []bool          // which of those are not zero; this fits the processor's cache
-	sources   []api.Source    // by number; so do look-ups
-	Own       []group.HostNum // the hosts that this keeper looks after
-	Limits    placement.Limits
-	Closed    bool            // most seats are for invited hosts
-	SetNumber uint64          // of the signed set by which guests were told from invited hosts
-	Guarded   bool            // see [View.HasOlderHolders]
-	Limited   time.Duration   // when the limits were worked out
-	Shaped    time.Duration   // when that of machines last changed
-	Pool      *placement.Pool // the hosts that are answering and have room
-	Link      int64           // of the host of a typical shelf, in bytes a second; zero if unknown
-	DownLink  int64           // the same, for what it can receive
-	Holders   int             // hosts that are answering, and have shelves
-	Guests    int             // that have shelves
+	Hosts     []Host           // by number
+	holders   []seats.Holder   // by number; a storm reads them by the million
+	unusual   []bool           // which of those are not zero; this fits the processor's cache
+	sources   []api.Source     // by number; so do look-ups
+	Own       []group.HostNum  // the hosts that this keeper looks after
+	Limits    placement.Limits // for new groups
+	Closed    bool             // most seats are for invited hosts
+	SetNumber uint64           // of the signed set by which guests were told from invited hosts
+	Guarded   bool             // see [View.HasOlderHolders]; for new groups
+	Limited   time.Duration    // when the limits were worked out
+	Shaped    time.Duration    // when that of machines last changed
+	Pool      *placement.Pool  // the hosts that are answering and have room
+	Link      int64            // of the host of a typical shelf, in bytes a second; zero if unknown
+	DownLink  int64            // the same, for what it can receive
+	Holders   int              // hosts that are answering, and have shelves
+	Guests    int              // that have shelves
 	Capacity  Capacity
 	Room      Room
 	Reach     judge.Reach // how many seats the keepers miss, all together
 	Heard     time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
 	Swarm     planner.Swarm
+	Codes     catalog.Codes // of the groups
+	// EarlierLimits has the limits for each of Codes, but for that of new groups.
+	EarlierLimits map[erasure.Code]placement.Limits
 	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
 	Witnessed time.Time
 	rival     rivalTimer
@@ -147,9 +151,41 @@ func (v *View) HasOlderHolders(k int) bool {
 	return k <= 0
 }
 
-// Tightest returns the limits for new groups.
+// SetLimits works out the limits for new groups, and for the groups of each other code.
+func (v *View) SetLimits(forNewFiles erasure.Code) {
+	v.Limits, v.EarlierLimits = v.Tightest(forNewFiles), map[erasure.Code]placement.Limits{}
+	for _, count := range v.Codes {
+		if count.Code != forNewFiles {
+			v.EarlierLimits[count.Code] = v.Tightest(count.Code)
+		}
+	}
+}
+
+// HasLimits reports whether there are limits for the code of every group.
+func (v *View) HasLimits(forNewFiles erasure.Code) bool {
+	return !slices.ContainsFunc(v.Codes, func(count catalog.CodeCount) bool {
+		_, has := v.EarlierLimits[count.Code]
+		return !has && count.Code != forNewFiles
+	})
+}
+
+// SamePerMachine reports whether each limit on machines is as in an earlier view.
+func (v *View) SamePerMachine(last *View) bool {
+	same := func(a, b placement.Limits) bool { return a.PerMachine == b.PerMachine }
+	return same(v.Limits, last.Limits) && maps.EqualFunc(v.EarlierLimits, last.EarlierLimits, same)
+}
+
+// codesOr returns the codes of the groups. While there is none, it counts one group of new files.
+func (v *View) codesOr(forNewFiles erasure.Code) catalog.Codes {
+	if len(v.Codes) == 0 {
+		return catalog.Codes{{Code: forNewFiles, Groups: 1}}
+	}
+	return v.Codes
+}
+
+// Tightest returns the limits for the groups of a code.
 func (v *View) Tightest(code erasure.Code) placement.Limits {
-	if v.Guarded {
+	if v.HasOlderHolders(code.K) {
 		return placement.Guarded(code, v.Shape())
 	}
 	return placement.Tightest(code, v.Shape())
@@ -195,7 +231,7 @@ func (v *View) Weigh() {
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {

@@ -20,8 +20,9 @@ func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
 	for _, seat := range rec.Seats {
 		onMachine[s.host(seat.Host).Machine]++
 	}
+	most := s.LimitsOf(rec.Code).PerMachine
 	for i, seat := range rec.Seats {
-		if onMachine[s.host(seat.Host).Machine] > s.Limits.PerMachine && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
+		if onMachine[s.host(seat.Host).Machine] > most && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
 			surplus = i
 		}
 	}

@@ -193,7 +193,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		// That it is busy must be more than its own word. In a swarm too young to limit newcomers, any host counts.
 		working := func(h placement.Host) bool {
 			b := s.rebuilders[h.Num]
-			return best(h) && (!h.Newcomer || s.Limits.Newcomers >= n) && b.moves > 0 && b.failures == 0
+			return best(h) && (!h.Newcomer || s.LimitsOf(s.rec.Code).Newcomers >= n) && b.moves > 0 && b.failures == 0
 		}
 		if s.extra && !tried && s.exists(limits, working) {
 			return nil, true
@@ -221,7 +221,7 @@ func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Hos
 		return true
 	}
 	worthWaiting := func(h placement.Host) bool { return fits(h) && !s.host(h.Num).BanWaits }
-	limits.PerMachine, limits.PerRegion, limits.Newcomers = max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), n, 0
+	limits.PerMachine, limits.PerRegion, limits.Newcomers = max(s.LimitsOf(s.rec.Code).PerMachine, placement.OneOwner(s.rec.Code)), n, 0
 	return !s.exists(limits, worthWaiting)
 }
 

@@ -22,11 +22,11 @@ func (s Swarm) StandIns(rec *group.Record) (indexes []int) {
 	if !s.Closed {
 		return nil
 	}
-	held := map[identity.InvitationID]int{}
+	held, most := map[identity.InvitationID]int{}, s.LimitsOf(rec.Code).PerInvitation
 	for i, seat := range rec.Seats {
 		h := s.host(seat.Host)
-		if s.Limits.PerInvitation > 0 && h.Invitation != 0 && (h.Member || h.Reachable) {
-			if held[h.Invitation]++; held[h.Invitation] > rec.Code.N-rec.Code.K {
+		if most > 0 && h.Invitation != 0 && (h.Member || h.Reachable) {
+			if held[h.Invitation]++; held[h.Invitation] > most {
 				indexes = append(indexes, i)
 			}
 		} else if !h.MaySit(rec.Code, i) {
@@ -40,7 +40,7 @@ func (s Swarm) StandIns(rec *group.Record) (indexes []int) {
 // can spare. Whoever has a leaked invitation can bring guests too. Such guests are no stand-ins, and stop no
 // store, but they give way once a host of another invitation is free.
 func (s Swarm) SurplusGuests(rec *group.Record) (indexes []int) {
-	if s.Limits.PerInvitation == 0 {
+	if s.LimitsOf(rec.Code).PerInvitation == 0 {
 		return nil
 	}
 	together := 0
@@ -85,14 +85,14 @@ func needToMove(rec *group.Record, index int, reason seats.Reason) seats.Need {
 // limitsFor returns the limits for a seat's next host. A good shelf never takes an invitation over its limit.
 // But if it is departing from one that is over already, it may go to another host of the same.
 func (s Swarm) limitsFor(rec *group.Record, index int, departing bool) placement.Limits {
-	limits, held := s.Limits, 0
+	limits, held := s.LimitsOf(rec.Code), 0
 	if limits.PerInvitation == 0 {
 		return limits
 	}
 	if invitation := s.host(rec.Seats[index].Host).Invitation; departing && invitation != 0 {
 		held = 1 + placement.HostsPerInvitation(s.Seated(rec, index))[invitation]
 	}
-	limits.PerInvitation = max(held, rec.Code.N-rec.Code.K) // The group may have an earlier code than new ones.
+	limits.PerInvitation = max(held, limits.PerInvitation)
 	return limits
 }
 
@@ -113,7 +113,7 @@ type tier struct {
 // tiers returns the tiers to search, the best first. An open network has one.
 func (s *search) tiers() (tiers []tier) {
 	if !s.Closed {
-		return []tier{{limits: s.Limits}}
+		return []tier{{limits: s.LimitsOf(s.rec.Code)}}
 	}
 	need, code := s.need, s.rec.Code
 	limits := s.limitsFor(s.rec, need.Shelf.Index, need.Reason == seats.Departing && !need.StandIn)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -11,11 +12,13 @@ import (
 
 // Swarm is what a [Planner] knows of the world at one moment.
 type Swarm struct {
-	Hosts  []Host          // by host number, with gaps
-	Pool   *placement.Pool // the hosts that are answering
-	Limits placement.Limits
-	Closed bool  // most seats are for invited hosts
-	Link   int64 // of a typical host, in bytes a second
+	Hosts  []Host           // by host number, with gaps
+	Pool   *placement.Pool  // the hosts that are answering
+	Limits placement.Limits // for new groups; see [Swarm.LimitsOf]
+	Closed bool             // most seats are for invited hosts
+	Link   int64            // of a typical host, in bytes a second
+	// EarlierLimits has the limits for the groups that are under another code than new ones.
+	EarlierLimits map[erasure.Code]placement.Limits
 	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
 	// order.
 	Planner, Planners int
@@ -27,6 +30,24 @@ type Swarm struct {
 	OtherSource func(rec *group.Record, index int) bool
 	// Spares, if not nil, returns the hosts that have a shelf without its seat, or in their trash.
 	Spares func(group.ShelfID) []group.HostNum
+}
+
+// LimitsOf returns the limits for the groups of a code.
+func (s Swarm) LimitsOf(code erasure.Code) placement.Limits {
+	if limits, earlier := s.EarlierLimits[code]; earlier {
+		return limits
+	}
+	return s.Limits
+}
+
+// LimitsInvitations reports whether the groups of any code have a limit on each invitation.
+func (s Swarm) LimitsInvitations() bool {
+	for _, limits := range s.EarlierLimits {
+		if limits.PerInvitation > 0 {
+			return true
+		}
+	}
+	return s.Limits.PerInvitation > 0
 }
 
 // Host is what a [Planner] knows of a host.

@@ -15,9 +15,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// CountFiles works out how near to loss each file is, and the backlog, whose
-// bytes it returns.
-func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *api.SwarmOverview) (backlog int64) {
+// CountFiles works out how near to loss each file is, and the backlog. It returns the
+// bytes that must be sent to rebuild that.
+func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *api.SwarmOverview) (backlog float64) {
 	here := make([]bool, len(v.Hosts)) // so that a whole group costs next to nothing
 	holders := make([]seats.Holder, len(v.Hosts))
 	for num := range holders {
@@ -42,7 +42,7 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 		countGroup(o, rec, int64(held.Files), needs)
 		for _, need := range needs {
 			if need.Reason == seats.Lost || need.Reason == seats.AtRisk {
-				backlog += held.Span
+				backlog += float64(held.Span) * rec.Code.RepairCost()
 			}
 			// A seat that nobody is known to have held has no date.
 			if need.Reason != seats.Departing && need.SinceMS > 0 && held.Files > 0 {
@@ -55,6 +55,7 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 
 // countGroup adds the files of one group, whose needs are given, to o.
 func countGroup(o *api.SwarmOverview, rec *group.Record, files int64, needs []seats.Need) {
+	o.Slots += files * int64(rec.Code.N)
 	spare := rec.Code.N - rec.Code.K
 	holes := map[int64]int{} // how many more slots the file at each offset lacks
 	for _, need := range needs {
@@ -77,7 +78,11 @@ func countGroup(o *api.SwarmOverview, rec *group.Record, files int64, needs []se
 			for len(o.Spare) <= spare { // A group names its own code.
 				o.Spare = append(o.Spare, 0)
 			}
+			for len(o.FullSpare) <= spare {
+				o.FullSpare = append(o.FullSpare, 0)
+			}
 			o.Spare[spare] += files
+			o.FullSpare[spare] = max(o.FullSpare[spare], rec.Code.N-rec.Code.K)
 		}
 	}
 	for _, lacking := range holes {

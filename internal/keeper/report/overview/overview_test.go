@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -117,7 +118,7 @@ func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
 func someGroups(count int) []*group.Record {
 	rng, groups := rand.New(rand.NewPCG(1, 1)), make([]*group.Record, count)
 	for i := range groups {
-		groups[i] = &group.Record{Code: erasure.Code{K: 8, N: 24}, Stage: group.Indexed, Contents: group.Contents{Files: 60, Span: 1000}, Seats: make([]group.Seat, 24)}
+		groups[i] = &group.Record{Code: seatstest.Code, Stage: group.Indexed, Contents: group.Contents{Files: 60, Span: 1000}, Seats: make([]group.Seat, 24)}
 		for j := range groups[i].Seats {
 			groups[i].Seats[j].Host = 1 + group.HostNum(rng.IntN(40_000))
 		}
@@ -134,8 +135,8 @@ func TestASilenceThatNobodyConfirmedIsNoCalm(t *testing.T) {
 	}
 	var o api.SwarmOverview
 	backlog := CountFiles(v, now, slices.Values(someGroups(10)), sealedContents, &o)
-	if o.Unreadable != 600 || o.Now.AtRisk != 600*24 || o.Now.Oldest.Truncate(time.Second) != time.Minute || backlog != 240_000 {
-		t.Errorf("got %d unreadable, %+v, %d bytes", o.Unreadable, o.Now, backlog)
+	if o.Unreadable != 600 || o.Now.AtRisk != 600*24 || o.Now.Oldest.Truncate(time.Second) != time.Minute || backlog != 8*240_000 {
+		t.Errorf("got %d unreadable, %+v, %v bytes", o.Unreadable, o.Now, backlog)
 	}
 }
 
