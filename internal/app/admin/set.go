@@ -53,10 +53,15 @@ func (n *Network) signSet() {
 }
 
 func (n *Network) signAfter(number uint64) {
-	set, last := n.describeSet(), n.currentSet()
-	set.Number, set.EarlierCodes = number+1, last.EarlierCodes
-	if last.Number > 0 && last.Code != set.Code && !slices.Contains(set.EarlierCodes, last.Code) {
-		set.EarlierCodes = append(set.EarlierCodes, last.Code)
+	set := n.describeSet()
+	set.Number = number + 1
+	for _, signed := range n.record.Sets { // Files may have been stored under any of them, overruled or not.
+		old, err := signed.Open(n.self.Network())
+		for _, code := range append(old.EarlierCodes, old.Code) {
+			if err == nil && !set.HasHadCode(code) {
+				set.EarlierCodes = append(set.EarlierCodes, code)
+			}
+		}
 	}
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
@@ -140,8 +145,9 @@ func (n *Network) Overrule(ctx context.Context) error {
 	n.record.Overruled = newest.Set().Number
 	n.record.Closed = n.record.Closed || newest.Set().Closed
 	n.record.revoke(newest.Set().RevokedInvitations...)
-	n.signAfter(max(n.record.Overruled, n.SetNumber()))
-	n.record.Sets = slices.Insert(n.record.Sets, len(n.record.Sets)-1, newest.SignedSet()) // to know its keepers' keys again
+	last := max(n.record.Overruled, n.SetNumber())
+	n.record.Sets = append(n.record.Sets, newest.SignedSet()) // to know its codes and its keepers' keys again
+	n.signAfter(last)
 	ours, theirs := n.currentSet(), newest.Set()
 	return n.rewrite(n.record.withPending(func(p *pending) {
 		p.Members = p.Members || !slices.Equal(ours.Keepers[:ours.Members], theirs.Keepers[:theirs.Members])
