@@ -120,3 +120,17 @@ func (n *Network) extendRevocations(ctx context.Context, keepers *api.Keepers, i
 	_, err = api.Ask(ctx, keepers, api.Revoke, identity.Sign(n.self, list))
 	return err
 }
+
+// CheckUnambiguous fails if this folder has issued several keys under a name.
+func (n *Network) CheckUnambiguous(name string) error {
+	var ids []identity.ID
+	for _, operator := range n.record.Operators {
+		if operator.Name == name {
+			ids = append(ids, operator.ID)
+		}
+	}
+	if len(ids) > 1 {
+		return usagef("%d keys are named %q, so give the ID or config file of the one that you mean. Oldest first, they are %v", len(ids), name, ids)
+	}
+	return nil
+}

@@ -182,6 +182,9 @@ func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ er
 	if id, err := identity.ParseID(key); err == nil {
 		return id, id, nil
 	}
+	if err := network.CheckUnambiguous(key); err != nil {
+		return id, owner, err
+	}
 	for _, path := range []string{network.ConfigOf(key), key} {
 		client, err := config.LoadClient(path)
 		if err == nil && client.Self.Role() == identity.Operator && client.Network == network.Invitation().Network {
