@@ -4,7 +4,6 @@ None has passed `.ci/run`, or been checked by anyone but the model that wrote it
 
 | patch | for | what it still needs |
 |---|---|---|
-| `codes-and-key-names` | B1401, B1411, B1412 | Go tests, entries and docs. A shelf that recovery cannot use is still not counted. It relaxes a guard against stolen keys, and changes `TestASilenceThatNobodyConfirmedIsNoCalm` |
 | `doubt-has-an-end` | B730, B752, B320 | A review, above all of its new excuse in `mayLose`, and the simulator's seeds |
 | `names-after-a-loss` | Resumes and lists of names (B1430 and on) | A review, and the simulator's seeds |
 | `gateway-memory` | B1450 | A review |
