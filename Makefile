@@ -129,7 +129,7 @@ lint:
 	pycodestyle --max-line-length=160 check/features
 	cd check && mypy --cache-dir=/dev/null features
 
-# Writes docs/known-issues.md and the index of journal/bugs from the entries there.
+# Writes the README's known issues and the index of journal/bugs from the entries there.
 bug-lists:
 	go test ./internal/drill/knownbug -run TestTheListsOfBugsAreUpToDate -update
 

@@ -2,7 +2,7 @@
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* has no fix, or lies outside the promises. The [known issues](../../docs/known-issues.md) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|

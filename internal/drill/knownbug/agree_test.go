@@ -29,7 +29,7 @@ func TestTheTestsAndTheJournalAgreeOnWhatIsOpen(t *testing.T) {
 		if b.status != "fixed" {
 			delete(unexplained, strconv.Itoa(b.number))
 		}
-		if b.isOpen() && !tests[strconv.Itoa(b.number)] {
+		if b.isOpen() && !b.isUnreproduced && !tests[strconv.Itoa(b.number)] {
 			t.Errorf("B%d is open in journal/bugs, but no test or saved plan shows it", b.number)
 		}
 		if b.isOpen() && !slices.ContainsFunc(effects, func(e effect) bool { return e.name == b.effect }) {

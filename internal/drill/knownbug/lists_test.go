@@ -19,11 +19,12 @@ var update = flag.Bool("update", false, "write the lists of bugs, instead of che
 type bug struct {
 	number                      int
 	file, title, status, effect string
+	isUnreproduced              bool // Nobody can make it happen again, so it has no test.
 }
 
 func (b bug) isOpen() bool { return b.status == "open" || b.status == "partly fixed" }
 
-var entryHead = regexp.MustCompile(`\A# B0*(\d+)[:,] (.*)\n+Status: (fixed|partly fixed|open|limit)\.(?: Effect: ([a-z ]+)\.)?`)
+var entryHead = regexp.MustCompile(`\A# B0*(\d+)[:,] (.*)\n+Status: (fixed|partly fixed|open|limit)\.(?: Effect: ([a-z ]+)\.)?( Not reproduced\.)?`)
 
 type effect struct{ name, heading string }
 
@@ -38,7 +39,8 @@ var effects = []effect{
 
 func TestTheListsOfBugsAreUpToDate(t *testing.T) {
 	bugs := readBugs(t)
-	for name, text := range map[string]string{"journal/bugs/README.md": index(bugs), "docs/known-issues.md": knownIssues(bugs)} {
+	readme, _, _ := strings.Cut(read(t, "README.md"), knownIssuesHeading)
+	for name, text := range map[string]string{"journal/bugs/README.md": index(bugs), "README.md": readme + knownIssues(bugs)} {
 		if *update {
 			if err := os.WriteFile(path.Join(root, name), []byte(text), 0o644); err != nil {
 				t.Fatal(err)
@@ -59,7 +61,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 			continue
 		}
 		number, _ := strconv.Atoi(head[1])
-		bugs = append(bugs, bug{number, path.Base(name), head[2], head[3], head[4]})
+		bugs = append(bugs, bug{number, path.Base(name), head[2], head[3], head[4], head[5] != ""})
 	}
 	slices.SortStableFunc(bugs, func(a, b bug) int { return a.number - b.number })
 	return bugs
@@ -71,7 +73,7 @@ func index(bugs []bug) string {
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* has no fix, or lies outside the promises. The [known issues](../../docs/known-issues.md) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|
@@ -85,17 +87,18 @@ A *limit* has no fix, or lies outside the promises. The [known issues](../../doc
 	return page.String()
 }
 
+// knownIssuesHeading begins the last section of the README.
+const knownIssuesHeading = "## Known issues\n"
+
 func knownIssues(bugs []bug) string {
 	var page strings.Builder
-	page.WriteString(`# Known issues
-<!-- Written by "make bug-lists" from the entries in journal/bugs. -->
+	page.WriteString(knownIssuesHeading + `<!-- Written by "make bug-lists" from the entries in journal/bugs. -->
 
-These are the open bugs. Each line links to an entry, which says when it happens and what to do about it, and the [glossary](design.md#glossary) explains the terms.
-Limits that have no fix are in [Guarantees](guarantees.md#limits).
+These are the open bugs, with the worst effects first. Each line links to an entry, which says when it happens and what to do about it, and the [glossary](docs/design.md#glossary) explains the terms.
 `)
 	list := func(heading string, belongs func(bug) bool) {
 		if slices.ContainsFunc(bugs, belongs) {
-			fmt.Fprintf(&page, "\n## %s\n", heading)
+			fmt.Fprintf(&page, "\n### %s\n", heading)
 		}
 		for _, b := range bugs {
 			if !belongs(b) {
@@ -103,7 +106,7 @@ Limits that have no fix are in [Guarantees](guarantees.md#limits).
 			} else if b.status == "partly fixed" {
 				b.title += " (partly fixed)"
 			}
-			fmt.Fprintf(&page, "- [B%d](../journal/bugs/%s): %s\n", b.number, b.file, b.title)
+			fmt.Fprintf(&page, "- [B%d](journal/bugs/%s): %s\n", b.number, b.file, b.title)
 		}
 	}
 	for _, e := range effects {
