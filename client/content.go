@@ -121,20 +121,26 @@ func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, 
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
-	var copiers []copier
-	for i := range content.pieces {
-		p := &content.pieces[i] // There may be 10,000, so no copier keeps a copy.
-		if start, end := max(from, 0), min(to, p.Length); start < end {
-			copiers = append(copiers, func(ctx context.Context, w io.Writer) error {
-				if p.IsPacked() {
-					return c.copyPacked(ctx, *p, w, start, end)
-				}
-				return c.copyWhole(ctx, *p, w, start, end)
-			})
+	// There may be 10,000 pieces, so a read keeps only an offset for each.
+	var starts []int64 // of the pieces in the range
+	pieces, at := content.pieces, int64(0)
+	for _, p := range content.pieces {
+		if at+p.Length <= from {
+			pieces = pieces[1:]
+		} else if max(at, from) < to {
+			starts = append(starts, at)
 		}
-		from, to = from-p.Length, to-p.Length
+		at += p.Length
 	}
-	return copyInOrder(ctx, w, copiers, c.extraPart)
+	return copyInOrder(ctx, w, len(starts), func(i int) copier {
+		p, copyPiece := pieces[i], c.copyWhole
+		if p.IsPacked() {
+			copyPiece = c.copyPacked
+		}
+		return func(ctx context.Context, w io.Writer) error {
+			return copyPiece(ctx, p, w, max(from-starts[i], 0), min(to-starts[i], p.Length))
+		}
+	}, c.extraPart)
 }
 
 // copyWhole checks the piece's length only if it reads to the end: bytes before that are the file's in any case.

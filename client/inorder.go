@@ -13,32 +13,32 @@ type copier func(ctx context.Context, w io.Writer) error
 
 // copyInOrder has copiers write to w one after another, up to the first that fails. Each needs several round trips
 // before its first byte, so the next few begin early, as far as extra allows. Those wait at their first write.
-func copyInOrder(ctx context.Context, w io.Writer, copiers []copier, extra func() (release func())) error {
+func copyInOrder(ctx context.Context, w io.Writer, count int, copierOf func(i int) copier, extra func() (release func())) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 
 	early := map[int]*earlyCopy{}
-	for i, copy := range copiers {
+	for i := range count {
 		begun := early[i]
 		if delete(early, i); begun != nil {
 			begun.admit()
 		}
-		for next := i + 1 + len(early); next < len(copiers); next++ {
+		for next := i + 1 + len(early); next < count; next++ {
 			release := extra()
 			if release == nil {
 				break
 			}
 			e := &earlyCopy{ctx: ctx, w: w, release: sync.OnceFunc(release), turn: make(chan struct{}), result: make(chan error, 1)}
 			early[next] = e
-			running.Go(func() { e.run(copiers[next]) })
+			running.Go(func() { e.run(copierOf(next)) })
 		}
 		var err error
 		if begun != nil {
 			err = <-begun.result
 		} else {
-			err = copy(ctx, w)
+			err = copierOf(i)(ctx, w)
 		}
 		if err != nil {
 			return err

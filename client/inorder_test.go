@@ -57,7 +57,7 @@ func TestCopiersOverlapAndWriteInOrder(t *testing.T) {
 				defer cancel()
 				var got strings.Builder
 				began := time.Now()
-				err := copyInOrder(ctx, &got, copiers, extra)
+				err := copyInOrder(ctx, &got, len(copiers), func(i int) copier { return copiers[i] }, extra)
 				if took := time.Since(began); got.String() != c.want || !errors.Is(err, c.wantErr) || took != c.took {
 					t.Errorf("wrote %q with error %v in %v, want %q with %v in %v", &got, err, took, c.want, c.wantErr, c.took)
 				}
