@@ -421,6 +421,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front has no bound on its memory, and idle connections fill it | **open** |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
 | [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
+| [B1450](b1450-nodes-passed-their-bounds-on-memory.md) | a gateway passed 512 MiB on an object of 10,000 parts | fixed |
 | [B1451](b1451-put-remove-outlasted-sigterm.md) | `put --remove` outlasted SIGTERM by minutes | fixed |
 | [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | a long path could not be read over HTTP | fixed |
 | [B1453](b1453-repeated-complete-denied.md) | a repeated Complete denied a stored upload | fixed |

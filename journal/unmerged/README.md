@@ -6,7 +6,6 @@ None has passed `.ci/run`, or been checked by anyone but the model that wrote it
 |---|---|---|
 | `doubt-has-an-end` | B730, B752, B320 | A review, above all of its new excuse in `mayLose`, and the simulator's seeds |
 | `names-after-a-loss` | Resumes and lists of names (B1430 and on) | A review, and the simulator's seeds |
-| `gateway-memory` | B1450 | A review |
 
 # Finds that have no entry yet
 Models that tested the core, the clients and the admin's tools found these at 779d6422. All are open, and the causes come from reading.
