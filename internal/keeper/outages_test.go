@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -250,7 +249,7 @@ func TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce(t *testing.T) {
 			}
 			return api.Prove.Do(ctx, front.client, front.real, c)
 		})
-		knownbug.Shows(t, "B320", s.keepsSeat(f, host, 4*s.deadline.Grace()))
+		s.must(s.keepsSeat(f, host, 4*s.deadline.Grace()))
 	})
 }
 

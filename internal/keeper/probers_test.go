@@ -2,7 +2,7 @@ package keeper_test
 
 import (
 	"context"
-	"errors"
+	"io"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -75,43 +75,77 @@ func TestKeysThatIgnoreTheirKeeperHoldUpNoRepair(t *testing.T) {
 }
 
 func TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
-		hidden := s.holders[:s.code.N-s.code.K]
-		for _, h := range hidden {
+	t.Parallel()
+	start := func(t *testing.T) stored {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		for _, h := range s.most {
 			s.hideFromKeepers(h)
 		}
-		time.Sleep(2 * time.Duration(s.deadline))
-		var late error
-		if slices.Contains(s.swarm.holders(s.f), nil) {
-			late = errors.New("k slots are sound and hosts are free, but the others are not rebuilt in two deadlines")
+		return s
+	}
+	simtest.RunNamed(t, "under one keeper", func(t *testing.T) {
+		s := start(t)
+		s.must(s.refilledInTime(s.f, time.Now(), s.most...))
+	})
+	simtest.RunNamed(t, "while the keeper keeps restarting", func(t *testing.T) {
+		s := start(t)
+		if !s.restartKeeperUntil(trueDeadline, func() bool { return s.isWholeWithout(s.f, s.most...) }) {
+			t.Error("the slots are not rebuilt in a deadline")
 		}
-		knownbug.Shows(t, "B730", late)
-
-		s.awaitWarning("not been declared gone")
-		s.revoke(hidden[0].self.ID(), hidden[1].self.ID())
-		s.awaitWhole(s.f, hidden...)
 	})
 }
 
 func TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
 		liar := s.holders[s.code.N-1]
 		api.PingProbe.Handle(s.putFrontOn(liar).Server, func(_ context.Context, _ rpc.Caller, req api.PingProbeRequest) ([]bool, error) {
 			return slices.Repeat([]bool{true}, len(req.Hosts)), nil
 		})
 		s.awaitGoodHosts()
 		stop(s.most...)
-		time.Sleep(2 * time.Duration(s.deadline))
-		var late error
-		if slices.Contains(s.swarm.holders(s.f), nil) {
-			late = errors.New("k slots are sound and hosts are free, but the others are not rebuilt in two deadlines")
-		}
-		knownbug.Shows(t, "B752", late)
-
-		s.awaitWarning("not been declared gone")
-		s.revoke(liar.self.ID())
-		s.awaitWhole(s.f, s.most[0], s.most[1], liar)
+		s.must(s.refilledInTime(s.f, time.Now(), s.most...))
 	})
+}
+
+func TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	for name, inReach := range map[string]int{"most": 3, "all": 0} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			s.addKeeperAt(keeperIP)
+			var hidden []netip.Addr
+			for i, h := range s.hosts {
+				ip := netip.AddrFrom4([4]byte{127, 0, byte(1 + i), 1})
+				if s.moveTo(h, ip); i >= inReach {
+					hidden = append(hidden, ip)
+				}
+			}
+			s.awaitGoodHosts()
+			files := []file{s.put(1000), s.put(ownGroup), s.put(ownGroup)}
+			before := s.awaitWhole(files[0])
+
+			heal := simtest.Network(t).Cut([]netip.Addr{netip.MustParseAddrPort(s.keeper.addr).Addr(), keeperIP}, hidden)
+			time.Sleep(3 * time.Hour)
+			heal()
+			time.Sleep(trueDeadline)
+			for i, h := range s.hosts {
+				if got := s.standing(h); got != api.Good {
+					t.Errorf("host %d is %v, a deadline after the cut", i, got)
+				}
+			}
+			for i, f := range files {
+				if !s.isWholeWithout(f) {
+					t.Errorf("file %d is not whole, a deadline after the cut", i)
+				}
+				s.must(s.client.Get(t.Context(), f.cid, io.Discard))
+			}
+			after := s.awaitWhole(files[0])
+			if inReach == 0 && !slices.Equal(before, after) {
+				t.Error("seats have moved, though no keeper reached any host")
+			}
+			after[0].stop()
+			s.must(s.refilledInTime(files[0], time.Now(), after[0]))
+		})
+	}
 }

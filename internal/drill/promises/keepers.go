@@ -75,6 +75,14 @@ func (s *strike) blind(bothWays bool) error {
 func keeperBlind(s *strike) error  { return s.blind(true) }
 func keeperOneWay(s *strike) error { return s.blind(false) }
 
+// keepersBlindForHours outlasts the keepers' doubt, so the hosts that they miss may lose their seats.
+func keepersBlindForHours(s *strike) error {
+	hosts := shuffled(s.rng, s.hosts())[:len(s.hosts())*3/4]
+	begin, end := s.sever(s.keepers, hosts, true)
+	cut := func() error { return s.during(s.fault(s.keepers, record.Blind), begin, s.wait(length{24, 36}), end) }
+	return s.during(s.fault(hosts, record.Unreached), cut)
+}
+
 // pastDeadline is long enough for a loss to become overdue while a keeper is broken.
 var pastDeadline = length{8, 10}
 

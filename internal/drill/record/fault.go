@@ -26,6 +26,7 @@ const (
 	Down      Effect = "down"      // answers nobody
 	Forgets   Effect = "forgets"   // its disk is emptied, or goes back in time
 	Isolated  Effect = "isolated"  // a keeper that cannot reach other keepers
+	Unreached Effect = "unreached" // a host that no keeper can reach for over a deadline
 	Blind     Effect = "blind"     // a keeper that cannot reach most hosts
 	Restarts  Effect = "restarts"  // keepers that keep restarting, each time within seconds, which excuses no delay
 	Slow      Effect = "slow"      // answers so late that a store may not wait for it

@@ -105,6 +105,12 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 	if slices.ContainsFunc(h.junk(t), func(f record.Fault) bool { return f.Covers(c.group) }) {
 		return true // Every shelf of the group has a hole.
 	}
+	// Keepers that are cut off from a host spare it for four graces.
+	if slices.ContainsFunc(h.under(c.host, record.Unreached), func(s record.Span) bool {
+		return min(s.To, t).Sub(s.From) > 4*h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
+	}) {
+		return true
+	}
 	// A keeper dates a silence from the last beat that was answered.
 	beat := h.run.Deadline / 120
 	return slices.ContainsFunc(h.under(c.host, record.Down), func(s record.Span) bool {

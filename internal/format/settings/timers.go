@@ -78,6 +78,13 @@ func (d Deadline) GoneAfter() time.Duration { return d.Grace() + d.Beat() }
 // DowntimeLimit is by how much a host's silences may outweigh the time for which it answers.
 func (d Deadline) DowntimeLimit() time.Duration { return d.Grace() * 5 / 2 }
 
+// DoubtLimit is how long keepers that suspect their own network put off the verdict on a silent host.
+// It outlasts a cut of two thirds of the deadline, and leaves over a quarter of it to seat the rebuilt shelves.
+func (d Deadline) DoubtLimit() time.Duration { return d.Grace() * 17 / 4 }
+
+// LongDoubt is when such a host's shelves count as at risk, so that rebuilds which cannot wait begin.
+func (d Deadline) LongDoubt() time.Duration { return 2 * d.Grace() }
+
 // GonePingInterval is the time between pings to a host whose grace is over.
 func (d Deadline) GonePingInterval() time.Duration { return d.Grace() / 10 }
 

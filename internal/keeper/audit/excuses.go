@@ -20,7 +20,7 @@ type uptime struct {
 	present      bool             // see [judge.Host.Present]
 	mostlySilent bool             // see [judge.Host.MostlySilent]
 	absent       time.Duration    // time in which the host was silent
-	unfit        time.Duration    // time in which this keeper was unfit to judge
+	unfit        time.Duration    // time in which this keeper was unfit to judge it
 }
 
 func (s *Service) uptimeOf(num group.HostNum) (a uptime) {
@@ -29,7 +29,7 @@ func (s *Service) uptimeOf(num group.HostNum) (a uptime) {
 		unfit := max(now.Real, s.SteadyTime()) - now.Fair // just after a pause, the clock has yet to tick
 		a = uptime{
 			monitor: w, answering: !history.Silent(now), present: history.Present(now),
-			mostlySilent: history.MostlySilent(now), absent: history.Absence(now), unfit: unfit,
+			mostlySilent: history.MostlySilent(now), absent: history.Absence(now), unfit: unfit + history.ExcusedFor(),
 		}
 	})
 	return a

@@ -56,7 +56,7 @@ func (c *Clock) Tick(real time.Duration, fit bool) (excuse bool) {
 }
 
 // Reach tallies which of a keeper's hosts it misses. It goes by their seats, since
-// keys and addresses are cheap, and a host that holds nothing must not stop the clock.
+// keys and addresses are cheap, and a host that holds nothing must not put off a verdict.
 type Reach struct {
 	seats       int
 	silent      int // seats on hosts that the keeper misses

@@ -51,13 +51,17 @@ func (h *Host) ResumeDowntime(saved, since time.Duration, gone bool) {
 }
 
 // DowntimeUnsaved reports whether the balance is far enough from a saved one to be worth a write.
-// A keeper that has only just met the host may be one that keeps restarting, and writes more often.
 func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
-	step := min(max((now.Real-h.metAt)/8, h.deadline.Prompt()), h.deadline.Recheck())
+	step := h.saveStep(now)
 	if saved == 0 { // Until the first write, a restart would give the loss a later date.
 		step = min(step, h.deadline.Move()/2)
 	}
 	return (h.Downtime()-saved).Abs() > step || h.Downtime() == 0 && saved > 0 // or its date would be taken for a later silence's
+}
+
+// saveStep is shorter for a keeper that has only just met the host, since it may be one that keeps restarting.
+func (h *Host) saveStep(now Time) time.Duration {
+	return min(max((now.Real-h.metAt)/8, h.deadline.Prompt()), h.deadline.Recheck())
 }
 
 // PingFailed records that a ping that was sent at asked has been refused, or has run out of time.

@@ -10,7 +10,7 @@ import (
 
 // Host is the history of one host, as its keeper has seen it. A keeper that takes a host over
 // starts a new history: the grace begins again, and every shelf is due for a proof.
-// [Host.Resume], [Host.ResumeDowntime] and [Silence] carry over what must outlive a change of keeper.
+// [Host.Resume], [Host.ResumeDowntime], [Host.SetDoubt] and [Silence] carry over what must outlive a change of keeper.
 type Host struct {
 	num      group.HostNum
 	deadline settings.Deadline
@@ -18,6 +18,7 @@ type Host struct {
 	presence
 	silences
 	downtime
+	doubt
 	schedule
 	conduct
 }
@@ -61,7 +62,7 @@ func (h *Host) Ping(now Time) bool {
 	pause := h.deadline.Beat()
 	// Inside the grace a short return must not be missed, or two silences would
 	// be taken for one.
-	if h.latest.length(now) > h.deadline.Grace()+2*pause {
+	if h.unexcused(now) > h.deadline.Grace()+2*pause {
 		pause = max(2*pause, h.deadline.GonePingInterval())
 	} else if h.latest.waiting {
 		pause *= 2
@@ -126,6 +127,9 @@ func (h *Host) NoteProbe(asked Time, t ProbeResult) {
 // ProbeResult returns the result of the latest ping probe in the present silence.
 func (h *Host) ProbeResult() ProbeResult { return h.probeResult }
 
+// probed reports whether probers have answered in the present silence, at the latest try.
+func (h *Host) probed() bool { return h.probeResult == Missed || h.probeResult == Reached }
+
 // Excuse starts the grace afresh, for the host's silence and its open challenges.
 func (h *Host) Excuse(now Time) { h.excused = now.Fair }
 
@@ -134,13 +138,13 @@ func (h *Host) Excuse(now Time) { h.excused = now.Fair }
 // since nobody is challenging it, it could be holding nothing. A host that is mostly down is gone
 // even while it answers.
 func (h *Host) Gone(now Time) bool {
-	if h.stallsInARow >= maxStalls || h.Downtime() >= h.deadline.DowntimeLimit() {
+	if h.stallsInARow >= maxStalls || h.Downtime() >= h.deadline.DowntimeLimit() || h.outlastedDoubt(now) {
 		return true
 	}
 	silentWhenAsked := h.probedAt - max(h.latest.since.Fair, h.excused)
 	grace := h.deadline.GoneAfter()
 	unreached := min(silentWhenAsked, h.probedAt-h.reachedAt)
-	return (h.probeResult == Missed || h.probeResult == Reached) && (unreached >= grace || silentWhenAsked >= 2*grace)
+	return h.probed() && (unreached >= grace || silentWhenAsked >= 2*grace)
 }
 
 // GoneAgain reports whether a host that is gone, and that nobody probes, has been silent for so long or so often that a good one would go.

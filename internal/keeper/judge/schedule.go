@@ -232,7 +232,7 @@ func (h *Host) Unanswered(now Time, c Challenge, before time.Duration) (time.Dur
 	opened := max(c.opened.Fair, h.excused)
 	until := max(opened, h.answered)
 	// A silence that no prober could test may be the keeper's own.
-	tested := !h.Silent(now) || h.probeResult == Missed || h.probeResult == Reached
+	tested := !h.Silent(now) || h.probed()
 	if tested && now.Fair-opened >= h.deadline.AnswerLimit() {
 		until = now.Fair
 	}

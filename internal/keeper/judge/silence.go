@@ -52,7 +52,7 @@ func (h *Host) endSilence(now Time) (answering time.Duration) {
 	if silent == 0 && h.met {
 		answering = now.Fair - h.heardAt
 	}
-	h.total, h.lead = h.total+silent, min(max(h.lead+silent-2*answering, 0), 2*h.deadline.Grace())
+	h.total, h.lead = h.total+silent, min(max(h.lead+min(silent, h.unexcused(now))-2*answering, 0), 2*h.deadline.Grace())
 	h.latest.waiting, h.heardAt = false, now.Fair
 	return answering
 }
@@ -75,7 +75,7 @@ func (h *Host) NearlySilent(now Time) bool { return h.latest.length(now) > h.dea
 func (h *Host) LongSilent(now Time) bool { return h.latest.length(now) > h.deadline.PassOnAfter() }
 
 // MostlySilent reports whether the host has lately been silent for over two thirds of the time, by a grace, whatever the cause.
-func (h *Host) MostlySilent(now Time) bool { return h.lead+h.latest.length(now) > h.deadline.Grace() }
+func (h *Host) MostlySilent(now Time) bool { return h.lead+h.unexcused(now) > h.deadline.Grace() }
 
 // Absence returns the fair length of all the host's silences so far.
 func (h *Host) Absence(now Time) time.Duration { return h.total + h.silentFor(now) }

@@ -106,10 +106,12 @@ func (m *Monitor) steady(unixMS int64) time.Duration {
 }
 
 // updateStatus copies what the keeper has seen of a host into the status that it publishes.
-func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
+func (m *Monitor) updateStatus(now judge.Time, p *view.Status) {
 	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now) || p.Unrecorded.DownSinceMS != 0
 	p.Reached = m.history.ProbeResult() == judge.Reached
 	p.OnlyByHosts, p.OnlySlow = p.Reached && m.reachedBy == identity.ID{}, m.history.OnlySlow(now)
+	p.InDoubt = m.history.InDoubt() && m.history.Silent(now)
+	p.LongInDoubt = p.InDoubt && m.history.DoubtAge() >= m.deadline.LongDoubt()
 	switch silent := m.history.Silent(now); {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
@@ -118,7 +120,7 @@ func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
 		}
 		// Other keepers act on this. So an earlier confirmation lapses when a later probe
 		// reaches the host, or when this keeper suspects its own network.
-		p.Missed = p.Missed && !p.Reached && !blind || m.history.ProbeResult() == judge.Missed
+		p.Missed = p.Missed && !p.Reached && !p.InDoubt || m.history.ProbeResult() == judge.Missed
 	case !m.history.Met():
 	case m.history.Slow(now):
 		p.Standing, p.Missed = api.Slow, false
@@ -171,9 +173,12 @@ func (s *Service) pingHosts(v *view.View) {
 		} else if !retired && v.Host(w.num).Shelves > 0 && w.history.NearlySilent(now) {
 			nearlySilent = append(nearlySilent, h.record)
 		}
-		if !t.blind {
-			s.reviewStanding(h, now)
+		if retired { // It must prove all its shelves to be good again.
+			w.history.SetDoubt(0)
+		} else {
+			w.history.WeighDoubt(now, t.blind || v.Reach.NearlyBlind(), len(h.record.Complaints) > 0)
 		}
+		s.reviewStanding(h, now)
 	}
 	t.blind = reach.Blind() || v.Reach.Blind()
 	if !reachSoon.Wide() { // or the trouble may be this keeper's own

@@ -148,7 +148,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 	t := &s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	excuse := t.clock.Tick(real, fit && !t.blind)
+	excuse := t.clock.Tick(real, fit)
 	now, setBy := t.clock.Now(), s.ClockSetBy()
 	for _, w := range t.monitors {
 		w.setBy = setBy
@@ -157,7 +157,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 		}
 		if h := t.hosts[w.num]; h.monitor == w {
 			w.carryDowntime(h, s.Deadline.DowntimeLimit())
-			w.updateStatus(now, t.blind, &h.status)
+			w.updateStatus(now, &h.status)
 		}
 	}
 	return now
@@ -242,6 +242,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if h.monitor == nil {
 			h.monitor = &Monitor{table: t, num: num, deadline: s.Deadline, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
 			h.monitor.history.Resume(h.status.Proved)
+			h.monitor.history.SetDoubt(h.record.Doubt)
 			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
 			h.monitor.history.ResumeDowntime(h.record.Downtime, h.monitor.steady(h.record.DownSinceMS), h.retired())
 		}

@@ -74,7 +74,7 @@ func (m *Monitor) Snapshot() (own OwnHost, ok bool) {
 		own = OwnHost{
 			Monitor: m, Record: h.record, Status: h.status, Now: now,
 			Ready:     m.history.Met() && !m.history.Silent(now) && h.record.Standing != api.Banned,
-			Missed:    m.history.Silent(now) && !h.retired() && !m.table.blind,
+			Missed:    m.history.Silent(now) && !h.retired() && !m.history.InDoubt(),
 			OwesRead:  m.owesRead(now),
 			CheckedIn: m.checked, HasTally: m.tally != nil, HasNews: m.toldAt != 0, InventoryWanted: m.inventoryWanted,
 		}

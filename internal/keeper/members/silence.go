@@ -41,7 +41,7 @@ type silentHost struct {
 // timeSilences starts and ends timers by what the view says, and declares gone the
 // hosts whose grace is over. Usually a host's own keeper has done that already.
 func (s *Service) timeSilences(v *view.View) {
-	now, blind := s.table.now()
+	now, _ := s.table.now()
 	timing := &s.silences
 	timing.mu.Lock()
 	defer timing.mu.Unlock()
@@ -54,7 +54,7 @@ func (s *Service) timeSilences(v *view.View) {
 		return
 	}
 	for h := range v.All() {
-		if h.Status.Standing != api.Silent || h.Status.Reached || h.Status.OnlySlow || h.Retired() || h.Shelves == 0 {
+		if h.Status.Standing != api.Silent || h.Status.Reached || h.Status.InDoubt || h.Status.OnlySlow || h.Retired() || h.Shelves == 0 {
 			continue
 		}
 		key := silentHost{h.Num, h.Record.Peer.ID}
@@ -69,7 +69,7 @@ func (s *Service) timeSilences(v *view.View) {
 			continue // We are not listening, so the time does not count.
 		}
 		timing.timers[key] = timer
-		if timer.PastGrace(s.Deadline, now) && !blind && s.confirmedSilent(h) {
+		if timer.PastGrace(s.Deadline, now) && s.confirmedSilent(h) {
 			s.setStanding(h.Record, api.Gone, h.Status.SilentMS)
 		}
 	}

@@ -87,7 +87,7 @@ func TestOtherKeepersAreToldTheLatestWordOnASilence(t *testing.T) {
 		missed bool
 	}{{judge.NoProber, true}, {judge.Reached, false}, {judge.NoProber, false}, {judge.Missed, true}} {
 		w.history.NoteProbe(now, step.said)
-		if w.updateStatus(now, false, &status); status.Missed != step.missed {
+		if w.updateStatus(now, &status); status.Missed != step.missed {
 			t.Errorf("after word %d, other keepers hear that it is missed: %v", i, status.Missed)
 		}
 	}
@@ -138,7 +138,7 @@ func TestAKeeperSuspectsItselfWhenOnlyHostsReachAThirdOfTheSeats(t *testing.T) {
 					w.history.Ping(judge.Time{Real: time.Second, Fair: time.Second})
 					w.history.NoteProbe(now, judge.Reached)
 				}
-				w.updateStatus(now, false, &status)
+				w.updateStatus(now, &status)
 				v.Add(view.Host{Host: placement.Host{Num: num + 1}, Record: catalog.Host{Standing: api.Good}, Shelves: 1, Status: status})
 			}
 			v.Reach = reachInSwarm(v)

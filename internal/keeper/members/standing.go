@@ -28,7 +28,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
 		if to := w.betterKeeper(now); to != (identity.ID{}) && s.mayPassOn(w, record) {
 			s.passToKeeper(record, to, w.history)
-		} else if w.history.Gone(now) && !s.doubtsItself(h) {
+		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
@@ -64,12 +64,6 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	}
 }
 
-// doubtsItself reports whether a host's silence is probably the keepers' fault: it is one of many that only other hosts reach.
-// Hosts that are really down can keep those under the share that stops the clock, and must themselves still be given up.
-func (s *Service) doubtsItself(h *host) bool {
-	return h.status.OnlyByHosts && s.View().Reach.NearlyBlind()
-}
-
 // owesRead reports whether a host that was gone has yet to serve a read. Its proofs do not show that readers can use its seats.
 func (m *Monitor) owesRead(now judge.Time) bool {
 	return m.returning && now.Real-m.servedAt > m.deadline.Grace()
@@ -80,6 +74,8 @@ func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
 	switch {
 	case !m.history.OutOfReach(now):
 		return identity.ID{}
+	case m.history.InDoubt() && m.history.DoubtAge() < m.deadline.Grace():
+		return identity.ID{} // This keeper is about to give up its work, which moves all its hosts with one write.
 	case m.history.ProbeResult() == judge.Reached:
 		return m.reachedBy
 	}
@@ -88,15 +84,18 @@ func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
 
 var downtimeTask = &task.Kind{Name: "save a host's downtime", Limit: 16}
 
-// saveDowntime writes down a host's balance of downtime for its next keeper, if that has changed enough.
+// saveDowntime writes down a host's downtime and doubt for its next keeper, if they have changed enough.
 func (s *Service) saveDowntime(seen catalog.Host, history *judge.Host, now judge.Time) {
-	if !history.DowntimeUnsaved(now, seen.Downtime) {
-		return
+	if history.DowntimeUnsaved(now, seen.Downtime) || history.DoubtUnsaved(now, seen.Doubt) {
+		save := s.timersOf(history)
+		s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error { return s.updateSeen(ctx, seen, save) })
 	}
-	downtime, sinceMS := history.Downtime(), s.DateMS(history.DownSince())
-	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
-		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Downtime, h.DownSinceMS = downtime, sinceMS })
-	})
+}
+
+// timersOf returns a change that gives a host's record the downtime and doubt that its history has now.
+func (s *Service) timersOf(history *judge.Host) func(*catalog.Host) {
+	downtime, sinceMS, doubt := history.Downtime(), s.DateMS(history.DownSince()), history.DoubtAge()
+	return func(h *catalog.Host) { h.Downtime, h.DownSinceMS, h.Doubt = downtime, sinceMS, doubt }
 }
 
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
@@ -107,25 +106,27 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 // declareGone saves a host's downtime with the verdict, as the catalog may have refused it until now.
 // A host that is gone and has no shelves is not watched, so nothing would save it later.
 func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host) {
-	downtime, downSinceMS := history.Downtime(), s.DateMS(history.DownSince())
+	saveTimers := s.timersOf(history)
 	change := func(h *catalog.Host) {
 		h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.ShareHeldBy(h.Num)
-		h.Downtime, h.DownSinceMS = downtime, downSinceMS
+		saveTimers(h)
 	}
 	s.changeHost(h, change, "host changed standing", "standing", api.Gone)
 }
 
 // mayPassOn reports whether a host may go to another keeper. One that was passed to this keeper within a deadline
-// must first be audited here, or it could go from keeper to keeper and never be judged.
+// must first be audited here once its doubt is long, or it could go from keeper to keeper and never be judged.
 func (s *Service) mayPassOn(w *Monitor, h catalog.Host) bool {
-	return w.audited || h.Keeper != s.ID() || time.Since(time.UnixMilli(h.PassedMS)).Abs() >= time.Duration(s.Deadline)
+	brief := h.Standing != api.Gone && w.history.DoubtAge() > 0 && w.history.DoubtAge() < s.Deadline.LongDoubt()
+	return brief || w.audited || h.Keeper != s.ID() || time.Since(time.UnixMilli(h.PassedMS)).Abs() >= time.Duration(s.Deadline)
 }
 
 // passToKeeper gives a host to another keeper, with its downtime.
 func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
-	downtime, sinceMS := history.Downtime(), s.DateMS(history.DownSince())
+	saveTimers := s.timersOf(history)
 	change := func(h *catalog.Host) {
-		h.Keeper, h.PassedMS, h.Downtime, h.DownSinceMS = to, time.Now().UnixMilli(), downtime, sinceMS
+		h.Keeper, h.PassedMS = to, time.Now().UnixMilli()
+		saveTimers(h)
 	}
 	s.changeHost(h, change, "host handed to a keeper that can reach it", "keeper", to.Short())
 }

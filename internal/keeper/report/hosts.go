@@ -67,7 +67,8 @@ func (s *Service) reportWithheld(v *view.View, r *api.SwarmReport) {
 	if r.VerdictsWithheld > 0 && s.CanWrite(v) { // else the cause is known, and has its own warning
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts with %d seats have been silent for over %v and have not been declared gone, "+
 			"so their shelves are neither proved nor moved; "+
-			"if other hosts reach them, fix the keepers' network", r.VerdictsWithheld, seats, limit.Round(time.Second)))
+			"if other hosts reach them, fix the keepers' network before they have been silent for %v",
+			r.VerdictsWithheld, seats, limit.Round(time.Second), s.Deadline.DoubtLimit().Round(time.Second)))
 	}
 }
 

@@ -24,6 +24,8 @@ type Status struct {
 	Reached      bool            `cbor:"4,keyasint,omitempty"`  // the latest probe reached it
 	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
 	OnlySlow     bool            `cbor:"30,keyasint,omitempty"` // it has lately answered some keeper late
+	InDoubt      bool            `cbor:"31,keyasint,omitempty"` // see [judge.Host.InDoubt]
+	LongInDoubt  bool            `cbor:"32,keyasint,omitempty"` // and for so long that its shelves are at risk
 	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
 	Spell        Spell           `cbor:"41,keyasint"`
 	Scanned      uint64          `cbor:"6,keyasint"`            // the generation in which its inventory was last taken
@@ -153,7 +155,7 @@ func (h *Host) Reachable() bool {
 }
 
 func (h *Host) holder() seats.Holder {
-	if holder := HolderOf(h.Record); holder.Presence != seats.Here || !h.Status.Missed {
+	if holder := HolderOf(h.Record); holder.Presence != seats.Here || !h.Status.Missed && !h.Status.LongInDoubt {
 		holder.Shed = h.Status.Shed
 		return holder
 	}
