@@ -1,6 +1,6 @@
 # B730: hosts with over a third of the seats can stop all repair
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.
@@ -14,13 +14,14 @@ The 24 came back, but were not taken for good again in the four hours that the r
 A keeper that misses hosts with over a third of its seats, which other hosts reach, takes the fault for its own, and stops the clock by which it times hosts (`Reach.Blind` in `judge/clock.go`).
 It sees the same whether those hosts ignore it or its own network is broken.
 
-## What was tried
-Nothing new. Keepers once confirmed such a silence among themselves, and then declared most of a sound swarm gone whenever they were cut off together: see [the choice that was made](../when-all-keepers-are-cut-off.md).
+## Fix
+Doubt stops no clock. It excuses the silent host alone, for four graces and a quarter, which is 21 minutes by default (`judge/doubt.go`). The catalog saves its age, so a restart does not renew it.
+It ages until the host has given the proofs that it missed. After two graces the host's shelves count as at risk, so rebuilds that cannot wait begin. Time in which no prober answers is free, since nothing could be rebuilt then.
+
+## Cost
+Keepers that are all cut off from most hosts for over 21 minutes move those hosts' seats, with no offence. That takes room on the hosts in reach.
+Repair that is not urgent begins only then. By reading, hosts that erase a slot and hide only when its proof is due can make it late by up to a period.
 
 ## Tests
-`TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced` in `internal/keeper` is an expected failure. It also shows the warning, and that revoking those hosts ends it.
-A second model saw it show the bug in five runs of five, and not when those hosts were stopped instead.
-
-## Known issue
-If hosts with over a third of all seats answer other hosts and no keeper, the keepers take the fault for their own, and declare no host gone. Those hosts' slots are then neither proved nor rebuilt.
-After a large outage a third of the remaining seats is enough, and stores can stop too. `status` warns. Check the keepers' network, and if that is sound, revoke those hosts.
+In `internal/keeper`, `TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced`, with and without restarts, and `TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing`.
+The simulator makes the long cut if it is given `--faults keeper-blind-hours`.

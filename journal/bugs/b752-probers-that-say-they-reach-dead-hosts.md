@@ -1,6 +1,6 @@
 # B752: after a large loss, hosts that say they reach the dead ones can delay or stop repair
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 101761 at 6c635dc, traced by a developer who wrote none of the code at fault. A dead host was declared gone after 31 minutes, so its slots were rebuilt late (P4).
@@ -12,12 +12,8 @@ When hosts with over a third of a keeper's seats are silent, other hosts must co
 and stops its clock, as in [B730](b730-hosts-that-answer-only-probers.md). Here the liars need half of the seats that are left, or luck in the draw.
 In the seed the clock stood still for 510 of 1,840 seconds. Each such round also began the count of the silence again, and each restart lost the rule that two graces of silence are enough whatever probers say.
 
-## What was tried
-Nothing was built. To believe fewer probers would let a keeper that is truly cut off declare a sound swarm gone: see [the choice that was made](../when-all-keepers-are-cut-off.md).
+## Fix
+That of [B730](b730-hosts-that-answer-only-probers.md), at the same cost: whatever probers say, a silent host is gone after four graces and a quarter.
 
 ## Tests
-`TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem` in `internal/keeper` is an expected failure. It also shows the warning, and that revoking the liar ends it.
-
-## Known issue
-If hosts with over a third of the seats are lost at once, hostile hosts can say that they still reach them. With half of the remaining seats they stop all repair, and with fewer they can delay it past the deadline
-if the keepers also keep restarting. `status` warns, and does not name the liars. Bring back any of the lost hosts, or revoke the hosts that you suspect.
+`TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem` in `internal/keeper`.
