@@ -4,7 +4,6 @@ None has passed `.ci/run`, or been checked by anyone but the model that wrote it
 
 | patch | for | what it still needs |
 |---|---|---|
-| `doubt-has-an-end` | B730, B752, B320 | A review, above all of its new excuse in `mayLose`, and the simulator's seeds |
 | `names-after-a-loss` | Resumes and lists of names (B1430 and on) | A review, and the simulator's seeds |
 
 # Finds that have no entry yet
