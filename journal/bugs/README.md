@@ -148,7 +148,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B311](b311-a-full-host-that-is-mostly-down.md) | a mostly-down host was given a lost seat, if it was full | fixed |
 | [B312](b312-silences-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating silences by the old one | fixed |
 | [B313](b313-a-first-proof-from-the-future.md) | after a keeper's clock was set back, `stat` gave a last proof that was yet to come | fixed |
-| [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | **partly fixed** |
+| [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | fixed |
 | [B321](b321-an-old-proof-for-a-new-seat.md) | for a moment after a move, `stat` gave the new host a last proof from before it had the slot | fixed |
 | [B340](b340-an-old-disk-keeps-out-its-own-shelf.md) | a holder with an old disk could not rebuild its own shelf | fixed |
 | [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
@@ -265,7 +265,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ends after its timeout | **partly fixed** |
-| [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | **open** |
+| [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
@@ -278,7 +278,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B744](b744-a-brief-silence-after-a-lost-catalog.md) | after a lost catalog, a brief silence could cost a host a seat | fixed |
 | [B750](b750-a-new-hole-hid-the-age-of-a-loss.md) | a new hole hid the age of a lost shelf, so `status` warned late | fixed |
 | [B751](b751-repair-waited-for-hosts-that-had-earned-a-ban.md) | a repair waited for older hosts that had earned a ban, while an honest host was free | fixed |
-| [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | **open** |
+| [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | fixed |
 | [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | **open** |
 | [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | fixed |
 | [B760](b760-dropped-connections-held-up-a-read.md) | after a router forgot a client's connections, a read waited six minutes and failed | fixed |
