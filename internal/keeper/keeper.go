@@ -38,6 +38,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // maxCallers has room for each of the target's 3,000 operators, who store through
@@ -61,6 +62,7 @@ type Readings = report.Readings
 // but through the hooks that [New] sets.
 type Keeper struct {
 	node       *node.Node
+	quorum     *quorum.Node // nil unless it is or was a member
 	load       *load.Service
 	trust      *trust.Service
 	generation *generation.Service
@@ -166,9 +168,16 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	defer n.Tasks.Wait()
 	k.register(server)
 	inSet, leave := context.WithCancel(ctx)
-	g.Go(func() error { defer leave(); k.trust.AwaitConflict(ctx); return nil })
-	if member := k.fitness.Member; member != nil {
-		g.Go(func() error { return member.Run(inSet) })
+	voting, stopVoting := context.WithCancel(ctx)
+	g.Go(func() error {
+		defer stopVoting()
+		k.trust.AwaitConflict(ctx)
+		leave()
+		pause.For(ctx, 2*n.Deadline.Retry()) // The others take one of these to stop writing, and may be removed before they hand that on.
+		return nil
+	})
+	if k.quorum != nil {
+		g.Go(func() error { return k.quorum.Run(voting) })
 		g.Go(func() error { return k.fitness.AwaitRestart(ctx) })
 	}
 	g.Go(func() error { return n.Catalog.Run(inSet) })
@@ -187,12 +196,17 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 	cfg := quorum.Config{
 		Dir: filepath.Join(n.DataDir, "etcd"), Self: n.Self, Client: client,
 		Members: n.Members, Listen: n.Source, Deadline: n.Deadline, Log: n.Log, Intact: catalog.Intact,
+		Former: n.Former, Restored: k.generation.Restoring(),
 	}
-	if slices.ContainsFunc(n.Members, func(m quorum.Member) bool { return m.Peer.ID == n.ID() }) {
-		if k.fitness.Member, err = quorum.New(cfg); err != nil {
+	isMember := slices.ContainsFunc(n.Members, func(m quorum.Member) bool { return m.Peer.ID == n.ID() })
+	if isMember || cfg.WasMember() {
+		if k.quorum, err = quorum.New(cfg); err != nil {
 			return nil, nil, err
 		}
-		k.fitness.Member.Register(server)
+		k.quorum.Register(server)
+	}
+	if isMember {
+		k.fitness.Member = k.quorum
 	}
 	if n.Etcd != nil {
 		return n.Etcd, client.Close, nil

@@ -64,7 +64,7 @@ func (n *Network) enrol(addr string) *identity.Self {
 // keeperConfig returns the settings of the i-th keeper.
 func (n *Network) keeperConfig(i int) config.Keeper {
 	r := n.record
-	k := config.Keeper{Addr: r.Keepers[i].Addr, Set: n.signedSet(), Settings: r.Settings}
+	k := config.Keeper{Addr: r.Keepers[i].Addr, Set: n.signedSet(), Settings: r.Settings, Former: r.Former}
 	for j, member := range r.Keepers[:r.Members] {
 		addrs, _ := r.addrs(j)
 		k.Members = append(k.Members, config.Member{ID: member.ID, Addr: addrs[0], PeerAddr: addrs[1], ClientAddr: addrs[2]})

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // FindKeeper returns the index of the keeper with a folder name, address or ID.
@@ -52,6 +54,33 @@ func (n *Network) SetMembers(count int) error {
 	}
 	r.Members = count
 	return n.rewrite(r)
+}
+
+// noteFormer records the members of the last set, if the next has others. It forgets keepers that have been removed.
+func (r *record) noteFormer(last, next identity.Set) {
+	var all []config.FormerMembers
+	add := func(until uint64, count int, was func(rpc.Peer) bool) {
+		f := config.FormerMembers{Until: until, Count: count}
+		for _, k := range r.Keepers {
+			if was(k.Peer) {
+				f.Keepers = append(f.Keepers, k.Peer)
+			}
+		}
+		// Whoever must hear the earlier of two equal lists must hear the later too.
+		all = slices.DeleteFunc(all, func(old config.FormerMembers) bool { return old.Count == count && slices.Equal(old.Keepers, f.Keepers) })
+		if len(f.Keepers) > 0 {
+			all = append(all, f)
+		}
+	}
+	for _, f := range r.Former {
+		add(f.Until, f.Count, func(k rpc.Peer) bool {
+			return slices.ContainsFunc(f.Keepers, func(old rpc.Peer) bool { return old.ID == k.ID })
+		})
+	}
+	if old := last.Keepers[:last.Members]; !slices.Equal(old, next.Keepers[:next.Members]) {
+		add(next.Number, len(old), func(k rpc.Peer) bool { return slices.Contains(old, k.ID) })
+	}
+	r.Former = all
 }
 
 // rewrite makes r the record, and writes its set and each keeper's settings. A

@@ -63,6 +63,7 @@ func (n *Network) signAfter(number uint64) {
 			}
 		}
 	}
+	n.record.noteFormer(n.currentSet(), set)
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
 

@@ -33,6 +33,7 @@ type Config struct {
 	Source   netip.Addr // of its own connections, if that matters
 	Settings settings.Network
 	Members  []quorum.Member // of etcd. This keeper need not be one
+	Former   []quorum.FormerMembers
 	// HasRun is known from outside DataDir. It tells an empty catalog that was
 	// lost from one that is new, before any host has had the chance to.
 	HasRun bool

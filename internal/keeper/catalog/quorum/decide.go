@@ -10,6 +10,8 @@ type status struct {
 	MembersHash uint64 `cbor:"1,keyasint"`
 	Phase       phase  `cbor:"2,keyasint"`
 	Process     uint64 `cbor:"8,keyasint"` // random, and new with each start
+	// Change is the number of the set that had last changed the members when its disk entered a cluster.
+	Change uint64 `cbor:"10,keyasint,omitempty"`
 
 	// While idle:
 	Nonce uint64 `cbor:"3,keyasint"` // names this spell of idleness, in which the disk does not change
@@ -48,7 +50,7 @@ func (l logEnd) compare(m logEnd) int {
 // verdict is what a member should do next.
 type verdict struct {
 	step  step
-	from  int // the member to copy, for join and follow
+	from  int // the member to copy, for join, follow and inherit
 	haste delay
 }
 
@@ -59,7 +61,8 @@ const (
 	join
 	follow
 	found
-	stop // leave our cluster, and so become idle
+	inherit // copy the disk of a former member
+	stop    // leave our cluster, and so become idle
 )
 
 // delay is how long a verdict must stand before it is acted on.

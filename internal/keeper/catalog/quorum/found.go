@@ -30,7 +30,7 @@ func (inv *invitation) nonces() []uint64 {
 func (n *Node) found(view view) error {
 	guests, term := view.founding()
 	img := n.image
-	img.Cluster = newNonce()
+	img.Cluster, img.change = newNonce(), n.cfg.lastChange()
 	// A lone leader answers reads at once, from what it knows to be committed.
 	img.settled = len(n.cfg.Members) == 1
 	// Where a majority of disks went back in time, terms can repeat. Then the
@@ -44,6 +44,6 @@ func (n *Node) found(view view) error {
 	}); err != nil {
 		return fmt.Errorf("found a cluster: %w", err)
 	}
-	n.log.Info("founding the quorum", "present", len(guests), "members", len(view), "index", img.end().Index)
+	n.log.Info("founding the quorum", "present", len(guests), "members", len(n.cfg.Members), "index", img.end().Index)
 	return n.enterCluster(img.Cluster, inv)
 }

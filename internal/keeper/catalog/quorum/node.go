@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -33,12 +34,13 @@ type Node struct {
 	mu         sync.Mutex
 	status     status
 	server     *server     // nil unless we are in a cluster
-	invitation *invitation // nil unless we are the founder of its cluster
+	invitation *invitation // nil unless we are the founder of its cluster, or a former member
+	waiting    error       // see [Node.Waiting]
 }
 
-// New returns the node of a keeper that is one of cfg.Members.
+// New returns the node of a keeper that is one of cfg.Members, or was a member.
 func New(cfg Config) (*Node, error) {
-	if cfg.memberIndex() < 0 {
+	if cfg.memberIndex() < 0 && !cfg.WasMember() {
 		return nil, fmt.Errorf("keeper %v is not one of the quorum's members", cfg.Self.ID())
 	}
 	return &Node{
@@ -54,6 +56,10 @@ func New(cfg Config) (*Node, error) {
 
 // Run keeps this member in the quorum until ctx ends, or there is a [Node.Failure].
 func (n *Node) Run(ctx context.Context) (err error) {
+	if n.index < 0 {
+		n.runFormer(ctx)
+		return nil
+	}
 	// The ports come first: they keep a second process away from the disk.
 	me := n.cfg.Members[n.index]
 	if n.peers, err = listen(n.cfg, me.PeerAddr, false); err != nil {
@@ -108,9 +114,15 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 		n.log.Warn("going on without a member that answers and gets nowhere; check its disk, and that it can call the others",
 			"keeper", n.cfg.Members[i].Peer.ID.Short())
 	}
-	if v := view.decide(n.index); last.hasStood(v, n.cfg) && ctx.Err() == nil {
+	v, keepers := view.decide(n.index), n.cfg.peers()
+	var why error
+	if v.step == found {
+		keepers, view = n.withFormer(ctx, view)
+		v, why = n.allowForFormer(v, keepers, view)
+	}
+	if n.noteWait(why); last.hasStood(v, n.cfg) && ctx.Err() == nil {
 		*last = lastVerdict{}
-		if err := n.act(ctx, v, view); errors.Is(err, errTwin) {
+		if err := n.act(ctx, v, keepers[v.from], view); errors.Is(err, errTwin) {
 			return err
 		} else if err != nil {
 			n.backOff(ctx, err)
@@ -129,12 +141,14 @@ func (n *Node) backOff(ctx context.Context, err error) {
 	}
 }
 
-func (n *Node) act(ctx context.Context, v verdict, view view) error {
+func (n *Node) act(ctx context.Context, v verdict, from rpc.Peer, view view) error {
 	switch v.step {
 	case join, follow:
 		return n.copy(ctx, v, view[v.from].Cluster)
 	case found:
 		return n.found(view)
+	case inherit:
+		return n.inherit(ctx, from, view[v.from])
 	case stop:
 		n.log.Warn("no quorum; leaving this cluster to make or join another")
 		n.becomeIdle(ctx)
@@ -168,7 +182,12 @@ func (n *Node) becomeIdle(ctx context.Context) {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
 	}
 	n.damaged = err != nil
-	n.publish(status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)
+	s := status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term, Change: n.image.change}
+	var offer *invitation
+	if n.index < 0 {
+		offer = &invitation{guests: []uint64{s.Nonce}, image: n.image}
+	}
+	n.publish(s, nil, offer)
 }
 
 // readDisk believes in damage only once it has lasted, since a read error may pass, and does not always show as one.
@@ -205,7 +224,7 @@ func (n *Node) enterCluster(cluster uint64, inv *invitation) error {
 	if inv != nil {
 		inv = inv.openFor(n.cfg.Deadline.FoundingWait())
 	}
-	n.publish(status{Phase: leaderless, Cluster: cluster}, server, inv)
+	n.publish(status{Phase: leaderless, Cluster: cluster, Change: n.cfg.lastChange()}, server, inv)
 	if len(n.cfg.Members) > 1 && n.cfg.Deadline.Election() > leastPingWait {
 		go n.watchLeader(server) // until the server stops
 	}

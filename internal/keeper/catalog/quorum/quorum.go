@@ -49,8 +49,11 @@ type Config struct {
 	Self   *identity.Self
 	Client *rpc.Client
 	// Members must be the same on every keeper. To change it, stop all members,
-	// and start them with the new list: the best of their disks is carried over.
-	Members  []Member
+	// and start them with the new list, and with the old one in Former.
+	Members []Member
+	Former  []FormerMembers
+	// Restored is the admin's word that the catalog is lost, so that no former member is worth waiting for.
+	Restored bool
 	Listen   netip.Addr // where we listen and connect from; if not set, any address
 	Deadline settings.Deadline
 	Log      *slog.Logger
@@ -74,6 +77,14 @@ func hostOf(addr netip.Addr) string {
 // memberIndex returns our index in Members, or -1.
 func (c Config) memberIndex() int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Peer.ID == c.Self.ID() })
+}
+
+func (c Config) peers() []rpc.Peer {
+	peers := make([]rpc.Peer, len(c.Members))
+	for i, m := range c.Members {
+		peers[i] = m.Peer
+	}
+	return peers
 }
 
 // membersHash sums up Members, so that keepers who count majorities differently

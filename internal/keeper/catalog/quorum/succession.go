@@ -80,7 +80,7 @@ func (n *Node) ping(ctx context.Context, member int) context.Context {
 	ctx, answered := context.WithTimeout(ctx, n.cfg.Deadline.Election())
 	go func() {
 		defer answered()
-		for n.ask(ctx, n.cfg.Members[member]).Phase == silent && pause.For(ctx, n.cfg.tick()) {
+		for n.ask(ctx, n.cfg.Members[member].Peer).Phase == silent && pause.For(ctx, n.cfg.tick()) {
 		}
 	}()
 	return ctx

@@ -26,7 +26,7 @@ var (
 
 type copyRequest struct {
 	Cluster uint64 `cbor:"1,keyasint"`
-	Ticket  uint64 `cbor:"2,keyasint"` // of a follower; zero for a joiner
+	Ticket  uint64 `cbor:"2,keyasint"` // the nonce of a follower, or of the former member that is asked; zero for a joiner
 	Process uint64 `cbor:"3,keyasint"` // see [status]
 }
 
@@ -47,22 +47,27 @@ func (n *Node) Register(s *rpc.Server) {
 
 // poll asks the members for their status.
 func (n *Node) poll(ctx context.Context, except ...int) view {
-	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.Election())
-	defer cancel()
-	v := make(view, len(n.cfg.Members))
-	var wg sync.WaitGroup
-	for i, m := range n.cfg.Members {
-		if i != n.index && !slices.Contains(except, i) {
-			wg.Go(func() { v[i] = n.ask(ctx, m) })
-		}
-	}
-	wg.Wait()
+	v := n.askEach(ctx, n.cfg.peers(), append(except, n.index)...)
 	v[n.index] = n.report()
 	return v
 }
 
-func (n *Node) ask(ctx context.Context, m Member) status {
-	s, err := askStatus.Do(ctx, n.cfg.Client, m.Peer, rpc.None{})
+func (n *Node) askEach(ctx context.Context, keepers []rpc.Peer, except ...int) view {
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.Election())
+	defer cancel()
+	v := make(view, len(keepers))
+	var wg sync.WaitGroup
+	for i, keeper := range keepers {
+		if !slices.Contains(except, i) {
+			wg.Go(func() { v[i] = n.ask(ctx, keeper) })
+		}
+	}
+	wg.Wait()
+	return v
+}
+
+func (n *Node) ask(ctx context.Context, keeper rpc.Peer) status {
+	s, err := askStatus.Do(ctx, n.cfg.Client, keeper, rpc.None{})
 	if errors.As(err, new(rpc.OldPeerError)) {
 		n.warnOfVersion.Do(func() { n.log.Error("ignoring a member that is too old; upgrade all keepers together", "error", err) })
 	}
@@ -71,7 +76,7 @@ func (n *Node) ask(ctx context.Context, m Member) status {
 	}
 	if s.MembersHash != n.cfg.membersHash() {
 		n.warnOfMembers.Do(func() {
-			n.log.Error("ignoring a keeper that lists other members; give all the same settings", "keeper", m.Peer.ID)
+			n.log.Error("ignoring a keeper that lists other members; give all the same settings", "keeper", keeper.ID)
 		})
 		return status{}
 	}
@@ -88,6 +93,8 @@ func (n *Node) serveCopy(ctx context.Context, from rpc.Caller, req copyRequest, 
 
 	img := image{Cluster: cluster}
 	switch {
+	case n.index < 0 && slices.Contains(inv.nonces(), req.Ticket):
+		return writeDisk(w, inv.image)
 	case server == nil || cluster != req.Cluster:
 		return rpc.Errorf(rpc.Unavailable, "this keeper is not in that cluster now")
 	case req.Ticket == 0:
@@ -114,7 +121,7 @@ func (n *Node) callBack(ctx context.Context, caller identity.ID, process uint64)
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.FoundingWait()/2)
 	defer cancel()
-	if s := n.ask(ctx, n.cfg.Members[at]); s.Process == 0 {
+	if s := n.ask(ctx, n.cfg.Members[at].Peer); s.Process == 0 {
 		return rpc.Errorf(rpc.Unavailable, "it cannot call this keeper back at %s", n.cfg.Members[at].Peer.Addr)
 	} else if s.Process != process {
 		return errTwin
@@ -130,7 +137,7 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 		req.Ticket = was.Nonce
 	}
 	n.publish(status{Phase: copying, Cluster: cluster}, nil, nil)
-	if err := n.download(ctx, from, req); errors.Is(err, errTwin) {
+	if err := n.download(ctx, from, req, n.cfg.lastChange()); errors.Is(err, errTwin) {
 		return errTwin
 	} else if err != nil {
 		n.publish(was, nil, nil) // The disk is as it was, so the nonce still holds.
@@ -144,7 +151,8 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 	return n.enterCluster(cluster, nil)
 }
 
-func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest) error {
+// download stages another keeper's data, as a disk that has come through some change of members.
+func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest, change uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stall := time.AfterFunc(n.cfg.Deadline.FoundingWait(), cancel)
@@ -160,6 +168,7 @@ func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest) err
 	if err != nil {
 		return err
 	}
+	img.change = change
 	return n.disk.stage(img, n.cfg.Members[n.index], func(path string) error {
 		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
@@ -183,6 +192,20 @@ func (r progressReader) Read(p []byte) (int, error) {
 func writeImage(w io.Writer, img image) error {
 	body := codec.MustMarshal(img)
 	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+// writeDisk sends an image whose database no etcd has open.
+func writeDisk(w io.Writer, img image) error {
+	database, err := os.Open(img.database)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	if err := writeImage(w, img); err != nil {
+		return err
+	}
+	_, err = io.Copy(w, database)
 	return err
 }
 

@@ -1,0 +1,146 @@
+package quorum_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+)
+
+// changing is some keepers, of which the first few are the members.
+type changing struct {
+	*quorumtest.Cluster
+	*ledger
+	all []quorum.Member
+}
+
+func newChanging(t *testing.T, keepers, members int) changing {
+	cluster := quorumtest.New(t, keepers)
+	c := changing{cluster, newLedger(t, cluster), cluster.Configs[0].Members}
+	for i := range c.Configs {
+		c.Configs[i].Members = c.all[:members]
+	}
+	c.Start(c.All()[:members]...)
+	c.write(5)
+	c.check(c.All()[:members]...)
+	return c
+}
+
+// setMembers stops all keepers, and changes their settings.
+func (c changing) setMembers(count int) {
+	c.Stop(c.All()...)
+	old := c.Configs[0]
+	former := quorum.FormerMembers{Until: uint64(len(old.Former) + 2), Count: len(old.Members)}
+	for _, m := range old.Members {
+		former.Keepers = append(former.Keepers, m.Peer)
+	}
+	for i := range c.Configs {
+		c.Configs[i].Members, c.Configs[i].Former = c.all[:count], append(old.Former, former)
+	}
+}
+
+// startEarly starts some keepers, and gives them the time to go on without the rest.
+func (c changing) startEarly(indexes ...int) {
+	c.Start(indexes...)
+	time.Sleep(2 * quorumtest.Deadline.FoundingWait())
+}
+
+func TestALoneMemberGetsTheWritesThatItMissedAmongThree(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 3)
+	c.Stop(0)
+	c.write(5)
+	c.setMembers(1)
+	c.startEarly(0)
+	c.Start(2) // With it, a majority of the old members is heard.
+	c.check(0)
+}
+
+func TestThreeMembersGetTheWritesThatTwoMissedAmongFive(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 5, 5)
+	c.Stop(0, 1)
+	c.write(5)
+	c.setMembers(3)
+	c.startEarly(0, 1)
+	c.Start(4)
+	c.check(0, 1)
+}
+
+func TestNewMembersThatStartFirstWaitForTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 1)
+	c.setMembers(3)
+	c.startEarly(1, 2)
+	c.Start(0)
+	c.check(c.All()...)
+
+	c.Stop(c.All()...)
+	c.Start(1, 2) // The change is over, so any majority will do.
+	c.check(1, 2)
+}
+
+func TestMembersThatReturnDoNotGoOnFromTheirOldDisks(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 3)
+	c.setMembers(1)
+	c.Start(0, 1)
+	c.write(5)
+	retry(t, "erase a former member's disk", func(context.Context) error {
+		if _, err := os.Stat(filepath.Join(c.Configs[1].Dir, "current")); err == nil {
+			return errors.New("it is still there")
+		}
+		return nil
+	})
+	c.setMembers(3)
+	c.startEarly(1, 2)
+	c.Start(0)
+	c.check(c.All()...)
+}
+
+func TestTheAdminCanEndTheWaitForFormerMembers(t *testing.T) {
+	t.Parallel()
+	for name, giveUp := range map[string]func(changing) error{
+		"by removing them": func(c changing) error {
+			code, _ := erasure.UsualCode(erasure.ReedSolomon, 2, 6)
+			set := identity.Set{Number: 3, Keepers: []identity.ID{c.all[0].Peer.ID}, Members: 1, Code: code, Deadline: quorumtest.Deadline}
+			_, err := c.Configs[0].Self.Trust().Adopt(identity.SignSet(c.Admin, set))
+			return err
+		},
+		"by a restore": func(c changing) error {
+			c.Stop(0)
+			c.Configs[0].Restored = true
+			c.Start(0)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newChanging(t, 3, 3)
+			c.setMembers(1)
+			c.Start(0)
+			retry(t, "wait", func(context.Context) error {
+				if c.Nodes[0].Waiting() == nil {
+					return errors.New("it names no former member")
+				}
+				return nil
+			})
+			if err := giveUp(c); err != nil {
+				t.Fatal(err)
+			}
+			retry(t, "go on", func(context.Context) error {
+				if !c.Nodes[0].Votes() {
+					return errors.New("it has no quorum")
+				}
+				return c.Nodes[0].Waiting()
+			})
+		})
+	}
+}
