@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"strings"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -23,6 +25,26 @@ func (n *Network) FindKeeper(name string) (int, error) {
 
 func (k keeper) isNamed(name string) bool {
 	return name == k.folder() || name == k.ID.String() || name == k.ID.Short() || config.WithPort(name, config.KeeperPort) == k.Addr
+}
+
+// CheckHandedOver fails if the i-th keeper runs, and may have writes that new members have yet to get from it.
+func (n *Network) CheckHandedOver(ctx context.Context, i int) error {
+	k := n.record.Keepers[i]
+	needed := func(f config.FormerMembers) bool {
+		return slices.Contains(f.Keepers, k.Peer) && len(f.Keepers)-1 <= f.Count/2
+	}
+	if !slices.ContainsFunc(n.record.Former, needed) || !anyAnswers(ctx, n, api.Hello, k.Peer) || anyAnswers(ctx, n, api.Status, n.Invitation().Keepers...) {
+		return nil
+	}
+	return rpc.Errorf(rpc.Unavailable, "the members have changed, and have no quorum yet, so %s may have the only copy of the catalog's last writes. "+
+		"Nothing has changed: first take that change's four steps, or stop this keeper to do without those writes", k.folder())
+}
+
+func anyAnswers[Reply any](ctx context.Context, n *Network, call rpc.Call[rpc.None, Reply], keepers ...rpc.Peer) bool {
+	return slices.Contains(n.callEach(ctx, slowHelloTimeout, keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+		_, err := call.Do(ctx, c, keeper, rpc.None{})
+		return err
+	}), nil)
 }
 
 // RemoveKeeper takes the i-th keeper out of the network. If that was a member,

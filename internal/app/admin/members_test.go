@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -92,5 +93,19 @@ func TestACurrentKeeperCannotBeRevoked(t *testing.T) {
 	defer cancel()
 	if err := network.Revoke(ctx, network.Invitation().Keepers[0].ID); rpc.CodeOf(err) != rpc.Usage {
 		t.Errorf("revoking the only keeper: %v", err)
+	}
+}
+
+func TestKeepersAreToldOfTheFormerMembersThatAreLeft(t *testing.T) {
+	dir := t.TempDir()
+	must(0, must(Init(dir, config.DefaultSettings, []string{"a", "b", "c"}, 3)).SetMembers(1))
+	must(0, must(Open(dir)).SetMembers(3))
+	must(0, must(Open(dir)).SetMembers(1))
+	must(0, remove(dir, "b"))
+	network := must(Open(dir))
+	left := network.Invitation().Keepers
+	want := []config.FormerMembers{{Until: 3, Count: 1, Keepers: left[:1]}, {Until: 4, Count: 3, Keepers: left}}
+	if got := must(config.LoadKeeper(network.KeeperDir(1))).Former; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

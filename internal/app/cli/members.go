@@ -31,6 +31,8 @@ to do on the keepers' machines. If its key may have been stolen, see the runbook
 			}
 		} else if err := checkCurrent(network); err != nil {
 			return err
+		} else if err := network.CheckHandedOver(cmd.Context(), i); err != nil {
+			return err
 		} else if err := network.RemoveKeeper(i); err != nil {
 			return err
 		}
@@ -85,13 +87,12 @@ always the earliest made. Three members survive the loss of one, and five of two
 	})
 }
 
-// reseating starts the old members first, lest new ones with empty disks make a
-// majority by themselves.
+// reseating is what the admin must do after a change of members.
 const reseating = `
 The members have changed. Stores and repairs wait from now until step 3; fetches need any one keeper.
   1. Copy each keeper.toml above over the one on its machine. Open the two ports after a new member's own.
   2. Stop all the members, old and new.
-  3. Start those that were members before, and then the new ones.
+  3. Start them again, even those that are members no longer: the new members get the catalog from the old.
   4. Restart the plain keepers, one at a time.
 `
 

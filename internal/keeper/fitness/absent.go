@@ -133,7 +133,7 @@ func (s *Service) tellProblem(context.Context, rpc.Caller, rpc.None) (string, er
 // WhyNoSession says why this keeper has no session. Its own problem goes first: to etcd's
 // client, a slow disk or a lack of processor looks like a lost quorum.
 func (s *Service) WhyNoSession() string {
-	if err := s.CheckSet(); err != nil {
+	if err := cmp.Or(s.CheckSet(), s.awaitsFormer()); err != nil {
 		return err.Error()
 	} else if err := s.memberFailure(); err != nil && s.Health.UnfitReason() == "" {
 		return fmt.Sprintf("its etcd has stopped (%v)", err)

@@ -24,6 +24,14 @@ func (s *Service) memberFailure() error {
 	return s.Member.Failure()
 }
 
+// awaitsFormer returns an error that names the former members that this keeper's etcd is waiting for, if any.
+func (s *Service) awaitsFormer() error {
+	if s.Member == nil {
+		return nil
+	}
+	return s.Member.Waiting()
+}
+
 // LacksVote reports whether this keeper is a member that is not part of a quorum. It can still do its
 // work, through the other members, but the quorum would not survive the loss of as many of those.
 func (s *Service) LacksVote() bool { return s.Member != nil && !s.Member.Votes() }

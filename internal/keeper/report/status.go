@@ -20,7 +20,7 @@ import (
 // status refuses without a quorum, so that the caller tries a keeper that knows more.
 func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
 	hasQuorum, complete := s.catchUpForStatus(ctx)
-	if !hasQuorum {
+	if !hasQuorum || s.CheckSet() != nil {
 		return api.SwarmReport{}, node.ErrNoQuorum
 	}
 	return s.latestReport(complete)

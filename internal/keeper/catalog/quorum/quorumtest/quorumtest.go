@@ -143,8 +143,15 @@ func Serve(cfg quorum.Config) (node *quorum.Node, stop func() error, err error) 
 	}, nil
 }
 
+// memberOf returns a keeper's addresses. A former member has only its own.
 func memberOf(cfg quorum.Config) quorum.Member {
-	return cfg.Members[slices.IndexFunc(cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == cfg.Self.ID() })]
+	all := slices.Clone(cfg.Members)
+	for _, former := range cfg.Former {
+		for _, keeper := range former.Keepers {
+			all = append(all, quorum.Member{Peer: keeper})
+		}
+	}
+	return all[slices.IndexFunc(all, func(m quorum.Member) bool { return m.Peer.ID == cfg.Self.ID() })]
 }
 
 // Stop stops those of the members that run, all at once.
