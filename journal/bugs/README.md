@@ -412,6 +412,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1407](b1407-a-resumed-download-mixed-two-objects.md) | a resumed download was half of one object and half of another | fixed |
 | [B1408](b1408-the-gateway-hid-files-with-a-colon.md) | the gateway said 404 to rclone for a file with a colon in its name | fixed |
 | [B1409](b1409-hosts-that-never-answered-counted-as-heard.md) | restored keepers counted hosts that had never answered as heard | fixed |
+| [B1410](b1410-fewer-members-lost-the-catalog.md) | going to fewer members lost the catalog | fixed |
 | [B1413](b1413-abandoned-stores-hid-a-slot.md) | with no keeper, four abandoned stores hid a whole file | fixed |
 | [B1414](b1414-a-name-that-could-not-be-restored.md) | `put --name` made a name that could not be restored | fixed |
 | [B1415](b1415-writes-confirmed-on-lost-data.md) | writes were confirmed on top of lost data | fixed |
@@ -429,3 +430,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
+| [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |

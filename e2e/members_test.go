@@ -1,0 +1,45 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestThreeMembersBecomeTheOneThatWasAway(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(13)
+	admin := filepath.Join(root, "network")
+	keeper := func(i int) func() { return start(t, "keeper", filepath.Join(admin, fmt.Sprint("keeper-", i))) }
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port), loopback(port+3), loopback(port+6))
+	stop1, stop2, stop3 := keeper(1), keeper(2), keeper(3)
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+9), "--count", "4")
+	want(t, done, "operator", "add", "--dir", admin, "--quota", "1MiB", "alice")
+	alice, files := operator{t, filepath.Join(admin, "alice.toml")}, someFiles(24, 600<<10, 600<<10)
+	alice.awaitStoring(3, 4)
+	stop1()
+	alice.awaitStoring(2, 4)
+	alice.put(files[0])
+
+	want(t, done, "keeper", "members", "--dir", admin, "1")
+	stop2()
+	run(t, "keeper", "remove", "--dir", admin, "--timeout", "1s", "keeper-2") // With no quorum, it may not be confirmed.
+	if got := want(t, unavailable, "keeper", "remove", "--dir", admin, "keeper-3"); !strings.Contains(got.stderr.String(), "only copy") {
+		t.Fatal(got)
+	}
+	stop3()
+	keeper(1)
+	before(t, time.Now().Add(waitLimit), func() error {
+		if got := fmt.Sprint(run(t, "status", "--config", filepath.Join(admin, "reader.toml"))); !strings.Contains(got, "last writes may be with "+loopback(port+6)) {
+			return fmt.Errorf("status does not say who is awaited: %s", got)
+		}
+		return nil
+	})
+	keeper(3)
+	alice.awaitStoring(2, 4)
+	alice.tryPut(denied, files[1:]) // The shelves know nothing of quotas, so the catalog has been carried over.
+}
