@@ -101,7 +101,6 @@ func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
 }
 
 // awaitRebuild polls the new host until the rebuild ends, passes its time limit or is no longer needed.
-// Reported progress does not extend the limit, since a host could make it up.
 func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, error) {
 	wait := api.RebuildWait{Shelf: mv.Shelf, Wait: s.Deadline.Prompt()}
 	answerTime := s.Deadline.ShortCallTimeout()

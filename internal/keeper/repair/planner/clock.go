@@ -34,10 +34,8 @@ const (
 	usualSharing = 4
 	// bestLinkUse is the most of its link that a rebuild can fill with shares.
 	bestLinkUse = 0.9
-	// maxTurns is when a move is given up. For a small shelf it is half the deadline.
+	// maxTurns is when a move that does not advance is given up. For a small shelf it is half the deadline.
 	maxTurns = 10
-	// maxOnLastSources is how many first moves may read from a group's last k sources at once.
-	maxOnLastSources = 2
 )
 
 // clock counts the steps for which a seat has needed a shelf.
@@ -96,7 +94,7 @@ func (r *round) takeStep(h *history, rec *group.Record, n int) {
 	default:
 		h.owed = spare
 	}
-	h.taken, h.putOff = n, false
+	h.owed, h.taken, h.putOff = min(h.owed, r.maxReaders(h.need, rec)), n, false
 }
 
 // extrasWait reports whether a seat's extra moves are put off.
@@ -144,13 +142,13 @@ func (r *round) holderHasTime(h *history) bool {
 
 // step returns the length of a seat's present step. It is shorter as the deadline nears, so that three steps
 // leave a loss that was found late 0.4 of its time. Once the deadline has passed, as after an outage, every seat
-// would be in that haste, and none would gain by it.
+// would be in that haste, and none would gain by it. Nor would a seat whose sources cannot send a shelf in a step.
 func (r *round) step(h *history, rec *group.Record) time.Duration {
 	step := min(r.turn(h.need, rec), 2*r.deadline.Move())
 	if left := r.deadlineOf(h.need).Sub(h.stepAt); left > 0 {
-		return min(step, max(left/4, r.deadline.Prompt()))
+		step = min(step, max(left/4, r.deadline.Prompt()))
 	}
-	return step
+	return max(step, r.bottleneckOf(h.need, rec).sendTime)
 }
 
 // deadlineOf may go by another keeper's clock, so it must only ever hasten a repair.
@@ -182,7 +180,8 @@ func (r *round) start(h *history, mv *Move) {
 // turn returns the time in which an honest host would meet a need.
 func (r *round) turn(need seats.Need, rec *group.Record) time.Duration {
 	cost := rec.Code.RepairCostWith(r.QuickSources(rec) - 2) // A helper or two may turn out to be slow.
-	return max(r.deadline.Move(), forecast.TransferTime(float64(need.Bytes)*cost, float64(r.Link/linkSharing)))
+	byLink := forecast.TransferTime(float64(need.Bytes)*cost, float64(r.Link/linkSharing))
+	return max(r.deadline.Move(), byLink, r.bottleneckOf(need, rec).sendTime)
 }
 
 func (mv *Move) late(now time.Time) bool { return mv.lagged || now.After(mv.due) && !mv.onCourse(now) }
@@ -241,30 +240,6 @@ func (r *round) wantsFirst(h *history) bool {
 // host has one at a time, and a late one does not count.
 func (r *round) mayAddExtra(rec *group.Record) bool {
 	return r.extras < max(2*(rec.Code.N-rec.Code.K), r.Pool.Len()/4/max(r.Planners, 1))
-}
-
-// onLastSources reports whether a need's group has only k quick sources left. Every rebuild then reads a
-// whole shelf from each source, and the slowest source sets the pace. Many rebuilds together would fill its
-// link, shut out its readers and proofs, and all finish late. Once one has finished, the others can do
-// without that source.
-//
-// So two first moves get all the time that they need, and other seats wait for them. Their hosts may be lying,
-// so those two seats have their steps. But an extra move is given up after its turn, and once n−k hosts have
-// been tried, a step starts only one.
-func (r *round) onLastSources(need seats.Need, rec *group.Record) bool {
-	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K
-}
-
-// readersBefore returns how many of the moves that are rebuilding lost shelves of a group a seat must wait for. It
-// does not wait for a host's second try at a seat that has failed more often, or two seats that only liars can take would stop all others.
-func (r *round) readersBefore(h *history, rec *group.Record) (n int) {
-	for _, mv := range r.movesIn(rec) {
-		yields := mv.secondTry && r.histories[mv.Shelf].failures > h.failures
-		if !mv.released && !mv.Extant && mv.Reason != seats.Holed && !yields {
-			n++
-		}
-	}
-	return n
 }
 
 // movesIn returns the moves under way in a group.

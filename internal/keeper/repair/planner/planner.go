@@ -4,7 +4,8 @@
 // [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
 // shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
-// repeating honest work. speed.go measures rebuilds. standin.go says when a repair may break the rules on invitations.
+// repeating honest work. speed.go measures rebuilds. lastsources.go shares out the links of a group that is down to k slots.
+// standin.go says when a repair may break the rules on invitations.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -30,14 +31,15 @@ const immediateRetries = 4
 // link to spare. Nothing in it need be saved: the needs follow from the
 // catalog, and the hosts say what they are already building.
 type Planner struct {
-	deadline   settings.Deadline
-	rng        *rand.Rand
-	histories  map[group.ShelfID]*history
-	strays     strays
-	rebuilders []rebuilder // by host number
-	speeds     speeds
-	storm      bool // as of the last call of Queue
-	lostMoves  int  // first moves under way of shelves that are not extant
+	deadline    settings.Deadline
+	rng         *rand.Rand
+	histories   map[group.ShelfID]*history
+	strays      strays
+	rebuilders  []rebuilder             // by host number
+	soleReaders map[group.HostNum]*Move // by a source that serves one rebuild at a time
+	speeds      speeds
+	storm       bool // as of the last call of Queue
+	lostMoves   int  // first moves under way of shelves that are not extant
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -54,8 +56,12 @@ type Move struct {
 	Extra bool
 	// Yields means that the move leaves the links to others that want them: it is extra, or may end after a storm's last lost shelves.
 	Yields bool
-	// Limit is how long the host may take, whatever progress it reports.
+	// Limit is how long the host may take. [Planner.NoteProgress] extends it.
 	Limit time.Duration
+
+	fixedLimit bool          // progress does not extend Limit
+	portions   int           // of the shelf, that its host has claimed so far
+	bottleneck group.HostNum // the source that it has to itself, if any
 
 	toGuest  bool      // the host is a guest, and the seat is for invited hosts
 	released bool      // the host has finished its part
@@ -144,8 +150,8 @@ func (b *rebuilder) noteStatus(h *Host, firstCall bool, beat time.Duration) {
 func New(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng,
-		histories: map[group.ShelfID]*history{},
-		strays:    strays{beside: map[group.ShelfID]stray{}, of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
+		histories: map[group.ShelfID]*history{}, soleReaders: map[group.HostNum]*Move{},
+		strays: strays{beside: map[group.ShelfID]stray{}, of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
 	}
 }
 
@@ -208,6 +214,9 @@ func (p *Planner) Release(now time.Time, mv *Move, spare int) {
 	if b := &p.rebuilders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
 		b.released, mv.releasedAt = b.released+1, now
+		if p.soleReaders[mv.bottleneck] == mv {
+			delete(p.soleReaders, mv.bottleneck)
+		}
 		if b.spareSince = (time.Time{}); b.extra == mv {
 			b.extra = nil
 		}

@@ -21,6 +21,8 @@ const (
 	unshownBytes = 4 << 20
 	// minCheckedBytes is the smallest shelf whose progress is checked. A smaller one shows nothing until it is whole.
 	minCheckedBytes = unshownBytes / 2
+	// A move's time limit begins again each time that its host claims another of so many portions of the shelf.
+	portions = 16
 )
 
 func (mv *Move) onCourse(now time.Time) bool { return !mv.lagged && now.Before(mv.onCourseUntil) }
@@ -53,9 +55,15 @@ func (p *Planner) earnedBy(at time.Time, mv *Move, part float64) time.Time {
 
 // NoteProgress records how many bytes of its shelf a move's host says that it has made. It reports whether the
 // keeper should check that now: the move is about to get rivals, and would not if the claim is true.
+//
+// A move that advances is not given up, since its host would erase the unfinished slot. The host's word is
+// enough for that, as it keeps no other host from being asked.
 func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) (check bool) {
 	mv.made, mv.madeAt = min(max(made, 0), mv.Bytes), now
 	part := float64(mv.made) / float64(max(mv.Bytes, 1))
+	if done := int(part * portions); done > mv.portions && !mv.fixedLimit {
+		mv.portions, mv.Limit = done, now.Sub(mv.began)+mv.turns(maxTurns)
+	}
 	if mv.timed {
 		p.noteClaimedSpeed(now, mv, part)
 	}

@@ -156,7 +156,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
 	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.leavesHostsIdle(h) || r.storm && r.awaitsHelpers(need, rec) ||
-		lastSources && r.readersBefore(h, rec) >= maxOnLastSources) {
+		lastSources && r.sourcesAreBusy(h, rec)) {
 		return nil
 	}
 	mv := r.newSearch(h, rec, begun, extra).choose()
@@ -170,8 +170,12 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	mv.turn, mv.timed = turn, !extra && !lastSources && mv.To != begun && mv.To != mv.Holder
 	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)
+	mv.fixedLimit = need.Reason == seats.Misplaced // It has no steps, so a liar would keep it.
 	if lastSources && beside {
-		mv.Limit = turn
+		mv.Limit, mv.fixedLimit = turn, true
+	} else if lastSources && r.maxReaders(need, rec) == 1 {
+		mv.bottleneck = r.bottleneckOf(need, rec).host
+		r.soleReaders[mv.bottleneck] = mv
 	}
 	if need.Reason == seats.AtRisk { // It cannot take the seat before the grace is over.
 		mv.due = later(mv.due, r.now.Add(r.deadline.Grace()+r.deadline.Move()))

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -63,8 +64,9 @@ type Host struct {
 
 	// The host's own report, as of a time.
 	Free        int64
-	Shedding    bool // it wants some of its shelves moved
-	Spare       int  // more rebuilds that it would take
+	Up          int64 // bytes a second; zero if unknown
+	Shedding    bool  // it wants some of its shelves moved
+	Spare       int   // more rebuilds that it would take
 	AsOf        time.Time
 	StatusCount uint32 // how many statuses the host has sent
 }
@@ -125,11 +127,22 @@ func (s Swarm) canRebuild(rec *group.Record, index int) bool {
 	return false
 }
 
+// sources yields the holders of those of a group's shelves that are in reach, and not known to be lost.
+func (s Swarm) sources(rec *group.Record) iter.Seq[*Host] {
+	return func(yield func(*Host) bool) {
+		for i, seat := range rec.Seats {
+			if s.host(seat.Host).Reachable && seats.FaultOf(rec, i).Kind != group.Lost && !yield(&s.Hosts[seat.Host]) {
+				return
+			}
+		}
+	}
+}
+
 // QuickSources returns how many of a group's shelves are in reach, not known to be
 // lost, and on hosts that are not slow.
 func (s Swarm) QuickSources(rec *group.Record) (n int) {
-	for i, seat := range rec.Seats {
-		if h := s.host(seat.Host); h.Reachable && !h.Slow && seats.FaultOf(rec, i).Kind != group.Lost {
+	for h := range s.sources(rec) {
+		if !h.Slow {
 			n++
 		}
 	}

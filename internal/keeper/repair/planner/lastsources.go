@@ -1,0 +1,79 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// When a group has only k quick sources left, every rebuild reads a whole shelf from each source, and the slowest
+// that it cannot do without sets the pace. Many rebuilds together would fill that link, shut out its readers and
+// proofs, and all finish late. Once one has finished, the others can do without that source.
+//
+// So one or two first moves get all the time that they need, and other seats wait for them. Their hosts may be
+// lying, so those seats have their steps. But a step starts no more hosts than the source can serve in a turn, an
+// extra move is given up after its turn, and once n−k hosts have been tried, a step starts only one.
+
+const (
+	// maxOnLastSources is how many first moves may read from a group's last k sources at once.
+	maxOnLastSources = 2
+	// sourceLinkUse is the part of a slow source's link that its proofs and readers leave to a rebuild.
+	sourceLinkUse = 2.0 / 3
+)
+
+func (r *round) onLastSources(need seats.Need, rec *group.Record) bool {
+	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K
+}
+
+// bottleneck is a source that is slower than a typical host, and that a rebuild cannot do without.
+type bottleneck struct {
+	host     group.HostNum
+	sendTime time.Duration // for one shelf; zero if there is no such source
+}
+
+// bottleneckOf goes by the links that hosts claim. It takes the kth fastest, so liars can lengthen a turn only
+// if fewer than k sources are honest, and then they could as well withhold their slots.
+func (r *round) bottleneckOf(need seats.Need, rec *group.Record) bottleneck {
+	if !r.onLastSources(need, rec) {
+		return bottleneck{}
+	}
+	up := func(h *Host) int64 { return cmp.Or(h.Up, r.Link) }
+	sources := slices.SortedStableFunc(r.sources(rec), func(a, b *Host) int { return cmp.Compare(up(b), up(a)) })
+	if len(sources) < rec.Code.K || up(sources[rec.Code.K-1]) >= r.Link {
+		return bottleneck{}
+	}
+	slowest := sources[rec.Code.K-1]
+	return bottleneck{slowest.Num, forecast.TransferTime(float64(need.Bytes), sourceLinkUse*float64(slowest.Up))}
+}
+
+// maxReaders returns how many rebuilds of a shelf its sources can serve in a turn, from one to n.
+func (r *round) maxReaders(need seats.Need, rec *group.Record) int {
+	return int(min(r.turn(need, rec)/max(r.bottleneckOf(need, rec).sendTime, 1), time.Duration(rec.Code.N)))
+}
+
+// sourcesAreBusy reports whether a seat's first move must wait for others that read from its last sources.
+// A source that can serve only one rebuild in a turn serves one at a time, whatever their groups.
+func (r *round) sourcesAreBusy(h *history, rec *group.Record) bool {
+	readers := r.maxReaders(h.need, rec)
+	if other := r.soleReaders[r.bottleneckOf(h.need, rec).host]; readers == 1 && other != nil && !other.late(r.now) {
+		return true
+	}
+	return r.readersBefore(h, rec) >= min(maxOnLastSources, readers)
+}
+
+// readersBefore returns how many of the moves that are rebuilding lost shelves of a group a seat must wait for. It
+// does not wait for a host's second try at a seat that has failed more often, or two seats that only liars can take would stop all others.
+// Nor does it wait for a move that goes on only because its host says that it is advancing.
+func (r *round) readersBefore(h *history, rec *group.Record) (n int) {
+	for _, mv := range r.movesIn(rec) {
+		yields := mv.secondTry && r.histories[mv.Shelf].failures > h.failures || r.now.Sub(mv.began) > mv.turns(maxTurns)
+		if !mv.released && !mv.Extant && mv.Reason != seats.Holed && !yields {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,59 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// limitLink restarts a host with a limit of so many bytes a second each way.
+func (s *swarm) limitLink(h *node, rate int64) {
+	h.stop()
+	h.link = rate
+	s.start(h)
+}
+
+// B1421: the slow link can send its slot in a fifth of the deadline, but rebuilds shared it until each was given up.
+func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 3 << 20, 2 * time.Minute
+		s := startSwarmOf(t, 12, 26, settings.Deadline(deadline), false)
+		f := s.put(2 * slot)
+		holders := s.awaitWhole(f)
+		for _, h := range s.hostsBut(holders[0]) {
+			s.limitLink(h, 125e6)
+		}
+		s.limitLink(holders[0], 5*slot/int64(deadline.Seconds()))
+		time.Sleep(2 * s.deadline.Grace())
+		for _, h := range holders[2:] {
+			h.stop()
+		}
+		time.Sleep(deadline)
+		if slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+			t.Error("the file is not whole after a deadline")
+		}
+	})
+}
+
+// B1421: each try was given up after ten turns, and its host erased the unfinished slot.
+func TestARebuildThatAdvancesIsNotGivenUp(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 6 << 20, 2 * time.Minute
+		s := startSwarmOf(t, 4, 5, settings.Deadline(deadline), false)
+		f := s.put(2 * slot)
+		holders := s.awaitWhole(f)
+		for _, h := range holders {
+			s.limitLink(h, 125e6)
+		}
+		slow := s.spareHosts(holders)[0]
+		s.limitLink(slow, 3*slot/int64(deadline.Seconds()))
+		time.Sleep(2 * s.deadline.Grace())
+		holders[0].stop()
+		if time.Sleep(deadline); s.holders(f)[0] != slow {
+			t.Error("the seat has not moved after a deadline")
+		}
+	})
+}
