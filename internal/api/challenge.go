@@ -33,6 +33,9 @@ func (c Challenge) ProveList(encoded []byte) []byte {
 // MaxChallenge is the most slots in a challenge.
 const MaxChallenge = 256
 
+// ProofBytes returns roughly the most that the proofs of so many slots take.
+func ProofBytes(slots int) int64 { return int64(slots) * 3 << 10 }
+
 // Answer has a proof for each slot of a challenge. An empty proof admits a loss.
 type Answer struct {
 	Proofs [][]byte `cbor:"1,keyasint"`

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -85,3 +86,17 @@ func OtherShelf(err error) (index int, ok bool) {
 }
 
 const otherShelfCause = "holds_shelf_"
+
+// SuccessorPlaces returns how many slots a successor is asked for at a time. Under the
+// lane code a proof has a cell for each lane, and the answer must stay as short as any.
+func SuccessorPlaces(code erasure.Code) int {
+	if code.SharesAreSymbols() {
+		return min(MaxChallenge, 2*MaxChallenge/code.Symbols())
+	}
+	return MaxChallenge
+}
+
+// SuccessorProofBytes is [ProofBytes] for the answers to [ProveSuccessor].
+func SuccessorProofBytes(code erasure.Code, slots int) int64 {
+	return ProofBytes(slots * MaxChallenge / SuccessorPlaces(code))
+}

@@ -21,8 +21,8 @@ import (
 )
 
 // maxHandovers is how many shelves a host hands over at once, and also how many it
-// answers for, or copies to, as a successor. Each answer must arrive within a
-// move, so they should not share a link with many others.
+// answers for, or copies to, as a successor. Each answer has a time
+// limit, so they should not share a link with many others.
 const maxHandovers = 4
 
 // handovers bounds the work of handing shelves over, on both sides.
@@ -190,11 +190,9 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	if !h.handovers.takeTurn(id, settings.Network{Deadline: deadline}.ProofPeriod()) {
 		return rpc.Errorf(rpc.Busy, "a handover of this shelf failed less than a period ago")
 	}
-	ctx, cancel := context.WithTimeout(ctx, deadline.Move())
-	defer cancel()
 	cause := h.causeOfMove(id)
 	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error {
-		if err := ho.challenge(ctx, kept, deadline.Beat()); err != nil {
+		if err := h.challengeSuccessor(ctx, ho, kept); err != nil {
 			return err
 		} else if err := h.checkWaiver(ho); err != nil {
 			return err
@@ -208,6 +206,8 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 		if h.store.OverLoweredLimit() {
 			signal(h.trashDue)
 		}
+	} else if err != nil {
+		h.log.Warn("cannot hand a shelf over", "group", id.Group, "index", id.Index, "successor", ho.Successor, "error", err)
 	}
 	return err
 }
@@ -227,18 +227,24 @@ func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout ti
 	})
 }
 
-// challenge returns nil once the successor has proved all the kept slots, at our
-// own index and against our own roots. A call that fails is repeated with the same
-// seed until ctx ends, since there is no other turn for a period.
-func (ho handover) challenge(ctx context.Context, kept group.List, retry time.Duration) error {
+// challengeSuccessor returns nil once the successor has proved all the kept slots, at our own index and against our own
+// roots. Each part has its own time limit, so a slow link can finish, and a successor that stalls is soon given up.
+// A call that fails is repeated with the same seed, since there is no other turn for a period.
+func (h *Host) challengeSuccessor(ctx context.Context, ho handover, kept group.List) error {
 	var seed slot.Seed
 	rand.Read(seed[:])
 	return ho.inParts(kept, func(places group.List) (group.List, error) {
+		if err := h.checkSigner(ho); err != nil {
+			return nil, err
+		}
+		bytes := api.SuccessorProofBytes(places[0].Entry.Code, len(places))
+		ctx, cancel := context.WithTimeout(ctx, h.deadline().Move()+settings.TransferAllowance(bytes))
+		defer cancel()
 		for {
 			answer, err := api.ProveSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed, Places: places, Seed: seed})
 			if err == nil {
 				return checkAnswer(answer, ho.Label.Shelf.Index, seed, places)
-			} else if rpc.CodeOf(err) != rpc.Failed || !pause.For(ctx, retry) {
+			} else if rpc.CodeOf(err) != rpc.Failed || !pause.For(ctx, h.deadline().Beat()) {
 				return nil, err
 			}
 		}
@@ -271,26 +277,19 @@ func (ho handover) checkInvited(owed group.List) error {
 	return nil
 }
 
-// placesAtOnce returns how many slots a successor is asked for at a time. Under the
-// lane code a proof has a cell for each lane, and the answer must stay as short as any.
-func placesAtOnce(owed group.List) int {
-	if len(owed) > 0 && owed[0].Entry.Code.SharesAreSymbols() {
-		return min(api.MaxChallenge, 2*api.MaxChallenge/owed[0].Entry.Code.Symbols())
-	}
-	return api.MaxChallenge
-}
-
 // inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
 // [lackingError] if the successor lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
 	owed := kept.Without(ho.waived)
-	if ho.Successor == nil && len(owed) > 0 {
+	if len(owed) == 0 {
+		return nil
+	} else if ho.Successor == nil {
 		return lackingError(owed)
 	} else if err := ho.checkInvited(owed); err != nil {
 		return err
 	}
 	var lacking lackingError
-	for places := range slices.Chunk(owed, placesAtOnce(owed)) {
+	for places := range slices.Chunk(owed, api.SuccessorPlaces(owed[0].Entry.Code)) {
 		part, err := ask(places)
 		if err != nil {
 			// Drop the successor's error code, which a keeper would take for this host's own.

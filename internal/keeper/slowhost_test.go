@@ -67,7 +67,7 @@ func TestASlowHostKeepsTheShelfThatRebuildsAreReading(t *testing.T) {
 
 		holders[2].stop()
 		holders[3].stop()
-		s.awaitStatus("both shelves to be moving", func(r api.SwarmReport) bool { return r.Moving == 2 })
+		s.awaitStatus("a shelf to be moving", func(r api.SwarmReport) bool { return r.Moving > 0 })
 		if now := s.awaitWhole(f, holders[2], holders[3]); !slices.Equal(now[:2], holders[:2]) {
 			t.Error("a host that stayed has lost its seat")
 		}

@@ -1,12 +1,16 @@
 package keeper_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // limitLink restarts a host with a limit of so many bytes a second each way.
@@ -54,6 +58,32 @@ func TestARebuildThatAdvancesIsNotGivenUp(t *testing.T) {
 		holders[0].stop()
 		if time.Sleep(deadline); s.holders(f)[0] != slow {
 			t.Error("the seat has not moved after a deadline")
+		}
+	})
+}
+
+// B1424: the successor's proof of the whole shelf had one move, and each try began from nothing.
+func TestAShelfIsHandedOverToASuccessorThatProvesSlowly(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		var f file
+		for range 5 * api.MaxChallenge {
+			f = s.put(100)
+		}
+		leaver := s.awaitWhole(f)[0]
+		s.addHost()
+		successor := s.putFrontOn(s.hosts[4])
+		api.ProveSuccessor.Handle(successor.Server, func(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
+			pause.For(ctx, s.deadline.Move()*9/10*time.Duration(len(req.Places))/api.MaxChallenge)
+			return api.ProveSuccessor.Do(ctx, successor.client, successor.real, req)
+		})
+		leaver.stop()
+		leaver.leaving = true
+		s.start(leaver)
+		time.Sleep(trueDeadline)
+		held, err := api.Inventory.Do(t.Context(), successor.client, leaver.peer(), api.InventoryRequest{})
+		if s.must(err); len(held) > 0 {
+			t.Errorf("after a deadline the leaving host has %d shelves", len(held))
 		}
 	})
 }

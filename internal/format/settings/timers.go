@@ -40,6 +40,13 @@ func (d Deadline) QuickCallTimeout() time.Duration { return d.CallTimeout() / 4 
 // SlowCallTimeout is for a call to a host that may be slow: it has the whole grace.
 func (d Deadline) SlowCallTimeout() time.Duration { return d.Grace() + d.Beat() }
 
+// TransferAllowance is what a time limit must add for the bytes that its call may carry. It goes
+// by the slowest link on which a host is of use, 1 Mbit/s, shared with three other calls.
+func TransferAllowance(bytes int64) time.Duration {
+	const bytesPerSecond = 1e6 / 8 / 4
+	return time.Duration(bytes) * (time.Second / bytesPerSecond)
+}
+
 // Retry is the pause before work that has failed, or has found no room, is tried again.
 func (d Deadline) Retry() time.Duration { return min(d.Beat(), time.Second) }
 

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -17,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // Stray is a shelf that has no seat. Only its host can decide that it is safe to
@@ -55,14 +58,45 @@ func (s *Service) StrayOn(ctx context.Context, h catalog.Host, rec *group.Record
 	return Stray{Host: h, Label: label, Ordered: err == nil}, nil
 }
 
-// DropStray has a stray handed over, if its group is whole. It is no error if the stray
+// DropStray has a stray handed over, if its group is whole until the end. It is no error if the stray
 // has slots that no successor can take: it then stays until a purge.
 func (s *Service) DropStray(ctx context.Context, stray Stray, rec *group.Record) error {
 	if err := s.CheckWhole(rec); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watch sync.WaitGroup
+	defer watch.Wait()
+	defer cancel()
+	watch.Go(func() {
+		s.awaitLoss(ctx, rec.ID)
+		cancel()
+	})
 	_, err := s.HandOverShelf(ctx, stray, rec)
 	return err
+}
+
+// awaitLoss returns once a group is no longer whole, or ctx has ended.
+func (s *Service) awaitLoss(ctx context.Context, id group.ID) {
+	for pause.For(ctx, s.Deadline.Beat()) {
+		if rec, ok := s.Catalog.Group(id); ok && s.CheckWhole(rec) != nil {
+			return
+		}
+	}
+}
+
+// DropTimeout returns how long a host has to hand over a shelf of a group.
+func (s *Service) DropTimeout(rec *group.Record) time.Duration {
+	return s.Deadline.Grace() + settings.TransferAllowance(api.SuccessorProofBytes(rec.Code, rec.Contents.Files))
+}
+
+// copyTimeout leaves time for the largest of some slots. The next try goes on from the last that was copied whole.
+func (s *Service) copyTimeout(places group.List) time.Duration {
+	var largest int64
+	for _, p := range places {
+		largest = max(largest, p.Entry.Layout().Span())
+	}
+	return s.Deadline.Grace() + settings.TransferAllowance(largest)
 }
 
 // CheckWhole fails unless a group is [seats.Whole], as it must be for a stray to be handed over.
@@ -98,10 +132,10 @@ func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Rec
 		return api.DropReply{}, err
 	}
 	signed, shelf := identity.Sign(s.Self, drop), stray.Label.Shelf
-	reply, err := node.Ask(ctx, s.Node, s.Deadline.Grace(), api.DropShelf, stray.Host.Peer, signed)
+	reply, err := node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)
 	if places := s.worthCopying(stray, rec, reply.Lacking); err == nil && drop.Successor != nil && len(places) > 0 {
 		order := api.CopyOrder{Shelf: shelf, Places: places, From: stray.Host.Peer}
-		_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.CopySlots, *drop.Successor, order)
+		_, err = node.Ask(ctx, s.Node, s.copyTimeout(places), api.CopySlots, *drop.Successor, order)
 		if err == nil || rpc.CodeOf(err) == rpc.Conflict { // the successor keeps another slot at one of those places
 			// The catalog knows of unlisted files by their host, and must hear of the new one first.
 			if successor, ok := s.Catalog.HostByID(drop.Successor.ID); ok {
@@ -109,7 +143,7 @@ func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Rec
 					return api.DropReply{}, err
 				}
 			}
-			reply, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.DropShelf, stray.Host.Peer, signed)
+			reply, err = node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)
 		}
 	}
 	if err == nil {
@@ -233,7 +267,7 @@ func (s *Service) proveSeat(ctx context.Context, rec *group.Record, index int) e
 	if !ok || holder.Standing != api.Good || !v.Host(holder.Num).Reachable() || seats.InDoubt(rec, index) {
 		return errors.New("the seat's own shelf is in doubt")
 	}
-	proving, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	proving, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout()+settings.TransferAllowance(api.ProofBytes(len(q.Places))))
 	defer cancel()
 	switch a := s.audit.Attempt(proving, held, q); {
 	case a.Slots.Loss():

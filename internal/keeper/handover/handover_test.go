@@ -2,15 +2,19 @@ package handover
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 func TestAStuckShelfIsNoLongerCountedOnceAnInventoryLacksIt(t *testing.T) {
@@ -124,6 +128,25 @@ func TestNoShelfIsHandedOverThroughAChainOfHostsThatStandIn(t *testing.T) {
 			if err := s.checkSecondShelves(t.Context(), rec, handed, new(group.Indexes)); (err == nil) != (described != nil) {
 				t.Errorf("the holder has the third shelf: %v; got %v", described == nil, err)
 			}
+		}
+	})
+}
+
+func TestAHandoverIsCalledOffWhenItsGroupLosesASeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := keepertest.NewStray(t)
+		host, server := c.AddHost()
+		c.Recount()
+		c.EndScan()
+		api.DropShelf.Handle(server, func(ctx context.Context, _ rpc.Caller, _ identity.Signed[api.Drop]) (api.DropReply, error) {
+			c.Edit(func(rec *group.Record) { seats.Lose(rec, shelftest.Index+1, 1) })
+			c.Dropped.Store(pause.For(ctx, c.Base.Deadline.Move()))
+			return api.DropReply{}, ctx.Err()
+		})
+		s := serviceOn(c.Swarm)
+		rec, _ := s.Catalog.Group(c.Rec.ID)
+		if err := s.DropStray(t.Context(), Stray{Host: host, Label: c.Shelf.Label(5), Ordered: true}, rec); !errors.Is(err, context.Canceled) || c.Dropped.Load() {
+			t.Errorf("dropped: %v, with %v", c.Dropped.Load(), err)
 		}
 	})
 }

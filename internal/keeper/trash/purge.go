@@ -193,6 +193,6 @@ func (s *Service) purgeStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	if err != nil {
 		return err
 	}
-	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: purge, Drop: new(identity.Sign(s.Self, drop))})
+	_, err = node.Ask(ctx, s.Node, s.handover.DropTimeout(rec), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: purge, Drop: new(identity.Sign(s.Self, drop))})
 	return err
 }
