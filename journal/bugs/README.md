@@ -418,6 +418,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1415](b1415-writes-confirmed-on-lost-data.md) | writes were confirmed on top of lost data | fixed |
 | [B1416](b1416-object-dated-too-late.md) | a sync never sent a file that was rewritten during its store | fixed |
 | [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
+| [B1421](b1421-a-slow-last-source-stopped-repair.md) | a file at k slots, with one of them on a slow host, was never rebuilt | fixed |
+| [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front has no bound on its memory, and idle connections fill it | **open** |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |

@@ -17,6 +17,8 @@ The same limit stopped a rebuild on a host whose own link was slow.
 
 The same case on real processes was whole within 31 s, and no move was given up (one run).
 
+At first the next seat began as soon as the first shelf was finished. It then read the slow host after that had lost its allowance for late proofs, and in one run of 20 the host lost its seat. It now waits for the swap.
+
 ## Cost
 - A liar can keep a move open for sixteen limits, though other hosts are asked beside it as before.
 - Behind such a source, each liar that is drawn costs the seat a step. To ask n−k+1 hosts at once would take that link longer than the deadline if they were honest.

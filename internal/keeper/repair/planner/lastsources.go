@@ -67,11 +67,13 @@ func (r *round) sourcesAreBusy(h *history, rec *group.Record) bool {
 
 // readersBefore returns how many of the moves that are rebuilding lost shelves of a group a seat must wait for. It
 // does not wait for a host's second try at a seat that has failed more often, or two seats that only liars can take would stop all others.
-// Nor does it wait for a move that goes on only because its host says that it is advancing.
+// Nor does it wait for a move that goes on only because its host says that it is advancing. Behind a
+// bottleneck it waits for a finished shelf to take its seat, since that one is then a far better source.
 func (r *round) readersBefore(h *history, rec *group.Record) (n int) {
 	for _, mv := range r.movesIn(rec) {
 		yields := mv.secondTry && r.histories[mv.Shelf].failures > h.failures || r.now.Sub(mv.began) > mv.turns(maxTurns)
-		if !mv.released && !mv.Extant && mv.Reason != seats.Holed && !yields {
+		reads := !mv.released || mv.bottleneck != group.Vacant && r.now.Sub(mv.releasedAt) < r.deadline.Grace()
+		if reads && !mv.Extant && mv.Reason != seats.Holed && !yields {
 			n++
 		}
 	}
