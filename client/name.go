@@ -148,6 +148,8 @@ func askOfNames[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Re
 		reply, err := ask(ctx, c, call, req)
 		if errors.Is(err, api.ErrNamesUnsure) {
 			err = api.ErrNamesUnsure // A keeper did answer.
+		} else if errors.Is(err, api.ErrPartialList) {
+			return reply, api.ErrPartialList
 		}
 		if err == nil {
 			return reply, nil
@@ -168,7 +170,7 @@ type NameInfo struct {
 }
 
 // Names returns the names of this config's operator, in the order of their labels.
-// After a lost catalog it has those of which the keepers have found a version.
+// After a lost catalog it has those of which the keepers have found a version. While hosts that may have others are awaited, it returns those and an [Unavailable] error.
 func (c *Client) Names(ctx context.Context) ([]NameInfo, error) {
 	if !c.operator {
 		return nil, rpc.Errorf(Denied, "this config has no operator's key, and so no names of its own")
@@ -181,7 +183,9 @@ func (c *Client) Names(ctx context.Context) ([]NameInfo, error) {
 		if state.Loss != nil {
 			info.Version, info.NeedsResume = state.Loss.Highest(), true
 		}
-		names = append(names, info)
+		if names = append(names, info); state.PartialList {
+			err = api.ErrPartialList
+		}
 	}
 	return names, err
 }

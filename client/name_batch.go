@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -219,6 +220,8 @@ func (b *versionBatch) store(ctx context.Context, base *Snapshot, changes map[st
 
 // draft is a version that has yet to be stored.
 type draft struct {
+	abandons slot.VersionRef // see [api.Advance]
+
 	number uint32
 	base   *Snapshot
 	rows   []listing.Row // whose bytes are all stored

@@ -19,6 +19,9 @@ func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 	for ctx.Err() == nil {
 		higher := n.highestAmong(ctx, numbersAbove(highest))
 		if higher == 0 {
+			higher = n.highestAmong(ctx, resumesAbove(highest))
+		}
+		if higher == 0 {
 			break
 		}
 		highest = higher
@@ -39,15 +42,19 @@ func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 }
 
 // numbersAbove returns, in order, about a hundred numbers to look for once one has been found. They lie ever further apart,
-// so that each round leaves an eighth of the way to go, and the last are those at which the name may have been resumed.
+// so that each round leaves an eighth of the way to go.
 func numbersAbove(found uint32) (numbers []uint32) {
-	const resumes = 4
 	step := uint64(found) / slot.ResumeStep * slot.ResumeStep
 	for ahead := uint64(1); uint64(found)+ahead < min(step+slot.ResumeStep, math.MaxUint32); ahead += max(ahead/8, 1) {
 		numbers = append(numbers, found+uint32(ahead))
 	}
-	for i := uint64(1); i <= resumes && step+i*slot.ResumeStep <= math.MaxUint32; i++ {
-		numbers = append(numbers, uint32(step+i*slot.ResumeStep))
+	return numbers
+}
+
+// resumesAbove returns every number at which a name may have been resumed after a version.
+func resumesAbove(found uint32) (numbers []uint32) {
+	for step := found/slot.ResumeStep + 1; step <= math.MaxUint32/slot.ResumeStep; step++ {
+		numbers = append(numbers, step*slot.ResumeStep)
 	}
 	return numbers
 }

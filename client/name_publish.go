@@ -17,7 +17,8 @@ import (
 // versionStore is what the store of a version has beyond that of a file.
 type versionStore struct {
 	statement slot.VersionStatement
-	writer    uint64 // see [api.Advance]; zero if the version is committed already, and only needs acknowledging
+	writer    uint64          // see [api.Advance]; zero if the version is committed already, and only needs acknowledging
+	abandons  slot.VersionRef // likewise
 
 	ref       slot.VersionRef // once it is encoded
 	contended bool            // see [api.CommitReply]
@@ -35,7 +36,7 @@ func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 	if _, err := listing.DecodeVersion(encoded, d.number, Root{1}); err != nil { // No later version could be built on it.
 		return false, err
 	}
-	v := &versionStore{statement: n.id.Version(d.number), writer: n.writes.writer}
+	v := &versionStore{statement: n.id.Version(d.number), writer: n.writes.writer, abandons: d.abandons}
 	v.statement.Parent, v.statement.Nonce, v.statement.Succession = d.base.ref, rand.Uint64(), c.succession.Signature
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
 		return false, err
@@ -121,7 +122,7 @@ func (s *store) encode(ctx context.Context, entry slot.Entry, file io.ReaderAt) 
 // advance returns what the store's offers say of a name, if anything.
 func (s *store) advance() *api.Advance {
 	if v := s.options.version; v != nil && v.writer != 0 {
-		return &api.Advance{Head: s.files[0].head, Writer: v.writer}
+		return &api.Advance{Head: s.files[0].head, Writer: v.writer, Abandons: v.abandons}
 	}
 	return nil
 }

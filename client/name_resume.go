@@ -24,20 +24,27 @@ type Resumed struct {
 
 var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for hosts, which may have later versions; try again once `holdfast status` says that they are sure")
 
-// Resume makes a name readable and writable again after a lost catalog. It signs a version with the same
+var errHostsAway = rpc.Errorf(Unavailable, "the highest version cannot be read now, but its hosts may come back; try again once they have, or the keepers have given them up")
+
+// Resume makes a name readable and writable again after the catalog, or its latest version, was lost. It signs a version with the same
 // keys as the highest that can be read. Any later one that turns up is kept, but changes nothing: see [Name.Skipped].
 //
 // Nobody can tell whether a label was used before the loss, so a new name must then be begun by Resume too.
+// If a revoked key signed that version, the error is [Denied]. A name that [Name.IsPinned] goes on from its own version, whoever signed it.
 func (n *Name) Resume(ctx context.Context) (Resumed, error) {
+	from := n.pinned
+	if n.IsPinned() {
+		n, _ = n.client.OpenName(n.String()) // which was opened before
+	}
 	if err := n.CheckWritable(); err != nil {
 		return Resumed{}, err
 	}
 	for retry := n.client.timing().untilDeadline(ctx); ; {
-		r, err := n.resumeOnce(ctx)
+		r, err := n.resumeOnce(ctx, from)
 		if errors.Is(err, api.ErrOvertaken) || errors.Is(err, ErrCatalogLost) { // More versions have been found meanwhile.
 			err = errStillWaiting
 		}
-		if err != errStillWaiting {
+		if err != errStillWaiting && err != errHostsAway {
 			return r, err
 		} else if !retry(ctx) {
 			return r, interrupted(ctx, err)
@@ -45,20 +52,60 @@ func (n *Name) Resume(ctx context.Context) (Resumed, error) {
 	}
 }
 
-func (n *Name) resumeOnce(ctx context.Context) (Resumed, error) {
-	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id})
+func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
+	state, err := n.stateToResume(ctx)
 	if err != nil || state.Loss == nil {
 		return Resumed{Name: n.String(), Version: state.Head.Number}, err
 	} else if state.Loss.ResumeAt == 0 {
 		return Resumed{}, errStillWaiting
 	}
-	next := draft{number: state.Loss.ResumeAt}
-	if next.base, next.rows, err = n.highestReadable(ctx, state.Loss.Found); err != nil {
+	next := draft{number: state.Loss.ResumeAt, abandons: state.Head}
+	if from.number > 0 {
+		next.base, err = history{name: n}.snapshot(ctx, from)
+	} else {
+		next.base, next.rows, err = n.highestReadable(ctx, state.Loss.Found)
+	}
+	if err != nil {
 		return Resumed{}, err
 	} else if _, err := n.publish(ctx, next); err != nil {
 		return Resumed{}, err
 	}
 	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest()}, nil
+}
+
+// stateToResume returns a state that has a loss if the name needs a resume. It has a head too if it is that version which is lost.
+func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
+	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id})
+	if err != nil || state.Loss != nil {
+		return state, err
+	} else if head, err := n.readUnlessLost(ctx, state.Head); head != nil || err != nil {
+		return state, err
+	}
+	again, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id, ToResume: true})
+	if err == nil && again.Head != state.Head {
+		err = api.ErrOvertaken
+	}
+	return again, err
+}
+
+// checkSigners refuses to go on from a version that a revoked key has signed. Nothing says when it did, so a thief may have.
+func (n *Name) checkSigners(ctx context.Context, r rivals, versions []*Snapshot) error {
+	c := n.client
+	for _, s := range versions {
+		signer := r.signed[s.ref.Root].Signer
+		if signer == c.rpc.Self().ID() {
+			continue
+		}
+		revoked, err := askOfNames(ctx, c, api.Revoked, rpc.None{})
+		if err != nil {
+			return err
+		}
+		if c.trust().Revoke(revoked...); c.trust().Revoked(signer) {
+			return rpc.Errorf(Denied, "version %d of %q was signed by a key that has been revoked. If its files are yours, go on with `holdfast name resume %s`, and else name an earlier version",
+				s.ref.Number, n.id.Label, pinByRoot(n.id, s.ref))
+		}
+	}
+	return nil
 }
 
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
@@ -83,7 +130,9 @@ func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, 
 			} else if len(roots) > 0 {
 				winner = r.signed[roots[0]].Parent
 			}
-			if len(readable) > 0 {
+			if err := n.checkSigners(ctx, r, readable); err != nil {
+				return nil, nil, err
+			} else if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)
 				return readable[0], rows, err
 			}
@@ -92,19 +141,59 @@ func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, 
 	return &Snapshot{client: n.client, name: n.id}, nil, nil
 }
 
-// readEach returns those of some versions that can be read. Its error is for a failure that is not the version's own.
+// readEach returns those of some versions that are not lost.
 func (n *Name) readEach(ctx context.Context, number uint32, roots []Root) (readable []*Snapshot, _ error) {
 	for _, root := range roots {
-		reading, cancel := context.WithTimeout(ctx, n.client.timing().call)
-		s, err := n.client.snapshotAt(reading, n.id, slot.VersionRef{Number: number, Root: root})
-		cancel()
-		if errors.Is(err, ErrNoKeeper) || errors.Is(err, codec.ErrRequiredField) {
+		if s, err := n.readUnlessLost(ctx, slot.VersionRef{Number: number, Root: root}); err != nil {
 			return nil, err
-		} else if err == nil {
+		} else if s != nil {
 			readable = append(readable, s)
 		}
 	}
 	return readable, nil
+}
+
+// readUnlessLost returns a version whose whole listing can be read, or nil if that is lost. Hosts that are only restarting
+// must not cost a name its files, so the error is [errHostsAway] until the keepers have given them up.
+func (n *Name) readUnlessLost(ctx context.Context, ref slot.VersionRef) (*Snapshot, error) {
+	c := n.client
+	s, failed, err := n.readListing(ctx, ref)
+	if err == nil || errors.Is(err, ErrNoKeeper) || errors.Is(err, codec.ErrRequiredField) {
+		return s, err
+	} else if errors.Is(err, listing.ErrInvalid) {
+		return nil, nil
+	}
+	report, err := askForReport(WithoutRetries(ctx), c, api.StatRoot, failed)
+	switch {
+	case err == nil && report.State == api.FileLost, errors.Is(err, api.ErrUnlisted), errors.Is(err, ErrCatalogLost), CodeOf(err) == NotFound:
+		return nil, nil
+	case err == nil:
+		return nil, errHostsAway
+	}
+	return nil, interrupted(ctx, err)
+}
+
+// readListing reads a version and every node of its listing. With an error it returns the file that failed.
+func (n *Name) readListing(ctx context.Context, ref slot.VersionRef) (*Snapshot, api.RootRequest, error) {
+	c, last := n.client, api.RootRequest{CID: n.id.Version(ref.Number).ID(), Root: ref.Root}
+	reading, cancel := context.WithTimeout(ctx, c.timing().call)
+	defer cancel()
+	s, err := c.snapshotAt(WithoutRetries(reading), n.id, ref)
+	if err != nil {
+		return nil, last, err
+	}
+	nodes := func(cid ContentID) (*listing.Node, error) {
+		reading, cancel := context.WithTimeout(ctx, c.timing().call)
+		defer cancel()
+		last = api.RootRequest{CID: cid}
+		return c.nodes(WithoutRetries(reading))(cid)
+	}
+	for _, err := range s.record.Rows(nodes, "") {
+		if err != nil {
+			return nil, last, err
+		}
+	}
+	return s, last, nil
 }
 
 // changesOfRivals returns what several versions changed since their parent. For a key that more than one changed, the first counts.

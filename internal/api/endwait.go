@@ -33,6 +33,8 @@ type WaitEnded struct {
 var (
 	// ErrWouldLoseCatalog matches the refusal of an [EndWait] that needs [EndWaitRequest.AcceptLoss].
 	ErrWouldLoseCatalog = &rpc.Error{Code: rpc.Usage, Cause: "would_lose_catalog", Message: "that would end not_found for good"}
+	// ErrUnlisted matches the refusal to report on a copy that is in no packing list, as when too few hosts have shown it.
+	ErrUnlisted = &rpc.Error{Code: rpc.Unavailable, Cause: "unlisted", Message: "it is in no packing list"}
 	// ErrCatalogLost matches the errors of [UnknownAfterLoss].
 	ErrCatalogLost = &rpc.Error{Code: rpc.Unavailable, Cause: "catalog_lost", Message: "the keepers cannot tell whether the file was ever stored"}
 )

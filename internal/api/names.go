@@ -27,9 +27,11 @@ type NameRequest struct {
 	Skipped bool `cbor:"3,keyasint,omitempty"`
 	// EvenIfUnsure asks for the catalog's head in place of [ErrNamesUnsure]. That version was committed, but may not be the latest.
 	EvenIfUnsure bool `cbor:"4,keyasint,omitempty"`
+	// ToResume asks for [NameState.Loss] beside a head, which the owner has found to be lost.
+	ToResume bool `cbor:"10,keyasint,omitempty"`
 }
 
-// NameState is what the keepers know of a name. It has either a head or a loss.
+// NameState is what the keepers know of a name. It has either a head or a loss, unless both were asked for.
 type NameState struct {
 	Label string          `cbor:"1,keyasint"`
 	Head  slot.VersionRef `cbor:"2,keyasint,omitzero"` // the latest version
@@ -38,6 +40,8 @@ type NameState struct {
 	NeverLost bool `cbor:"5,keyasint,omitempty"`
 	// Skipped has the versions that are stored, but that a resume did not go on from.
 	Skipped []VersionRange `cbor:"4,keyasint,omitempty"`
+	// PartialList is set on each name of a list that may lack others: see [ErrPartialList].
+	PartialList bool `cbor:"10,keyasint,omitempty"`
 }
 
 // NameLoss says that the catalog may have forgotten a name's latest version.
@@ -74,11 +78,16 @@ func (r VersionRange) String() string {
 type Advance struct {
 	Head   []byte `cbor:"1,keyasint"` // the version's [slot.Head], encoded, which has its signed statement
 	Writer uint64 `cbor:"2,keyasint"` // random, and the same for all of one writer's versions; see [CommitReply.Contended]
+	// Abandons is the head that this version passes over because it is lost, if any.
+	Abandons slot.VersionRef `cbor:"10,keyasint,omitzero"`
 }
 
 var (
 	// ErrOvertaken refuses a version that does not follow its name's head.
 	ErrOvertaken = &rpc.Error{Code: rpc.Failed, Cause: "overtaken", Message: "the name has changed since this version was made"}
+	// ErrPartialList comes with, or in place of, a list of names that was made during a recovery.
+	ErrPartialList = &rpc.Error{Code: rpc.Unavailable, Cause: "partial_list",
+		Message: "there may be other names: the keepers' catalog was lost, and hosts are still away. Try again once they are back, or the admin has run `holdfast end-wait`"}
 	// ErrNamesUnsure matches the refusal of a keeper that has a quorum, but cannot tell yet whether its catalog is old.
 	ErrNamesUnsure = &rpc.Error{Code: rpc.Unavailable, Cause: "names_unsure",
 		Message: "the keepers cannot be sure of any name's latest version yet; try again later, or see `holdfast status`. A new network needs `holdfast end-wait` once"}

@@ -22,8 +22,8 @@ func newName() *cobra.Command {
 
 func newResume() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "resume LABEL",
-		Short: "Go on with a name after the keepers have lost their catalog",
+		Use:   "resume LABEL[@N]",
+		Short: "Go on with a name after the catalog, or its latest version, was lost",
 		Long: `Go on with a name after the keepers have lost their catalog.
 
 Hosts that are away may then have a later version than any that can be found, so the name
@@ -31,7 +31,10 @@ is unavailable until its operator runs this. It signs a version with the files o
 one that can be read, and gives it a much higher number. The keepers must be sure first.
 
 A later version that turns up afterwards changes nothing. "holdfast ls" tells of it, and it
-can be read as NAME@N. After a loss, a new label must be begun with this command too.`,
+can be read as NAME@N. After a loss, a new label must be begun with this command too.
+
+It also goes on with a name whose latest version is lost. With @N it goes on from that
+version, which you must give if the highest was signed by a key that has been revoked.`,
 		Example: `  holdfast name resume mainnet-era`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -45,7 +48,7 @@ can be read as NAME@N. After a loss, a new label must be begun with this command
 			r, err := name.Resume(ctx)
 			if err != nil {
 				return err
-			} else if r.Highest > r.From {
+			} else if r.Highest > r.From && !name.IsPinned() {
 				fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: passed over %v, which could not be read\n", client.VersionRange{First: r.From + 1, Last: r.Highest})
 			}
 			return printResult(cmd, r, "%s is at version %d: %s.\n", r.Name, r.Version, describeResume(r))

@@ -58,11 +58,16 @@ func (e Entry) RoutingID() ContentID {
 // ResumeStep divides the number of every version that resumes a name. Otherwise numbers count up by one.
 const ResumeStep = 1_000_000
 
-// ResumeNumber returns the number at which a name goes on after a lost catalog, given the highest that was found. It skips
-// at least 100,000, which versions on hosts that are away may have. It returns false if the numbers are used up.
-func ResumeNumber(highest uint32) (uint32, bool) {
-	number := (uint64(highest)+ResumeStep/10)/ResumeStep*ResumeStep + ResumeStep
-	return uint32(number), number <= math.MaxUint32
+// ResumeNumber returns the number at which a name goes on after a loss, given the highest that was found. It skips at least 100,000,
+// which versions on hosts that are away may have. Those hosts may also have an earlier resume, so a random draw chooses among the first
+// quarter of the steps that are left: 1,074 at first, and an eighth fewer, on average, after each. It returns false if none is left.
+func ResumeNumber(highest, draw uint32) (uint32, bool) {
+	const last = math.MaxUint32 / ResumeStep
+	first := (uint64(highest)+ResumeStep/10)/ResumeStep + 1
+	if first > last {
+		return 0, false
+	}
+	return uint32((first + uint64(draw)%((last-first)/4+1)) * ResumeStep), true
 }
 
 // OpenOwnedVersion is [Head.OpenVersion] for a version whose signer may write to its name.

@@ -44,7 +44,8 @@ type Generation struct {
 	// the wait, whose tally the next restart or removal of a keeper replaces.
 	Forgotten []identity.ID `cbor:"14,keyasint,omitempty"`
 	// History is the whole catalog's: each generation hands it on to the next.
-	History History `cbor:"15,keyasint,omitempty"`
+	History  History `cbor:"15,keyasint,omitempty"`
+	LastLoss Loss    `cbor:"30,keyasint,omitzero"` // handed on likewise
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -98,7 +99,7 @@ func wholeOf(mark group.Mark) group.Mark {
 
 // AccountsFor reports whether a host's memory is no news to the catalog.
 func (g Generation) AccountsFor(m Memory) bool {
-	return (m.Mark == group.Mark{} || g.Knows(m.Mark)) && !g.lacks(m.Tally)
+	return (m.Mark == group.Mark{} || g.Knows(m.Mark) || g.precedesLost(m.Mark)) && !g.lacks(m.Tally)
 }
 
 // lacks reports whether a tally is from lost history, and newer than the one that the wait goes or went by.
@@ -186,6 +187,7 @@ func (c *Catalog) next(g Generation, m Memory) Generation {
 
 // nextAfterLoss is [Catalog.next] for when writes may have been lost.
 func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation {
+	newLoss := behind && (m.Mark == group.Mark{} && m.Tally.IsZero() || g.showsNewLoss(m))
 	now, closely := time.Now(), 2*c.opts.Deadline.Grace()
 	if !g.Wait.Over { // The last scan may have been cut short.
 		closely = time.Duration(c.opts.Deadline)
@@ -194,7 +196,7 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 		g.FirstLossMS = now.UnixMilli()
 	}
 	if behind {
-		g.BehindMS, g.History = now.UnixMilli(), g.History.after(Rebuilt)
+		g.BehindMS = now.UnixMilli()
 	} else if g.Number == 0 {
 		g.History = Unfounded
 	}
@@ -210,7 +212,11 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 		g.Wait = Wait{Tally: c.Tally(), Began: g.Revision}
 	}
 	g.Wait.MayHaveRival = g.Wait.MayHaveRival || behind || c.Outdated(g) && g.Number != 0
-	return c.next(g, m)
+	next := c.next(g, m)
+	if newLoss {
+		next.countLoss(Rebuilt)
+	}
+	return next
 }
 
 // generationRecord ties a generation to the cluster in which it began.

@@ -60,15 +60,14 @@ func (c *Catalog) Found(ctx context.Context, number uint64) error {
 	})
 }
 
-// RecordLoss must succeed before whatever may make the catalog forget a file.
+// RecordLoss must succeed before whatever may make the catalog forget a file. Every name then needs a resume.
 // It is an [ErrConflict] if another generation has begun since.
 func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
-		before := g.History
-		g.History = before.after(loss)
+		g.countLoss(loss)
 		// A keeper of release 0f04413 would erase the history, but it keeps this date. The earliest one dates no repair.
 		g.BehindMS = max(g.BehindMS, 1)
-		return g.History != before
+		return true
 	})
 }
 

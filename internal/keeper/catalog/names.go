@@ -14,26 +14,37 @@ import (
 
 // NameHead is a name's latest version, with what the catalog knew of its own losses when that was committed.
 type NameHead struct {
-	Version  slot.VersionRef `cbor:"1,keyasint"`
-	Written  group.Mark      `cbor:"2,keyasint"`
-	History  History         `cbor:"3,keyasint"`
-	BehindMS int64           `cbor:"4,keyasint,omitempty"` // the generation's, which is only ever compared for equality
+	Version slot.VersionRef `cbor:"1,keyasint"`
+	Written group.Mark      `cbor:"2,keyasint"`
+	// History and BehindMS are the generation's. Release 0.1.0 told losses apart by them.
+	History  History `cbor:"3,keyasint"`
+	BehindMS int64   `cbor:"4,keyasint,omitempty"`
+	Loss     Loss    `cbor:"5,keyasint,omitzero"` // the generation's last
+	// Shown is a later version that hosts have shown, if any. The name then needs a resume, whatever becomes of those hosts.
+	Shown uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // VouchesFor reports whether no later version than a head can have been lost, as far as the catalog has learned.
-// For the zero head, that is whether the name has no version.
+// For the zero head, that is whether the name has no version. It goes only by what a restart leaves as it is.
 func (g Generation) VouchesFor(h NameHead) bool {
-	if h == (NameHead{}) {
+	switch {
+	case h == NameHead{}:
 		return g.History == NeverLost
+	case h.Shown > 0 || h.Loss != g.LastLoss:
+		return false
 	}
-	return h.History == g.History && h.BehindMS == g.BehindMS || g.UnbrokenSince(h.Written)
+	return h.Loss != Loss{} || h.History == g.History && h.BehindMS == g.BehindMS
 }
 
-// HeadSwap is what a keeper saw when it let a version follow. The commit fails if either has changed.
+// MayLackHeads reports whether hosts may have committed versions that the catalog lacks: it was lost, or has started from disks.
+func (g Generation) MayLackHeads() bool { return g.History.Lost() || g.Resumed != 0 }
+
+// HeadSwap is what a keeper saw when it let a version follow. The commit fails if any of it has changed.
 type HeadSwap struct {
 	Name       slot.Name
 	Old        NameHead
 	Generation uint64
+	Loss       Loss
 }
 
 // NameHead returns a name's head in this keeper's mirror, or the zero value.
@@ -46,13 +57,27 @@ func (c *Catalog) Labels(owner identity.ID) []string {
 	return read(c, func(s *state) []string { return slices.Collect(maps.Keys(s.heads[owner])) })
 }
 
-// NamesFrom returns the names whose heads have at least a given number, in order.
-func (c *Catalog) NamesFrom(number uint32) (names []slot.Name) {
+// NoteLaterVersion sets a name's [NameHead.Shown]. It is an [ErrConflict] if the head is no longer the old one.
+func (c *Catalog) NoteLaterVersion(ctx context.Context, name slot.Name, old NameHead, number uint32) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		head := read(c, func(s *state) versioned[NameHead] { return s.heads[name.Owner][name.Label] })
+		if head.value != old {
+			return fmt.Errorf("name %v has moved on: %w", name, ErrConflict)
+		}
+		head.value.Shown = number
+		t.require(stillAt(headKey(name), head.revision))
+		t.do(put(headKey(name), head.value))
+		return nil
+	})
+}
+
+// NamesWith returns the names whose heads match, in order.
+func (c *Catalog) NamesWith(match func(NameHead) bool) (names []slot.Name) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for owner, heads := range c.state.heads {
 		for label, head := range heads {
-			if head.value.Version.Number >= number {
+			if match(head.value) {
 				names = append(names, slot.Name{Owner: owner, Label: label})
 			}
 		}
@@ -86,7 +111,7 @@ func (p *commitPlan) addSwap(request *commit) error {
 		return nil
 	}
 	_, taken := p.heads[swap.Name]
-	if taken || p.state.heads[swap.Name.Owner][swap.Name.Label].value != swap.Old || p.state.generation.value.Number != swap.Generation {
+	if g := p.state.generation.value; taken || p.state.heads[swap.Name.Owner][swap.Name.Label].value != swap.Old || g.Number != swap.Generation || g.LastLoss != swap.Loss {
 		return fmt.Errorf("name %v has moved on: %w", swap.Name, ErrConflict)
 	}
 	p.heads[swap.Name] = request.place.Entry.Ref()
@@ -101,6 +126,6 @@ func (p *commitPlan) writeHeads(t *txn) {
 	now := group.Mark{Generation: g.value.Number, Revision: p.state.revision}
 	for name, version := range p.heads {
 		t.require(stillAt(headKey(name), p.state.heads[name.Owner][name.Label].revision))
-		t.do(put(headKey(name), NameHead{Version: version, Written: now, History: g.value.History, BehindMS: g.value.BehindMS}))
+		t.do(put(headKey(name), NameHead{Version: version, Written: now, History: g.value.History, BehindMS: g.value.BehindMS, Loss: g.value.LastLoss}))
 	}
 }

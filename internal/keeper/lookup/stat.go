@@ -3,6 +3,7 @@ package lookup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	} else if v.Phase == view.Scanning {
 		return api.FileReport{}, node.ErrNoQuorum // the hosts may yet show that our disk is old, and its seats others'
 	} else if len(copies) == 0 && len(unlisted) > 0 {
-		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
+		return api.FileReport{}, unlistedError("some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
 	} else if miss := judged(); len(copies) == 0 && miss.Never {
 		return api.FileReport{}, rpc.Errorf(rpc.NotFound, "the swarm has never stored %v", cid)
 	} else if len(copies) == 0 && miss.Loss != "" {
@@ -58,7 +59,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	if req.Root != (slot.Hash{}) {
 		i := slices.IndexFunc(copies, func(c copyOf) bool { return c.place.Entry.Root == req.Root })
 		if i < 0 {
-			return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "this keeper knows of no root %v under %v", req.Root, cid)
+			return api.FileReport{}, unlistedError("this keeper knows of no root %v under %v", req.Root, cid)
 		}
 		c = copies[i]
 	}
@@ -79,6 +80,12 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		report.Roots[0].State, report.MoreRoots = report.State, 1+len(others)-len(report.Roots)
 	}
 	return report, nil
+}
+
+func unlistedError(format string, args ...any) error {
+	err := *api.ErrUnlisted
+	err.Message = fmt.Sprintf(format, args...)
+	return &err
 }
 
 // slotsOf reports on a copy's slots, and sums them up in a state. A slot whose proof is

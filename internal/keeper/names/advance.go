@@ -24,6 +24,11 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 		return nil, rpc.Errorf(rpc.Denied, "only a name's owner, or a key that it has been passed to, may add a version to it")
 	}
 	state, swap, err := s.stateOf(ctx, version.Name())
+	if err == nil && req.Abandons.Number > 0 && req.Abandons == state.Head {
+		var loss api.NameLoss
+		loss, err = s.lossOf(ctx, swap)
+		state.Loss = &loss
+	}
 	switch {
 	case err != nil || state.Head == entry.Ref():
 		return nil, err
@@ -32,7 +37,7 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 			s.overtaken.note(swap.Name, req.Writer)
 		}
 		return nil, api.ErrOvertaken
-	case swap.Old == catalog.NameHead{} && len(s.Catalog.Labels(version.Owner)) >= api.MaxNames:
+	case s.isOneNameTooMany(swap):
 		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
 	}
 	return &swap, nil

@@ -15,11 +15,18 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 )
 
-// highestVersions returns [api.NameLoss.Found], by the survey as it stands.
-func (s *Service) highestVersions(ctx context.Context, name slot.Name) (found []uint32) {
-	for _, c := range s.survey.claimsOf(name.ID()) {
-		if len(found) > 0 && found[len(found)-1]/slot.ResumeStep == c.step() {
+// highestVersions returns [api.NameLoss.Found], by the survey as it stands. The known versions count even if their hosts are away.
+func (s *Service) highestVersions(ctx context.Context, name slot.Name, known ...uint32) (found []uint32) {
+	claims := s.survey.claimsOf(name.ID())
+	for _, number := range known {
+		claims = append(claims, claim{number: number})
+	}
+	slices.SortStableFunc(claims, highestFirst)
+	for _, c := range claims {
+		if c.number == 0 || len(found) > 0 && found[len(found)-1]/slot.ResumeStep == c.step() {
 			continue
+		} else if slices.Contains(known, c.number) {
+			found = append(found, c.number)
 		} else if _, signed := s.statementOf(ctx, c.id); signed {
 			found = append(found, c.number)
 		}
@@ -33,23 +40,6 @@ func (s *Service) highestVersions(ctx context.Context, name slot.Name) (found []
 		}
 		found = slices.Insert(found, 0, next)
 	}
-}
-
-// labelsOnShelves returns the labels under which an operator has signed any version that the survey finds.
-func (s *Service) labelsOnShelves(ctx context.Context, owner identity.ID) (labels []string) {
-	s.survey.refresh(s.Catalog)
-	for _, name := range s.survey.names() {
-		for _, c := range s.survey.claimsOf(name) {
-			v, signed := s.statementOf(ctx, c.id)
-			if signed && v.Owner == owner {
-				labels = append(labels, v.Label)
-			}
-			if signed {
-				break
-			}
-		}
-	}
-	return labels
 }
 
 // statementOf returns the statement of a version with an ID, if some host has one that the name's owner signed.

@@ -11,10 +11,8 @@ package names
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -60,35 +58,12 @@ func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameReques
 		err = rpc.Errorf(rpc.NotFound, "the swarm has never acknowledged a version of %v", req.Name)
 	case state.Head.Number == 0:
 		err = api.ErrNamesUnsure
-	case req.Skipped && s.Catalog.Generation().History.Lost():
-		s.survey.refresh(s.Catalog)
+	case req.ToResume:
+		var loss api.NameLoss
+		loss, err = s.lossOf(ctx, seen)
+		state.Loss = &loss
+	case req.Skipped:
 		state.Skipped = s.skippedVersions(ctx, req.Name, state.Head.Number)
 	}
 	return state, err
-}
-
-func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID) ([]api.NameState, error) {
-	if !s.CatchUp(ctx) {
-		return nil, s.Unavailable()
-	}
-	g, labels := s.Catalog.Generation(), s.Catalog.Labels(owner)
-	lost := g.History.Lost()
-	if !s.isSure(g) || lost && !s.KnowsAll(ctx) {
-		return nil, api.ErrNamesUnsure
-	} else if lost {
-		labels = append(labels, s.labelsOnShelves(ctx, owner)...)
-	}
-	slices.Sort(labels)
-	var states []api.NameState
-	for _, label := range slices.Compact(labels) {
-		name := slot.Name{Owner: owner, Label: label}
-		state, _, err := s.stateOf(ctx, name)
-		if err != nil {
-			return nil, err
-		} else if lost {
-			state.Skipped = s.skippedVersions(ctx, name, state.Head.Number)
-		}
-		states = append(states, state)
-	}
-	return states, ctx.Err()
 }

@@ -2,11 +2,11 @@ package names
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -14,9 +14,9 @@ import (
 func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, catalog.HeadSwap, error) {
 	head := s.Catalog.NameHead(name)
 	g := s.Catalog.Generation() // after the head, so that it has come at least as far
-	state, seen := api.NameState{Label: name.Label}, catalog.HeadSwap{Name: name, Old: head, Generation: g.Number}
+	state, seen := api.NameState{Label: name.Label}, catalog.HeadSwap{Name: name, Old: head, Generation: g.Number, Loss: g.LastLoss}
 	vouched := g.VouchesFor(head)
-	if (vouched || !g.History.Lost()) && !s.isSure(g) {
+	if (vouched || !g.History.Lost()) && !s.IsBelieved(g) {
 		return state, seen, api.ErrNamesUnsure
 	}
 	if vouched && s.isOvertakenOnShelves(ctx, name, head, g) {
@@ -29,16 +29,11 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 		state.Head, state.NeverLost = head.Version, !g.History.Lost()
 		return state, seen, ctx.Err()
 	}
-	loss, err := s.lossOf(ctx, name, head)
-	state.Loss = &loss
+	loss, err := s.lossOf(ctx, seen)
+	if state.Loss = &loss; err == nil {
+		err = s.noteFound(ctx, seen, loss.Highest())
+	}
 	return state, seen, err
-}
-
-// isSure reports whether the catalog, in a generation, would by now have learned of a loss from the hosts.
-// It does not need them to go on answering, since a name must stay readable with as few hosts as its files need.
-func (s *Service) isSure(g catalog.Generation) bool {
-	v, founded := s.View(), g.History == catalog.NeverLost || g.History.Lost()
-	return founded && v.Phase == view.Complete && v.Generation.Number == g.Number && s.CheckSet() == nil && !s.Catalog.Damaged()
 }
 
 // isOvertakenOnShelves reports whether hosts can prove that a version after a head was committed: by its commit note, or by the
@@ -51,15 +46,32 @@ func (s *Service) isOvertakenOnShelves(ctx context.Context, name slot.Name, head
 	return signed || s.hasNotedChild(ctx, name, head.Version)
 }
 
-func (s *Service) lossOf(ctx context.Context, name slot.Name, head catalog.NameHead) (api.NameLoss, error) {
+// noteFound writes down that hosts have shown a later version than a name's head. That is no loss of the whole
+// catalog, or any operator could bring one about, by signing the commit note of a version that was never committed.
+func (s *Service) noteFound(ctx context.Context, seen catalog.HeadSwap, number uint32) error {
+	if number <= max(seen.Old.Version.Number, seen.Old.Shown) || s.isOneNameTooMany(seen) || !s.CanWrite(s.View()) {
+		return nil
+	} else if err := s.Catalog.NoteLaterVersion(ctx, seen.Name, seen.Old, number); err != nil && !errors.Is(err, catalog.ErrConflict) {
+		return s.Unavailable()
+	}
+	return nil
+}
+
+func (s *Service) isOneNameTooMany(seen catalog.HeadSwap) bool {
+	return seen.Old == catalog.NameHead{} && len(s.Catalog.Labels(seen.Name.Owner)) >= api.MaxNames
+}
+
+// lossOf returns the versions from which a name could be resumed, and the number at which.
+func (s *Service) lossOf(ctx context.Context, seen catalog.HeadSwap) (api.NameLoss, error) {
+	name, head := seen.Name, seen.Old
 	sure := s.KnowsAll(ctx) && !s.Catalog.Damaged()
 	s.survey.refresh(s.Catalog)
-	loss := api.NameLoss{Found: s.highestVersions(ctx, name)}
+	loss := api.NameLoss{Found: s.highestVersions(ctx, name, head.Version.Number, head.Shown)}
 	if ctx.Err() != nil || !sure {
 		return loss, ctx.Err()
 	}
 	var ok bool
-	if loss.ResumeAt, ok = slot.ResumeNumber(max(loss.Highest(), head.Version.Number)); !ok {
+	if loss.ResumeAt, ok = slot.ResumeNumber(loss.Highest(), seen.Loss.Draw); !ok {
 		return loss, rpc.Errorf(rpc.Failed, "%v has used up its version numbers; copy %v@%d to another name", name, name, loss.Highest())
 	}
 	return loss, nil

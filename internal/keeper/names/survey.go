@@ -14,7 +14,7 @@ import (
 )
 
 // survey is what the packing lists say of names. Asking for one number after another would stop at the first
-// version whose hosts are away, so it reads every list, once. It stays empty in a catalog that was never lost.
+// version whose hosts are away, so it reads every list, once. It stays empty until it is needed.
 type survey struct {
 	reading pause.Mutex
 	read    map[group.ID]slot.Hash // the sealed lists that have been
@@ -38,6 +38,8 @@ type claim struct {
 }
 
 func (c claim) step() uint32 { return c.number / slot.ResumeStep }
+
+func highestFirst(a, b claim) int { return cmp.Compare(b.number, a.number) }
 
 // refresh reads the lists that have changed.
 func (s *survey) refresh(c *catalog.Catalog) {
@@ -86,7 +88,7 @@ func (s *survey) note(id group.ID, places group.List, listed bool) {
 func (s *survey) claimsOf(name slot.Hash) []claim {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(maps.Values(s.claims[name]), func(a, b claim) int { return cmp.Compare(b.number, a.number) })
+	return slices.SortedFunc(maps.Values(s.claims[name]), highestFirst)
 }
 
 // names returns the IDs of the names that have claims, in order.

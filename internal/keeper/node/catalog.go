@@ -45,6 +45,13 @@ func (n *Node) catchUp(ctx context.Context, v *view.View) bool {
 	return v.Session != 0 && n.Catalog.Sync(ctx) == nil
 }
 
+// IsBelieved reports whether the catalog, in a generation, would by now have learned of a loss from the hosts. No answer that an old catalog
+// would get wrong is given without it. It does not need the hosts to go on answering, since a name must stay readable with as few as its files need.
+func (n *Node) IsBelieved(g catalog.Generation) bool {
+	v, founded := n.View(), g.History == catalog.NeverLost || g.History.Lost()
+	return founded && v.Phase == view.Complete && v.Generation.Number == g.Number && n.CheckSet() == nil && !n.Catalog.Damaged()
+}
+
 // Miss is what it means that the catalog has no record of a file. The zero value means that it is too soon to tell.
 type Miss struct {
 	Never bool   // the file was not acknowledged before the call
@@ -61,7 +68,7 @@ func (n *Node) JudgeMiss(ctx context.Context) Miss {
 		return Miss{}
 	}
 	g := n.Catalog.Generation()
-	return Miss{Never: witnessed && g.History == catalog.NeverLost && n.hasStoppedWaiting(g), Loss: g.History.Loss(), KnowsAll: true}
+	return Miss{Never: witnessed && n.IsBelieved(g) && !g.History.Lost() && n.hasStoppedWaiting(g), Loss: g.History.Loss(), KnowsAll: true}
 }
 
 // IsSettled reports whether the catalog, as this keeper has it now, waits for nothing more, and no other keepers can have taken over.

@@ -93,9 +93,12 @@ func (s *Service) found(ctx context.Context, v *view.View) error {
 
 // goOnWithout records the loss first, so that no keeper denies a file if the rest is cut off.
 func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
-	if err := s.Catalog.RecordLoss(ctx, v.Generation.Number, catalog.WaitEnded); err != nil {
-		return err
-	} else if err := s.dropSilentWitnesses(ctx, v); err != nil {
+	if isNewLoss(v) {
+		if err := s.Catalog.RecordLoss(ctx, v.Generation.Number, catalog.WaitEnded); err != nil {
+			return err
+		}
+	}
+	if err := s.dropSilentWitnesses(ctx, v); err != nil {
 		return err
 	} else if err := s.Catalog.GiveWord(ctx, v.Generation.Number); err != nil {
 		return err
@@ -103,6 +106,12 @@ func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
 	s.Log.Warn("the admin has ended the wait for hosts; an unknown file is unavailable from now on",
 		"hosts_unheard", len(v.Unheard()), "seats_unheard", v.Progress().Unheard())
 	return nil
+}
+
+// isNewLoss reports whether to end the wait now is a loss that has not been counted. In a catalog that was lost before,
+// that is so if the keepers have restarted since, and too few hosts are back to show that their disks are not old.
+func isNewLoss(v *view.View) bool {
+	return !v.Generation.History.Lost() || v.Phase != view.Complete && !v.Generation.WentBack
 }
 
 // wouldLoseCatalog tells the admin what there is to accept.

@@ -182,7 +182,7 @@ func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Sign
 		return rpc.None{}, nil // An earlier try has done it.
 	} else if absent := s.absentAmong(ctx, rec, files, order.Junk).files; len(absent) < len(files) {
 		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the hosts may have %d of those files", len(files)-len(absent))
-	} else if err := s.Catalog.RecordLoss(ctx, s.Catalog.Generation().Number, catalog.FilesStruck); err != nil {
+	} else if err := s.endNotFound(ctx); err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
 	} else if err := s.Catalog.Strike(ctx, rec.ID, rec.Contents, files, func(rec *group.Record) { seats.Strike(rec, files) }); err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
@@ -191,6 +191,14 @@ func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Sign
 	s.RepairDue.Raise()
 	s.sendList(ctx, rec.ID)
 	return rpc.None{}, nil
+}
+
+// endNotFound has the catalog count as lost. If it does already, names that were resumed stay so, as a strike takes no head.
+func (s *Service) endNotFound(ctx context.Context) error {
+	if g := s.Catalog.Generation(); !g.History.Lost() {
+		return s.Catalog.RecordLoss(ctx, g.Number, catalog.FilesStruck)
+	}
+	return nil
 }
 
 // sendList gives a group's shelves its new list, which only this keeper has so far. Any that miss it get it after a challenge.

@@ -1,0 +1,233 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of what the keepers remember of a loss, and of how an owner goes on after one.
+
+func (s *swarm) restartAndSettle() {
+	s.keeper.stop()
+	s.start(s.keeper)
+	time.Sleep(time.Duration(s.deadline))
+}
+
+func (s *swarm) startEach(nodes []*node) {
+	for _, n := range nodes {
+		s.start(n)
+	}
+}
+
+func (s *swarm) hostsOfVersions() []*node {
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return len(s.noteFilesOf(h)) == 0 })
+}
+
+// catalogAnswers returns all that depends on whether the catalog can be believed.
+func (s *swarm) catalogAnswers() string {
+	var version uint32
+	latest, nameErr := s.name("n").Snapshot(s.Context())
+	if nameErr == nil {
+		version = latest.Version()
+	}
+	names, listErr := s.client.Names(s.Context())
+	_, missErr := s.client.Stat(s.Context(), client.ContentID{1})
+	r := s.anyStatus()
+	return fmt.Sprintf("latest %d, %v\nnames %v, %v\nunknown ID: %v\nsure %v, lost %v", version, nameErr, names, listErr, missErr, r.Complete, r.CatalogLost)
+}
+
+// rollBackBriefly has the keeper's disk go back to before some writes, of which no host has been given a mark.
+func (s *swarm) rollBackBriefly(writes func()) {
+	restore := s.backup(s.keeper)
+	writes()
+	s.keeper.stop()
+	restore()
+}
+
+// B1432.
+func TestAPlainRestartChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	settle := func(s *swarm) { time.Sleep(time.Duration(s.deadline)) }
+	events := []func(*swarm){
+		func(s *swarm) { // The admin goes on without half of the seats.
+			away := s.hostsOfVersions()[:2]
+			stop(away...)
+			settle(s)
+			s.endWait()
+			s.startEach(away)
+		},
+		func(s *swarm) { s.loseCatalog() },
+		func(s *swarm) {
+			s.rollBackBriefly(func() { _, _ = s.apply(s.name("other"), s.change("a", "")) }) // After a loss it is refused.
+			s.start(s.keeper)
+		},
+		func(s *swarm) { s.endWait() },
+		func(s *swarm) {
+			_, err := s.name("n").Resume(s.Context())
+			s.must(err)
+			s.write(s.name("n"), contents{"b": ""})
+		},
+	}
+	for seed := range events {
+		simtest.RunNamed(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s, draw := newSwarm(t), rand.New(rand.NewPCG(uint64(seed), 0))
+			s.write(s.name("n"), contents{"a": ""})
+			settle(s)
+			for _, event := range append([]int{seed}, draw.Perm(len(events))...) {
+				events[event](s)
+				settle(s)
+				before := s.catalogAnswers()
+				if s.restartAndSettle(); s.catalogAnswers() != before {
+					t.Fatalf("after event %d:\n%s\nand after a restart:\n%s", event, before, s.catalogAnswers())
+				}
+			}
+		})
+	}
+}
+
+// B1433.
+func TestAHostThatComesLateDoesNotUndoARecovery(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		time.Sleep(s.deadline.Grace())
+		late := s.hostsBut(s.hostsOfVersions()...)[0]
+		late.stop()
+		s.restartAndSettle()
+		s.loseCatalogWithout()
+		s.resume(1)
+		s.start(late)
+		time.Sleep(time.Duration(s.deadline))
+		if ended := s.endWait(); ended.Waiting {
+			t.Error("the keepers wanted the admin's word again")
+		}
+		s.restartAndSettle()
+		s.wantContents("n", contents{"a": ""})
+	})
+}
+
+// B1430. Two draws are the same once in 1,074 runs, so the test fails only if three are.
+func TestAResumeDoesNotTakeTheNumbersOfAForgottenOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var away []*node
+		resumeUnseen := func(key string) uint32 {
+			away = s.hostsOfVersions()
+			s.addHosts(s.code.N)
+			s.loseCatalogWithout(away...)
+			s.resume(0)
+			return s.write(s.name("n"), contents{key: ""})
+		}
+		first, second := resumeUnseen("first"), resumeUnseen("second")
+		if second == first {
+			if resumeUnseen("third") == first {
+				t.Errorf("version %d was acknowledged three times", first)
+			}
+			return
+		}
+		s.startEach(away)
+		s.awaitWarning("resumed without forgotten versions")
+		s.await("the name to tell of the first resume", func() bool {
+			skipped, _ := s.name("n").Skipped(t.Context())
+			return slices.Equal(skipped, []client.VersionRange{{First: first - 1, Last: first}})
+		})
+		pinned := fmt.Sprint("n@", first)
+		if _, err := s.name(pinned).Snapshot(t.Context()); first > second && errors.Is(err, client.ErrVersionInDoubt) {
+			_, pinned, _ = strings.Cut(err.Error(), "can be read as ") // The name can still count up to that number.
+		}
+		s.wantContents(pinned, contents{"first": ""})
+		s.wantContents("n", contents{"second": ""})
+	})
+}
+
+func TestAResumedNameIsFoundWithNoKeeper(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		s.loseCatalogWithout()
+		s.resume(1)
+		s.write(s.name("n"), contents{"b": ""})
+		s.stopKeeperOnceHostsHaveTheRoster()
+		s.wantWithNoKeeper("", "a b")
+	})
+}
+
+// B1431.
+func TestANameThatABriefRollbackForgotIsListedAndRemembered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.put(1000)
+		s.rollBackBriefly(func() { s.write(s.name("n"), contents{"a": ""}) })
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		for range 2 {
+			if names, err := s.client.Names(t.Context()); err != nil || len(names) != 1 || !names[0].NeedsResume || names[0].Version != 1 {
+				t.Fatalf("the operator's names are %v, %v", names, err)
+			}
+			s.awaitWarning("name resume")
+			stop(s.hostsOfVersions()...)
+		}
+	})
+}
+
+// B1580.
+func TestAListOfNamesIsAnErrorWhileHostsMayHaveOthers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		time.Sleep(s.deadline.Grace())
+		stop(s.keeper)
+		stop(s.hostsBut(s.hostsOfVersions()...)...)
+		s.keeper.restored = true
+		s.start(s.keeper)
+		s.awaitNeedsResume("highest version found is 1")
+		s.awaitSure()
+		if names, err := s.client.Names(t.Context()); len(names) != 1 || client.CodeOf(err) != client.Unavailable || errors.Is(err, api.ErrNamesUnsure) {
+			t.Errorf("during the recovery the names are %v, %v", names, err)
+		}
+		s.endWait()
+		if names, err := s.client.Names(t.Context()); len(names) != 1 || err != nil {
+			t.Errorf("after it they are %v, %v", names, err)
+		}
+	})
+}
+
+// B1434.
+func TestANameWhoseLatestVersionIsLostCanBeResumed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.write(s.name("n"), contents{"a": "1"})
+		s.addHosts(2)
+		stop(s.hostsOfVersions()[1:]...)
+		ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace()/2)
+		defer cancel()
+		if r, err := s.name("n").Resume(ctx); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("while the hosts may only be restarting: %+v, %v", r, err)
+		}
+		time.Sleep(time.Duration(s.deadline))
+		s.resume(0)
+		s.write(s.name("n"), contents{"a": "1"})
+		s.wantContents("n", contents{"a": "1"})
+	})
+}
+
+func TestAResumePassesOverAVersionThatTooFewHostsHaveShown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": "1"})
+		s.addHosts(2)
+		s.loseCatalogWithout(s.hostsOfVersions()[1:]...)
+		s.awaitNeedsResume("highest version found is 1")
+		s.resume(0)
+	})
+}
