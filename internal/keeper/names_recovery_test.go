@@ -12,6 +12,8 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -229,5 +231,31 @@ func TestAResumePassesOverAVersionThatTooFewHostsHaveShown(t *testing.T) {
 		s.loseCatalogWithout(s.hostsOfVersions()[1:]...)
 		s.awaitNeedsResume("highest version found is 1")
 		s.resume(0)
+	})
+}
+
+// B902.
+func TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": "the owner's"})
+		s.write(s.name("n"), contents{"a": "the thief's"})
+		s.revoke(s.operator.ID())
+		cfg := s.clientConfig(s.network.Operator())
+		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
+		s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
+		s.loseCatalogWithout()
+		s.awaitSure()
+		open := func(text string) *client.Name {
+			n, err := s.client.OpenName(text)
+			s.must(err)
+			return n
+		}
+		if r, err := open("n").Resume(t.Context()); client.CodeOf(err) != client.Denied || !strings.Contains(err.Error(), "@2.") {
+			t.Fatalf("a resume that names no version: %+v, %v", r, err)
+		}
+		_, err := open("n@1").Resume(t.Context())
+		s.must(err)
+		s.wantContents(open("n").String(), contents{"a": "the owner's"})
 	})
 }

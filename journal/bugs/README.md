@@ -420,6 +420,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
 | [B1421](b1421-a-slow-last-source-stopped-repair.md) | a file at k slots, with one of them on a slow host, was never rebuilt | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
+| [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
+| [B1431](b1431-ls-omits-names.md) | `ls` left names out after a brief rollback | fixed |
+| [B1432](b1432-a-restart-ends-a-name.md) | a plain restart ended a name that had needed no resume | fixed |
+| [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
+| [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front has no bound on its memory, and idle connections fill it | **open** |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
@@ -432,4 +437,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
+| [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |

@@ -4,7 +4,6 @@ None has passed `.ci/run`, or been checked by anyone but the model that wrote it
 
 | patch | for | what it still needs |
 |---|---|---|
-| `names-after-a-loss` | Resumes and lists of names (B1430 and on) | A review, and the simulator's seeds |
 
 # Finds that have no entry yet
 Models that tested the core, the clients and the admin's tools found these at 779d6422. All are open, and the causes come from reading.
