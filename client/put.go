@@ -28,6 +28,7 @@ type putOptions struct {
 	acked     *Copy
 	partAcked func(offset int64, acked Copy)
 	readBack  bool
+	unpacked  bool
 }
 
 func putOptionsOf(opts []PutOption) putOptions {

@@ -17,6 +17,9 @@ import (
 // MaxPacked is the size of the largest file that a name packs with others. Alone, a small file would be mostly padding.
 const MaxPacked = 128 << 10
 
+// WithoutPacking has [Client.Upload] store even a small file at once. Use it for content that may be kept for long before it is given a key.
+func WithoutPacking() PutOption { return func(o *putOptions) { o.unpacked = true } }
+
 // Upload reads all of r, and returns it as content for [Name.Apply]. Up to [MaxPacked] bytes stay in
 // memory until then. More are stored at once, as by [Client.PutStream], and stay stored even if no key is given them.
 func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Content, error) {
@@ -28,7 +31,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 		return Content{}, interrupted(ctx, fmt.Errorf("read the file: %w", err))
 	} else if len(start) == 0 {
 		return Content{}, nil
-	} else if len(start) <= MaxPacked {
+	} else if len(start) <= MaxPacked && !putOptionsOf(opts).unpacked {
 		return Content{pieces: []piece{unstoredPiece(start)}, md5: md5.Sum(start)}, nil
 	}
 	sum := md5.New()
@@ -47,7 +50,7 @@ func (c *Client) UploadOpened(ctx context.Context, f *os.File, opts ...PutOption
 	case !before.Mode().IsRegular():
 		return c.Upload(ctx, f, opts...)
 	case before.Size() <= MaxPacked:
-		content, err = c.Upload(ctx, io.NewSectionReader(f, 0, before.Size()))
+		content, err = c.Upload(ctx, io.NewSectionReader(f, 0, before.Size()), opts...)
 	default:
 		content, err = c.uploadLarge(ctx, f, before.Size(), opts)
 	}

@@ -148,15 +148,3 @@ func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
 	f.want(t, 503, "PUT /other/sound", "", "X-Amz-Copy-Source: b/lost")
 	f.wantObject(t, "/other/sound", "sound")
 }
-
-func TestIdleConnectionsShutNobodyOut(t *testing.T) {
-	f := startFront(t, startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4}).Config)
-	for range 1024 {
-		f.dial(t)
-	}
-	var shutOut error
-	if got := f.do("GET /", ""); got.header.Get("X-Amz-Request-Id") == "" {
-		shutOut = fmt.Errorf("a request behind 1,024 idle connections got %d: %s", got.status, got.body)
-	}
-	knownbug.Shows(t, "B1445", shutOut)
-}

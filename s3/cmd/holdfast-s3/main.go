@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/ferrowood/holdfast/client"
@@ -41,6 +42,8 @@ const (
 	defaultAddr = "127.0.0.1:9000"
 	// maxReadAhead downloads take 6 MiB each, 384 MiB in all. Any others are slower.
 	maxReadAhead = 64
+	// memoryLimit keeps garbage from taking a front past the 1 GiB of docs/s3.md.
+	memoryLimit = 832 << 20
 )
 
 // exitStatus is that of the holdfast command.
@@ -107,6 +110,9 @@ func (cmd command) run() error {
 	case cmd.credentials:
 		_, err := fmt.Printf("AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", keys.AccessKey, keys.SecretKey)
 		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -3,6 +3,7 @@ package front
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"strings"
 
@@ -21,15 +22,17 @@ type part struct {
 
 // receive uploads a body, and checks its size and the checksum given in a header. versitygw's
 // reader checks the signed SHA-256, Content-MD5 and any trailer, and fails in place of ending.
-func (f *front) receive(body io.Reader, size int64, algorithm types.ChecksumAlgorithm, given checksum) (part, error) {
+func (f *front) receive(body io.Reader, size int64, algorithm types.ChecksumAlgorithm, given checksum, opts ...client.PutOption) (part, error) {
 	hashed, err := utils.NewHashReader(body, given.value, hashType(algorithm))
 	if err != nil {
 		return part{}, notImplemented("the checksum " + string(algorithm))
 	}
 	checked := &stickyReader{r: hashed}
 	// The writer may delete its own copy after a 200, so one that the swarm already has is read back.
-	content, err := f.client.Upload(f.life, checked, client.WithReadBack())
-	if err != nil {
+	content, err := f.client.Upload(f.life, checked, append(opts, client.WithReadBack())...)
+	if errors.Is(checked.err, io.ErrUnexpectedEOF) {
+		return part{}, s3err.GetAPIError(s3err.ErrIncompleteBody)
+	} else if err != nil {
 		return part{}, f.s3Error(err)
 	} else if checked.err != io.EOF || content.Size() != size {
 		return part{}, s3err.GetAPIError(s3err.ErrIncompleteBody)

@@ -20,7 +20,7 @@ func httpOf(request context.Context) *fasthttp.RequestCtx { return request.(*fas
 type caller struct{ socket syscall.Conn }
 
 func callerOf(request context.Context) caller {
-	return caller{httpOf(request).Conn().(idleConn).Conn.(syscall.Conn)}
+	return caller{httpOf(request).Conn().(*connection).Conn.(syscall.Conn)}
 }
 
 // checkWaiting returns [errCallerGone] once either end has closed the connection. It asks the kernel each time:

@@ -39,3 +39,7 @@ func invalidRequest(why string) s3err.APIError {
 func notImplemented(feature string) s3err.APIError {
 	return s3err.APIError{Code: "NotImplemented", Description: "holdfast-s3 does not support " + feature, HTTPStatusCode: http.StatusNotImplemented}
 }
+
+func slowDown(why string) s3err.APIError {
+	return s3err.APIError{Code: "SlowDown", Description: why, HTTPStatusCode: http.StatusServiceUnavailable}
+}

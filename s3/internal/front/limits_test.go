@@ -10,7 +10,7 @@ import (
 func TestOnlyAnIdleConnectionIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()
-		conn, b := idleConn{ours}, make([]byte, 1)
+		conn, b := &connection{Conn: ours, listener: &listener{}}, make([]byte, 1)
 		go theirs.Write([]byte("ab"))
 		for range 2 {
 			if _, err := conn.Read(b); err != nil {

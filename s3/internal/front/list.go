@@ -15,10 +15,17 @@ import (
 	"github.com/ferrowood/holdfast/client"
 )
 
+// maxPageBytes of XML end a page early, as S3 allows. versitygw sends no more than 4 MiB.
+const maxPageBytes = 3 << 20
+
+// xmlBytes is the most that a key's entry in a page can take, with every byte escaped.
+func xmlBytes(key string) int { return 400 + 5*len(key) }
+
 type page struct {
 	objects   []s3response.Object
 	prefixes  []types.CommonPrefix
 	count     int32
+	bytes     int
 	last      string
 	truncated bool
 }
@@ -34,7 +41,7 @@ func (f *front) list(request context.Context, bucket string, options client.List
 		switch {
 		case err != nil:
 			return page{}, f.s3Error(err)
-		case p.count == limit:
+		case p.count == limit || p.bytes > maxPageBytes:
 			p.truncated = true
 			return p, nil
 		case !escaped && !fitsXML(o.Key):
@@ -46,7 +53,7 @@ func (f *front) list(request context.Context, bucket string, options client.List
 				Key: &o.Key, ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
 			})
 		}
-		p.count, p.last = p.count+1, o.Key
+		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key
 	}
 	return p, nil
 }

@@ -45,7 +45,7 @@ func (f *front) UploadPart(request context.Context, in *s3.UploadPartInput) (*s3
 	if u.algorithm != "" && algorithm != u.algorithm {
 		return nil, s3err.GetChecksumTypeMismatchErr(u.algorithm, algorithm)
 	}
-	p, err := f.receive(in.Body, *in.ContentLength, algorithm, checksumIn(in))
+	p, err := f.receive(in.Body, *in.ContentLength, algorithm, checksumIn(in), client.WithoutPacking())
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInp
 		return out, err
 	}
 	defer body.Close()
-	p, err := f.receive(body, length, u.algorithm, checksum{})
+	p, err := f.receive(body, length, u.algorithm, checksum{}, client.WithoutPacking())
 	if err != nil {
 		return out, err
 	}

@@ -28,8 +28,6 @@ import (
 
 const (
 	region = "us-east-1"
-	// maxConnections are served at once. Any more get 503.
-	maxConnections = 1024
 	// maxParts is the limit of both S3 and [client.Join].
 	maxParts = 10_000
 )
@@ -70,9 +68,9 @@ func Serve(ctx context.Context, c *client.Client, keys Credentials, addr string,
 		auth.NewIAMServiceSingle(auth.Account{Access: keys.AccessKey, Secret: keys.SecretKey, Role: auth.RoleAdmin}),
 		nil, nil, nil, nil, // no audit logs, events or metrics
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithAllowAnyRegion(), s3api.WithDisableACL(),
-		s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(maxConnections, maxConnections),
-		s3api.WithMiddleware("/", addHeaders), s3api.WithMiddleware("/", refuseUnsupported),
-		s3api.WithWrapListener(func(l net.Listener) net.Listener { return idleListener{l} }),
+		s3api.WithMpMaxParts(maxParts), s3api.WithConcurrencyLimiter(2*maxConnections, 2*maxConnections), // The listener's bound comes first.
+		s3api.WithMiddleware("/", addHeaders), s3api.WithMiddleware("/", refuseUnsupported), s3api.WithMiddleware("/", newGate().serve),
+		s3api.WithWrapListener(newListener),
 		s3api.WithOnListenAddrs(func(addrs []net.Addr) { log.Info("serving S3", "url", "http://"+addrs[0].String()) }))
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package front
 import (
 	"crypto/rand"
 	"maps"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,8 @@ import (
 const (
 	// maxUploads may be unfinished at once. Another is refused with SlowDown.
 	maxUploads = 10_000
+	// maxListedParts may be in all unfinished uploads together, at about 300 bytes of memory each.
+	maxListedParts = 250_000
 	// uploadTimeout after its last request, an upload may be forgotten. One that has ended also makes way for a new one.
 	uploadTimeout = 24 * time.Hour
 )
@@ -30,8 +31,9 @@ type upload struct {
 	kind        types.ChecksumType
 	used        time.Time // guarded by the lock of uploads
 
-	mu        sync.Mutex  // held throughout a Complete or an Abort, so that one of them wins
-	ended     atomic.Bool // set under mu
+	mu        sync.Mutex   // held throughout a Complete or an Abort, so that one of them wins
+	ended     atomic.Bool  // set under mu
+	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
 	parts     map[int32]part
 	inDoubt   *completion // the first that failed after its version may have been offered
 	completed *completion
@@ -47,12 +49,14 @@ func (u *upload) setPart(from caller, number int32, p part) error {
 		return err
 	}
 	u.parts[number] = p
+	u.listed.Store(int64(len(u.parts)))
 	return nil
 }
 
 // end records how the upload was completed, or with nil, that it never will be. The caller holds its lock.
 func (u *upload) end(how *completion) {
 	u.parts, u.completed = nil, how
+	u.listed.Store(0)
 	u.ended.Store(true)
 }
 
@@ -64,9 +68,9 @@ type uploads struct {
 func (s *uploads) add(u *upload) (id string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.byID, func(_ string, u *upload) bool { return time.Since(u.used) > uploadTimeout })
+	s.forgetAbandoned()
 	if len(s.byID) >= maxUploads && !s.forgetOldestEnded() {
-		return "", s3err.APIError{Code: "SlowDown", Description: "too many multipart uploads are unfinished", HTTPStatusCode: http.StatusServiceUnavailable}
+		return "", slowDown("too many multipart uploads are unfinished")
 	} else if s.byID == nil {
 		s.byID = map[string]*upload{}
 	}
@@ -91,8 +95,28 @@ func (s *uploads) unfinished(id, bucket, key string) (*upload, error) {
 	u, err := s.get(id, bucket, key)
 	if err == nil && u.ended.Load() {
 		return nil, s3err.GetNoSuchUploadErr(id)
+	} else if err == nil && !s.hasRoomForPart(u) {
+		return nil, slowDown("unfinished multipart uploads have too many parts; complete or abort some")
 	}
 	return u, err
+}
+
+// hasRoomForPart always has some for the upload with the most parts, or uploads that filled it together could never end.
+func (s *uploads) hasRoomForPart(u *upload) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forgetAbandoned()
+	var all, most int64
+	for _, other := range s.byID {
+		listed := other.listed.Load()
+		all, most = all+listed, max(most, listed)
+	}
+	return all < maxListedParts || u.listed.Load() >= most && all < maxListedParts+maxParts
+}
+
+// forgetAbandoned needs the lock.
+func (s *uploads) forgetAbandoned() {
+	maps.DeleteFunc(s.byID, func(_ string, u *upload) bool { return time.Since(u.used) > uploadTimeout })
 }
 
 // forgetOldestEnded reports whether any upload had ended. The caller holds the lock.

@@ -1,0 +1,80 @@
+package front
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+// The most requests of each kind that are served at once. They add up to the bound on memory in docs/s3.md.
+const (
+	maxDownloads = 128 // each holds up to 2 MiB, unless it reads ahead
+	maxListings  = 16  // each holds a few times [maxPageBytes]
+	maxBodies    = 64  // each spools up to 256 MiB to disk
+	maxHeads     = 128
+	maxWrites    = 256 // of any other kind, which hold a small body each
+
+	// maxWait for a turn is followed by SlowDown.
+	maxWait = 5 * time.Second
+)
+
+// turns has a token for each request of one kind that is being served.
+type turns chan struct{}
+
+func (t turns) areTaken() bool { return len(t) == cap(t) }
+
+// gate keeps the kinds apart, so that readers, who are anonymous, cannot hold up writers.
+type gate struct{ downloads, listings, uploads, heads, writes turns }
+
+func newGate() *gate {
+	return &gate{make(turns, maxDownloads), make(turns, maxListings), make(turns, maxBodies), make(turns, maxHeads), make(turns, maxWrites)}
+}
+
+func (g *gate) turnsFor(c fiber.Ctx) *turns {
+	size := c.Request().Header.ContentLength()
+	switch route := routeOf(c); {
+	case isRead(c) && c.Method() != http.MethodGet:
+		return &g.heads
+	case route == "read bucket":
+		return &g.listings
+	case isRead(c):
+		return &g.downloads
+	case size > client.MaxPacked || size == -1 || route == "PUT copy" && c.Request().URI().QueryArgs().Has("uploadId"): // -1 is a body in chunks.
+		return &g.uploads
+	}
+	return &g.writes
+}
+
+// serve gives a request a turn until its answer has been sent.
+func (g *gate) serve(c fiber.Ctx) error {
+	conn, wanted := c.RequestCtx().Conn().(*connection), g.turnsFor(c)
+	conn.listener.setSpare(conn, time.Time{})
+	c.RequestCtx().SetUserValue(served{}, served{conn})
+	if conn.listener.isFull() {
+		defer c.Response().SetConnectionClose()
+	}
+	select {
+	case *wanted <- struct{}{}:
+		if conn.turn.Store(wanted); !isRead(c) {
+			defer served{conn}.Close() // Its answer is small, and anyone can be slow to send the rest of a body that is refused.
+		}
+		return c.Next()
+	case <-time.After(maxWait):
+		conn.listener.setSpare(conn, time.Now())
+		return refuse(c, slowDown("too many requests of this kind are under way"))
+	}
+}
+
+// served is closed by the server, which does that to a request's values once it has sent the answer.
+type served struct{ conn *connection }
+
+func (s served) Close() error {
+	if held := s.conn.turn.Swap(nil); held != nil {
+		<-*held
+	}
+	s.conn.listener.setSpare(s.conn, time.Now())
+	return nil
+}
