@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +47,8 @@ type storedCopy struct {
 	api.Location
 	file  int            // in the batch
 	slots []UnprovedSlot // by index; one that is proved has no reason
+
+	proved atomic.Int64
 }
 
 func newStoredCopy(file int, loc api.Location) *storedCopy {
@@ -60,7 +64,8 @@ type claim struct {
 	shelf   group.ShelfID
 	place   group.Place
 	outcome *UnprovedSlot
-	seed    slot.Seed // once it has been asked for. It stays, so that a host gains no second draw by not answering.
+	proved  *atomic.Int64 // of its copy
+	seed    slot.Seed     // once it has been asked for. It stays, so that a host gains no second draw by not answering.
 }
 
 // challengeAll asks the present holder of every slot for a proof.
@@ -79,7 +84,7 @@ func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
 			if outcome.Host, outcome.Reason = source.Peer.ID, heldTwice; !holders[outcome.Host] {
 				holders[outcome.Host], outcome.Reason = true, noAnswer
 				shelf := group.ShelfID{Group: stored.Group, Index: source.Index}
-				claims[source.Peer] = append(claims[source.Peer], claim{shelf: shelf, place: stored.Place, outcome: outcome})
+				claims[source.Peer] = append(claims[source.Peer], claim{shelf: shelf, place: stored.Place, outcome: outcome, proved: &stored.proved})
 			}
 		}
 	}
@@ -103,7 +108,11 @@ func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim
 		hosts.Go(func() error {
 			for len(left) > 0 {
 				n := oneChallenge(left, maxAnswer)
-				if !c.challenge(ctx, host, left[:n]) {
+				waiting, end := whileWorthWaiting(ctx, left)
+				answered := c.challenge(waiting, host, left[:n])
+				if givenUp := end(); !answered && givenUp {
+					n = len(left)
+				} else if !answered {
 					break
 				}
 				left = left[n:]
@@ -116,6 +125,28 @@ func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim
 	}
 	hosts.Wait()
 	return settled
+}
+
+// whileWorthWaiting ends the wait for one answer after half of the time that is left, if other hosts have proved k slots of
+// each of those files by then. The files have yet to be read, and would otherwise pass for unreadable.
+func whileWorthWaiting(ctx context.Context, claims []claim) (_ context.Context, end func() (givenUp bool)) {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		return ctx, func() bool { return false }
+	}
+	waiting, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(time.Until(deadline)/2, func() {
+		for i := range claims {
+			if claims[i].proved.Load() < int64(claims[i].place.Entry.Code.K) {
+				return
+			}
+		}
+		cancel()
+	})
+	return waiting, func() bool {
+		defer cancel()
+		return !timer.Stop() && waiting.Err() != nil
+	}
 }
 
 // oneChallenge returns how many of the first claims go together.
@@ -156,7 +187,9 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 			reason = wrongProof
 			c.complain(api.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: claim.place.Offset, Finding: api.Wrong})
 		}
-		claim.outcome.Reason = reason
+		if claim.outcome.Reason = reason; reason == "" {
+			claim.proved.Add(1)
+		}
 	}
 	return answered(err) && CodeOf(err) != Busy
 }
