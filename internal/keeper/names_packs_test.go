@@ -1,8 +1,13 @@
 package keeper_test
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -20,6 +25,47 @@ func TestTheFilesOfOnePackAreRestoredTogether(t *testing.T) {
 		}
 		if order != "acbd" {
 			t.Errorf("the order is %s", order)
+		}
+	})
+}
+
+// B1522
+func TestUnchangedFilesAreNotSentAgainForOneAbsentHost(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.must(os.WriteFile(filepath.Join(dir, "a"), []byte("1"), 0o600))
+		publish := func() uint64 {
+			job := &bulk.Store{Sink: s.client, Report: func(r bulk.Result) error { s.must(r.Err); return nil }}
+			version, err := job.Publish(t.Context(), s.client, s.name("n"), "", []string{dir})
+			s.must(err)
+			return uint64(version)
+		}
+		first := publish()
+		for _, h := range s.hosts {
+			h.stop()
+			if again := publish(); again != first {
+				t.Fatalf("an unchanged folder made version %d", again)
+			}
+			s.start(h)
+		}
+	})
+}
+
+// B1524
+func TestOneSilentHolderLeavesTimeToVerifyAFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		silent := s.holders(f)[0]
+		silent.stop()
+		defer s.listen(silent).Close() // It takes connections, and says nothing.
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		for v := range s.client.Verify(ctx, []client.Stored{{CID: f.cid}}, client.ProofsAndSample) {
+			if client.CodeOf(v.Err) != client.Failed || v.Proved != v.N-1 {
+				t.Errorf("%d of %d slots were proved: %v", v.Proved, v.N, v.Err)
+			}
 		}
 	})
 }

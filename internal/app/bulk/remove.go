@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,8 +89,8 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 	case runtime.GOOS == "windows":
 		f.Close() // It renames no file that is open.
 	}
-	aside := ".holdfast-" + rand.Text() + ".removing"
-	if err := root.Rename(name, aside); err != nil {
+	aside, err := setAside(root, name)
+	if err != nil {
 		return err
 	}
 	if err = untouched(aside); err == nil {
@@ -98,4 +100,37 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 		return fmt.Errorf("%w. It is now %s", err, strings.TrimSuffix(u.path, name)+aside)
 	}
 	return err
+}
+
+// setAside renames a file that is about to be removed. The new name has the old one in it, if that fits.
+func setAside(root *os.Root, name string) (aside string, err error) {
+	for _, old := range []string{"." + name, ""} {
+		aside = ".holdfast-" + rand.Text() + old + ".removing"
+		if err = root.Rename(name, aside); err == nil {
+			break
+		}
+	}
+	return aside, err
+}
+
+var asideName = regexp.MustCompile(`(?s)^\.holdfast-[A-Z2-7]{26,}\.(.+)\.removing$`)
+
+// readFolder first gives their names back to any files that a killed run had set aside, if this run removes files too.
+// One whose name has been taken since is stored as it is.
+func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil || !s.Remove || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
+		return entries, err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	for _, entry := range entries {
+		if old := asideName.FindStringSubmatch(entry.Name()); old != nil && entry.Type().IsRegular() {
+			_ = disk.RenameNew(root, entry.Name(), old[1])
+		}
+	}
+	return os.ReadDir(folder)
 }

@@ -189,7 +189,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	var uploads []upload
 	var walk func(folder, prefix string)
 	walk = func(folder, prefix string) {
-		entries, err := os.ReadDir(folder)
+		entries, err := s.readFolder(folder)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			uploads = append(uploads, s.upload(folder, prefix+".", nil, err))
 			return
