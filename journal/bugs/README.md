@@ -426,16 +426,20 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
 | [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
-| [B1445](b1445-front-has-no-bounds.md) | an S3 front has no bound on its memory, and idle connections fill it | **open** |
+| [B1445](b1445-front-has-no-bounds.md) | an S3 front had no bound on its memory, and idle connections filled it | fixed |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
 | [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
 | [B1450](b1450-nodes-passed-their-bounds-on-memory.md) | a gateway passed 512 MiB on an object of 10,000 parts | fixed |
 | [B1451](b1451-put-remove-outlasted-sigterm.md) | `put --remove` outlasted SIGTERM by minutes | fixed |
-| [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | a long path could not be read over HTTP | fixed |
+| [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | an S3 front cannot serve a path whose URL has over 8 KiB | **partly fixed** |
 | [B1453](b1453-repeated-complete-denied.md) | a repeated Complete denied a stored upload | fixed |
 | [B1455](b1455-a-full-disk-deleted-a-download.md) | a full disk deleted a download that could be resumed | fixed |
 | [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
+| [B1500](b1500-a-long-page-got-500.md) | a page of an S3 listing with long keys got 500 | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | with one host down, `put --name` sent and charged unchanged files again | fixed |
+| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored its own `.removing` files | fixed |
+| [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |

@@ -12,10 +12,6 @@ Models that tested the core, the clients and the admin's tools found these at 77
 |---|---|---|---|
 | `host leave` says that a folder may be deleted, though it has one of a file's last k slots. The host is stopped, its `data` disk is unmounted, and restored keepers have not met it | P42, P221 | 3 of 3 | `cli/volunteer.go` never calls `checkMounted` |
 | `invitation revoke NAME` says "Revoked" while a later invitation of that name works, after an older folder and `--overrule` | P15, P255 | 3 of 3 | `admin.FindInvitation` sees only the folder's record |
-| With one host down, `put --name` sends and charges unchanged files again | P26, P110, P175 | one swarm | `sameBefore` in `bulk/publish.go` |
-| A killed `put --remove`, run again, stores its own `.removing` files | P111 | one swarm | |
-| `verify --timeout` exits 4 for a readable file while one holder is paused | P147 | 6 of 6 | `verifyBatch` spends all its time on that host |
-| An S3 listing page of over 4 MiB gets 500 | P188 | one swarm | |
 | A killed `init` cannot be run again | P263 | 2 of 2 | `admin.create` refuses its own leftovers |
 
 Seen once: behind nginx, the mended front or nginx seemed to die after 18 pauses. No log was kept.
