@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
@@ -51,6 +52,9 @@ func (h Host) Nth(i int) (nth Host, err error) {
 // NthDir returns the folder of the i-th of the hosts in dir.
 func NthDir(dir string, i int) string { return filepath.Join(dir, fmt.Sprint("host-", i+1)) }
 
+// NthFiles is a pattern for the settings in every [NthDir], within their common folder.
+const NthFiles = "host-*/host.toml"
+
 // maxRegion is in bytes.
 const maxRegion = 64
 
@@ -69,6 +73,9 @@ func LoadHost(dir string) (h Host, err error) {
 
 // Validate reports whether a host could run with these settings.
 func (h Host) Validate() error {
+	if text := h.Region + h.Listen + h.Advertise + h.Metrics; !utf8.ValidString(text) {
+		return errors.New("a region or address is not UTF-8")
+	}
 	if _, _, err := SplitAddr(h.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -74,7 +76,7 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 	timeout := cmd.Flags().Duration("timeout", 6*time.Hour, "fail after this long with no progress")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "no-wait")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		folders, err := hostFolders(*dir)
+		folders, err := allHostFolders(*dir)
 		if err != nil {
 			return err
 		}
@@ -167,4 +169,19 @@ func hostFolders(dir string) (folders []volunteer.Folder, err error) {
 		folders = append(folders, volunteer.Folder(config.NthDir(dir, i)))
 	}
 	return folders, nil
+}
+
+// allHostFolders also returns those above a count that has been lowered, whose hosts do not run but still have shelves.
+func allHostFolders(dir string) ([]volunteer.Folder, error) {
+	folders, err := hostFolders(dir)
+	if err != nil || string(folders[0]) == dir {
+		return folders, err
+	}
+	files, err := fs.Glob(os.DirFS(dir), config.NthFiles)
+	for _, file := range files {
+		if folder := volunteer.Folder(filepath.Join(dir, filepath.Dir(file))); !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders, err
 }

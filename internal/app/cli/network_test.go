@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+)
+
+// testNetwork is a network's folder, and a keeper that only adopts sets.
+type testNetwork struct {
+	*admin.Network // as it was made
+	t              *testing.T
+	dir            string
+	keeper         *rpc.Server
+	trust          *identity.Trust // the keeper's
+}
+
+func newTestNetwork(t *testing.T) testNetwork {
+	n, listener := testNetwork{t: t, dir: t.TempDir()}, rpctest.Listen(t)
+	var err error
+	n.Network, err = admin.Init(n.dir, config.DefaultSettings, []string{listener.Addr().String()}, 1)
+	n.check(err)
+	self, err := config.LoadKey(n.KeeperDir(0))
+	n.check(err)
+	n.keeper, n.trust = rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server, self.Trust()
+	_, err = n.trust.Adopt(n.Invitation().Set)
+	n.check(err)
+	api.Hello.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: n.trust.SignedSet()}, nil
+	})
+	api.AnnounceSet.Handle(n.keeper, func(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
+		_, err := n.trust.Adopt(set)
+		return rpc.None{}, err
+	})
+	return n
+}
+
+func (n testNetwork) check(err error) {
+	if n.t.Helper(); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n testNetwork) run(dir, line string) {
+	n.t.Helper()
+	_, err := runIn(n.t, dir, line)
+	n.check(err)
+}
+
+func (n testNetwork) copy() string {
+	dir := n.t.TempDir()
+	n.check(os.CopyFS(dir, os.DirFS(n.dir)))
+	return dir
+}
+
+func runIn(t *testing.T, dir, line string) (string, error) {
+	root, out := newRoot(), new(strings.Builder)
+	root.SetOut(out)
+	root.SetErr(out)
+	root.SetArgs(append(strings.Fields(line), "--dir", dir))
+	err := root.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+func TestAnOlderCopyRevokesTheInvitationThatHasTheNameNow(t *testing.T) {
+	n := newTestNetwork(t)
+	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
+	n.run(n.dir, "invitation add partner")
+	beforeRevoking := n.copy()
+	n.run(n.dir, "invitation revoke partner")
+	n.run(n.dir, "invitation add partner")
+	_, second, err := config.LoadInvitation(n.InvitationFileOf("partner"))
+	n.check(err)
+
+	n.run(beforeRevoking, "keeper announce --overrule")
+	if n.run(beforeRevoking, "invitation revoke partner"); n.trust.Set().Honours(second.ID()) {
+		t.Error("the invitation of that name still works")
+	}
+}
+
+func TestOverrulingForgetsNoCode(t *testing.T) {
+	n := newTestNetwork(t)
+	older := n.copy()
+	n.run(n.dir, "code msr")
+	between := n.trust.Set().Code
+	n.run(n.dir, "code rs")
+	last := n.trust.Set().Code
+	n.run(older, "keeper announce --overrule")
+	if set := n.trust.Set(); set.Code == last || !set.HasHadCode(last) || !set.HasHadCode(between) {
+		t.Errorf("the set is %+v", set)
+	}
+}
+
+func TestANameThatTwoKeysHaveHadIsRefused(t *testing.T) {
+	n := newTestNetwork(t)
+	n.run(n.dir, "operator add explorer")
+	n.check(os.Remove(n.ConfigOf("explorer"))) // It has been handed over.
+	n.run(n.dir, "operator add explorer")
+	for _, line := range []string{"operator revoke --timeout 1s explorer", "operator quota --timeout 1s explorer 1GB", "operator add --names-of explorer heir"} {
+		if _, err := runIn(t, n.dir, line); rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), "2 keys") {
+			t.Errorf("%s gave %v", line, err)
+		}
+	}
+}
+
+func TestAnEarlyCopyOfTheFolderAsksBeforeItFoundsACatalog(t *testing.T) {
+	n := newTestNetwork(t)
+	api.EndWait.Handle(n.keeper, func(_ context.Context, _ rpc.Caller, req api.EndWaitRequest) (api.WaitEnded, error) {
+		if !req.NewNetwork && !req.AcceptLoss {
+			return api.WaitEnded{}, api.ErrWouldLoseCatalog
+		}
+		return api.WaitEnded{Waiting: true, Founded: req.NewNetwork}, nil
+	})
+	unfounded := filepath.Join(n.dir, "unfounded")
+	text, err := os.ReadFile(unfounded)
+	n.check(err)
+	_, rest, _ := strings.Cut(string(text), "\n")
+	n.check(os.WriteFile(unfounded, []byte(time.Now().Add(-48*time.Hour).Format(time.RFC3339)+"\n"+rest), 0o600))
+
+	if out, err := runIn(t, n.copy(), "end-wait"); rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), "--new") {
+		t.Errorf("it gave %v, and said %s", err, out)
+	}
+	for flag, founds := range map[string]bool{"--yes": false, "--new": true} {
+		if out, err := runIn(t, n.copy(), "end-wait --timeout 2s "+flag); err != nil || strings.Contains(out, "is founded") != founds {
+			t.Errorf("with %s it gave %v, and said %s", flag, err, out)
+		}
+	}
+}
+
+// etcd's members call each other through any proxy that these name, except on loopback.
+func TestAKeeperLeavesEtcdNoProxy(t *testing.T) {
+	names := []string{"HTTPS_PROXY", "https_proxy"}
+	for _, name := range names {
+		t.Setenv(name, "http://127.0.0.1:1")
+	}
+	n := newTestNetwork(t)
+	if _, err := runIn(t, n.KeeperDir(0), "keeper"); err == nil { // Its port is taken, so it ends before etcd starts.
+		t.Fatal("the keeper ran")
+	}
+	for _, name := range names {
+		if os.Getenv(name) != "" {
+			t.Errorf("%s is still set", name)
+		}
+	}
+}
