@@ -72,6 +72,10 @@ func restartKeeper(restored bool) error {
 }
 
 func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, metricsAddr string, log *slog.Logger) (err error) {
+	// etcd would call the other members through a proxy, and has no setting against that.
+	if err := errors.Join(os.Unsetenv("HTTPS_PROXY"), os.Unsetenv("https_proxy")); err != nil {
+		return err
+	}
 	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/metrics"
 	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/logpipe"
 )
 
 func addMetricsFlag(cmd *cobra.Command, addr *string) {
@@ -61,10 +62,10 @@ func (f *logFormat) Set(text string) error {
 func newLog(cmd *cobra.Command) *slog.Logger {
 	var level slog.Level
 	level.UnmarshalText([]byte(os.Getenv("HOLDFAST_LOG")))
-	options := &slog.HandlerOptions{Level: level}
-	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+	out, options := logpipe.New(cmd.ErrOrStderr()), &slog.HandlerOptions{Level: level}
+	log := slog.New(slog.NewTextHandler(out, options))
 	if wantsJSON(cmd) || cmd.Flag("log").Value.String() == "json" {
-		log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		log = slog.New(slog.NewJSONHandler(out, options))
 	}
 	guard.SetLog(log)
 	return log
