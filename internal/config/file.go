@@ -23,14 +23,25 @@ import (
 // maxFileSize is in bytes: room for some thousands of keepers.
 const maxFileSize = 1 << 20
 
+// Large is a value whose file may be larger than usual.
+type Large interface{ MaxFileSize() int }
+
+func limitFor(v any) int {
+	if large, ok := v.(Large); ok {
+		return large.MaxFileSize()
+	}
+	return maxFileSize
+}
+
 // Load reads a TOML file into v. A key that v has no place for is an error,
 // since it is most likely a misspelt limit.
 func Load(path string, v any) error {
-	text, err := readFile(path)
+	text, err := readUpTo(path, limitFor(v))
 	if err != nil {
 		return err
 	}
-	if err := decode(text, v); err != nil {
+	// Release 0.1.0 saved names that are not UTF-8.
+	if err := decode(bytes.ToValidUTF8(text, []byte("?")), v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -44,26 +55,32 @@ func decode(text []byte, v any) error {
 	return err
 }
 
-// Save writes v as a TOML file, under a line of comment.
+// Save writes v as a TOML file, under a line of comment. It writes nothing that [Load] would not read as it is.
 func Save(path, comment string, v any) error {
 	text := bytes.NewBufferString("# " + comment + "\n")
 	encoder := toml.NewEncoder(text)
 	encoder.Indent = ""
 	if err := encoder.Encode(v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	} else if text.Len() > limitFor(v) {
+		return fmt.Errorf("%s would be too large to read again", path)
+	} else if err := toml.Unmarshal(text.Bytes(), new(map[string]any)); err != nil {
+		return fmt.Errorf("%s could not be read again: %w", path, err)
 	}
 	return WriteFile(path, text.Bytes())
 }
 
-// readFile returns UTF-8, if a byte-order mark says that the file has another encoding.
-func readFile(path string) ([]byte, error) {
+func readFile(path string) ([]byte, error) { return readUpTo(path, maxFileSize) }
+
+// readUpTo returns UTF-8, if a byte-order mark says that the file has another encoding.
+func readUpTo(path string, limit int) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
-	if len(text) > maxFileSize {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), int64(limit)+1))
+	if len(text) > limit {
 		return nil, fmt.Errorf("%s is too large to be a key or a settings file", path)
 	}
 	return text, err
