@@ -413,11 +413,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1408](b1408-the-gateway-hid-files-with-a-colon.md) | the gateway said 404 to rclone for a file with a colon in its name | fixed |
 | [B1409](b1409-hosts-that-never-answered-counted-as-heard.md) | restored keepers counted hosts that had never answered as heard | fixed |
 | [B1410](b1410-fewer-members-lost-the-catalog.md) | going to fewer members lost the catalog | fixed |
+| [B1412](b1412-revoke-took-the-wrong-key.md) | `operator revoke NAME` revoked the replacement of a stolen key | fixed |
 | [B1413](b1413-abandoned-stores-hid-a-slot.md) | with no keeper, four abandoned stores hid a whole file | fixed |
 | [B1414](b1414-a-name-that-could-not-be-restored.md) | `put --name` made a name that could not be restored | fixed |
 | [B1415](b1415-writes-confirmed-on-lost-data.md) | writes were confirmed on top of lost data | fixed |
 | [B1416](b1416-object-dated-too-late.md) | a sync never sent a file that was rewritten during its store | fixed |
 | [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
+| [B1420](b1420-a-node-died-with-its-logs-reader.md) | a node died or hung with the reader of its log | fixed |
 | [B1421](b1421-a-slow-last-source-stopped-repair.md) | a file at k slots, with one of them on a slow host, was never rebuilt | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
 | [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
@@ -426,6 +428,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
 | [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
+| [B1443](b1443-members-used-a-proxy.md) | members sent raft through `HTTPS_PROXY` | fixed |
+| [B1444](b1444-settings-that-could-not-be-read-again.md) | commands saved settings that they could not read again | fixed |
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front had no bound on its memory, and idle connections filled it | fixed |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
 | [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
@@ -441,5 +445,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1522](b1522-unchanged-files-were-charged-again.md) | with one host down, `put --name` sent and charged unchanged files again | fixed |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored its own `.removing` files | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
+| [B1540](b1540-leave-trusted-an-unmounted-disk.md) | `host leave` called a folder safe to delete without seeing its shelves | fixed |
+| [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
+| [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
+| [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |

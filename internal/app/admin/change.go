@@ -120,6 +120,8 @@ func (n *Network) FinishWrites() error {
 	return n.rewrite(n.record)
 }
 
+const recordComment = "A Holdfast network. Its key is beside this file: keep both safe, and a copy too."
+
 func (n *Network) saveRecord() error {
-	return config.Save(recordFile(n.dir), "A Holdfast network. Its key is beside this file: keep both safe, and a copy too.", n.record)
+	return config.Save(recordFile(n.dir), recordComment, n.record)
 }

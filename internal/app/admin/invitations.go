@@ -55,6 +55,21 @@ func (n *Network) FindInvitation(name string) (PrivateInvitation, error) {
 	return PrivateInvitation{}, usagef("%s has made no invitation named %.80q: see `holdfast invitation list`. If another copy of the folder made it, add it here first", n.dir, name)
 }
 
+// InvitationToRevoke returns the invitation that works under a name, or the one whose revocation was cut off. If this folder
+// knows only revoked ones, that is the next of the name's series: another copy may have made it, which leaves no trace in the swarm.
+func (n *Network) InvitationToRevoke(name string) (PrivateInvitation, error) {
+	if v, err := n.FindInvitation(name); err != nil || !n.IsRevoked(v) || v.ID == n.record.Revoking {
+		return v, err
+	}
+	return n.nextInvitation(name)
+}
+
+// EndRevocation records that the swarm has confirmed the last revocation.
+func (n *Network) EndRevocation() error {
+	n.record.Revoking = 0
+	return n.saveRecord()
+}
+
 // hasInvitation reports whether a name is that of an invitation that has not been revoked.
 func (n *Network) hasInvitation(name string) bool {
 	v, err := n.FindInvitation(name)
@@ -80,13 +95,19 @@ func (n *Network) AddInvitation(name string) (PrivateInvitation, error) {
 }
 
 func (n *Network) recordInvitation(name string) (PrivateInvitation, error) {
+	v, err := n.nextInvitation(name)
+	if err == nil {
+		n.record.Invitations = append(n.record.Invitations, v)
+	}
+	return v, err
+}
+
+func (n *Network) nextInvitation(name string) (PrivateInvitation, error) {
 	secret, err := n.secretOf(name)
 	if err != nil {
 		return PrivateInvitation{}, usagef("%v", err)
 	}
-	v := PrivateInvitation{name, secret.ID()}
-	n.record.Invitations = append(n.record.Invitations, v)
-	return v, nil
+	return PrivateInvitation{name, secret.ID()}, nil
 }
 
 func (n *Network) secretOf(name string) (identity.InvitationSecret, error) {
@@ -97,6 +118,9 @@ func (n *Network) secretOf(name string) (identity.InvitationSecret, error) {
 // The caller announces it.
 func (n *Network) RevokeInvitation(v PrivateInvitation) error {
 	r := n.record
+	if r.Revoking = v.ID; !slices.Contains(r.Invitations, v) {
+		r.Invitations = append(r.Invitations, v)
+	}
 	r.revoke(v.ID)
 	if len(r.RevokedInvitations) > identity.MaxRevokedInvitations {
 		return usagef("a network can revoke at most %d invitations: revoke this one's hosts by their IDs, with `holdfast operator revoke`", identity.MaxRevokedInvitations)

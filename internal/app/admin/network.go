@@ -45,7 +45,11 @@ type record struct {
 	Closed             bool                    `toml:"closed,omitempty"`
 	RevokedInvitations []identity.InvitationID `toml:"revoked_invitations,omitempty"` // in rising order
 	Invitations        []PrivateInvitation     `toml:"invitations,omitempty"`
+	Revoking           identity.InvitationID   `toml:"revoking,omitzero"` // the last to be revoked, until the swarm has confirmed that
 }
+
+// MaxFileSize implements [config.Large]. A record keeps every set and every operator.
+func (record) MaxFileSize() int { return 1 << 30 }
 
 type keeper struct {
 	rpc.Peer
@@ -53,63 +57,6 @@ type keeper struct {
 }
 
 func (k keeper) folder() string { return fmt.Sprint("keeper-", k.Number) }
-
-// Init makes a network in dir, with a keeper at each address. The first
-// members of them embed etcd; zero means as many as is of use. Most seats are for invited hosts.
-func Init(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
-	return create(dir, record{Settings: settings.Pinned(), Members: members, Closed: true}, addrs)
-}
-
-// InitOpen is [Init] for a network in which guests may take any seat.
-func InitOpen(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
-	return create(dir, record{Settings: settings.Pinned(), Members: members}, addrs)
-}
-
-func create(dir string, r record, addrs []string) (*Network, error) {
-	if Exists(dir) {
-		return nil, usagef("%s already holds a network, whose key must not be lost: choose another --dir", dir)
-	}
-	self, recoveryKey := identity.NewNetworkKeys()
-	n := &Network{dir: dir, self: self, record: r}
-	if r.Members == 0 {
-		n.record.Members = usefulMembers(len(addrs))
-	}
-	keys := make([]*identity.Self, len(addrs))
-	for i, addr := range addrs {
-		keys[i] = n.enrol(addr)
-	}
-	if err := n.record.validate(); err != nil {
-		return nil, usagef("%v", err)
-	}
-	for _, path := range []string{config.KeyFile(dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile(), n.GuestInvitationFile()} {
-		if _, err := os.Lstat(path); err == nil {
-			return nil, usagef("%s exists, and would be replaced: choose another --dir", path)
-		}
-	}
-	if err := config.SaveKey(dir, n.self); err != nil {
-		return nil, err
-	}
-	config.MakeLockFolder(dir)
-	if err := config.WriteFile(n.RecoveryKeyFile(), recoveryKey); err != nil {
-		return nil, err
-	}
-	for i, key := range keys {
-		if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
-			return nil, err
-		}
-	}
-	if err := n.noteUnfounded(); err != nil {
-		return nil, err
-	}
-	if _, err := n.recordInvitation(FirstInvitation); err != nil {
-		return nil, err
-	}
-	n.signSet()
-	if _, err := n.AddOperator(identity.Grant{Name: firstOperator}, n.OperatorConfig()); err != nil {
-		return nil, err
-	}
-	return n, n.rewrite(n.record)
-}
 
 // Exists reports whether dir holds a network.
 func Exists(dir string) bool { return exists(recordFile(dir)) }

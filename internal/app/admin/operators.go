@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
@@ -23,17 +24,24 @@ func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, e
 func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identity.ID) (identity.ID, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return identity.ID{}, usagef("%s exists already: choose another name", path)
+	} else if !utf8.ValidString(grant.Name) {
+		return identity.ID{}, usagef("the name %q is not UTF-8", grant.Name)
 	}
-	key := n.self.Issue(identity.Operator, grant)
-	cfg := config.Client{Self: key, Invitation: n.Invitation()}
+	cfg := n.issueOperator(grant)
 	if owner != nil {
-		cfg.Succession = new(identity.PassNames(n.self, *owner, key.ID()))
+		cfg.Succession = new(identity.PassNames(n.self, *owner, cfg.Self.ID()))
 	}
+	if err := cfg.Save(path); err != nil {
+		return identity.ID{}, err
+	}
+	return cfg.Self.ID(), n.saveRecord()
+}
+
+// issueOperator makes an operator's key, and notes it in the record. It writes no file.
+func (n *Network) issueOperator(grant identity.Grant) config.Client {
+	key := n.self.Issue(identity.Operator, grant)
 	n.record.Operators = append(n.record.Operators, Operator{ID: key.ID(), Name: grant.Name, Quota: grant.Quota})
-	if err := cfg.Save(path); err != nil || !Exists(n.dir) { // A new network's record is saved last.
-		return key.ID(), err
-	}
-	return key.ID(), n.saveRecord()
+	return config.Client{Self: key, Invitation: n.Invitation()}
 }
 
 // Revoke has the running network distrust some keys for good. It tries until

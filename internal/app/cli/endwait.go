@@ -13,10 +13,11 @@ import (
 
 func newEndWait() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "end-wait --dir DIR [--yes]",
+		Use:   "end-wait --dir DIR [--new | --yes]",
 		Short: "Found a new network's catalog, or go on without the hosts that are away",
 		Long: `Run this once in a new network. It founds the catalog, and from then on an unknown
-content ID is not_found. It also does what "holdfast invitation refresh" does.
+content ID is not_found. It also does what "holdfast invitation refresh" does. From a
+day after init it needs --new, since the folder could be an early copy.
 
 Later it has the keepers go on without the hosts that they are waiting for: after their
 catalog was lost or restored, after all have restarted while hosts with over a tenth of
@@ -34,12 +35,23 @@ not lost already, this command says what it would give up, and does that only wi
 	// --yes lets stores and purge go on without hosts that will not be back. It is off because not_found is then lost for good.
 	// Turn it on once the command has asked for it. The gain was not measured. See journal/not-found-only-if-never-lost.md.
 	yes := cmd.Flags().Bool("yes", false, "go on even if the keepers can then never say not_found")
+	// --new founds a network that was made over a day ago. It is off because an early copy of the folder would then found a second
+	// catalog, which denies stored files. Turn it on if no copy has founded one. See journal/bugs/b1811-an-early-copy-founded-a-second-catalog.md.
+	isNew := cmd.Flags().Bool("new", false, "no copy of this folder has run end-wait before")
+	cmd.MarkFlagsMutuallyExclusive("new", "yes")
 	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
 		ctx, cancel := withTimeout()
 		defer cancel()
+		if *isNew {
+			if err := network.ConfirmNew(); err != nil {
+				return err
+			}
+		}
 		ended, err := network.EndWait(ctx, *yes)
 		switch {
+		case errors.Is(err, api.ErrWouldLoseCatalog) && network.MayBeEarlyCopy():
+			return fmt.Errorf("%w. Nothing has changed. If no copy of this folder has run end-wait before, give --new. If one has, start every host, and give --yes", err)
 		case errors.Is(err, api.ErrWouldLoseCatalog):
 			return fmt.Errorf("%w. Nothing has changed. Start the hosts that are away, or run this again with --yes", err)
 		case err != nil:

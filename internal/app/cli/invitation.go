@@ -156,7 +156,7 @@ invitation, or by ` + "`holdfast invitation hosts`.",
 	checkCurrent, withTimeout := addOfflineFlag(cmd), addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) (err error) {
 		var line revocationLine
-		if line.PrivateInvitation, err = network.FindInvitation(args[0]); err != nil {
+		if line.PrivateInvitation, err = network.InvitationToRevoke(args[0]); err != nil {
 			return err
 		} else if err := checkCurrent(network); err != nil {
 			return err
@@ -186,6 +186,8 @@ invitation, or by ` + "`holdfast invitation hosts`.",
 		if err := network.Announce(ctx); errors.Is(err, admin.ErrNotAnnounced) {
 			return fmt.Errorf("the folder has revoked %s, but its hosts may still count as invited: run this again: %w", line.Name, err)
 		} else if err != nil {
+			return err
+		} else if err := network.EndRevocation(); err != nil {
 			return err
 		}
 		line.Revoked = true

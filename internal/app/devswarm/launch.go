@@ -44,7 +44,9 @@ func (s *swarm) launch(ctx context.Context, nodes *fleet.Fleet) error {
 	if err := admin.WriteSeeds(networkDir(s.dir), w.answeringHosts()); err != nil || !w.mayFound() {
 		return err
 	}
-	if _, err := s.network.EndWait(ctx, false); !errors.Is(err, api.ErrWouldLoseCatalog) {
+	if err := s.network.ConfirmNew(); err != nil { // No other copy of this folder runs these hosts.
+		return err
+	} else if _, err := s.network.EndWait(ctx, false); !errors.Is(err, api.ErrWouldLoseCatalog) {
 		return err
 	}
 	return nil // An earlier run left files on hosts that this one lacks, so the choice is the admin's.
