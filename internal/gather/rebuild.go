@@ -21,7 +21,7 @@ type Shelf interface {
 	// Slot opens what is left of a slot.
 	Slot(offset int64) (*slot.Stored, error)
 	// Restore keeps the body that write gives it, or fails with
-	// [slot.ErrDamaged] if that does not match the slot's root.
+	// [slot.ErrDamaged] if that does not match the slot's root. It may call write twice.
 	Restore(place group.Place, head slot.Head, write func(body io.Writer) error) error
 }
 
@@ -151,7 +151,7 @@ func (m *rebuild) pass(ctx context.Context, files []*file) (left []*file, err er
 	blocks.fill() // The first heads come with the first batch.
 	for i, f := range files {
 		claims := make([][]claim, f.layout.Stripes())
-		err := m.write(f, blocks, func(w *row, q query) {
+		err := m.write(ctx, f, blocks, func(w *row, q query) {
 			if !q.checked() {
 				claims[w.number] = append(claims[w.number], claimsIn(w)...)
 			}
@@ -254,14 +254,14 @@ func (m *rebuild) redo(ctx context.Context, f *file, claims [][]claim) error {
 	// A copy comes second here, as only k blocks show what the helpers owed.
 	blocks := m.stream(ctx, []*file{f}, proved(m.code, noTarget), proved(m.code, m.ID.Index))
 	defer blocks.stop()
-	err := m.write(f, blocks, func(w *row, _ query) { m.compare(claims[w.number], w, found) })
+	err := m.write(ctx, f, blocks, func(w *row, _ query) { m.compare(claims[w.number], w, found) })
 	if !errors.Is(err, slot.ErrDamaged) {
 		return err
 	}
 
 	data := m.stream(ctx, []*file{f}, provedData(m.code, m.ID.Index))
 	defer data.stop()
-	if err = m.write(f, data, func(*row, query) {}); errors.Is(err, slot.ErrDamaged) || errors.Is(err, ErrTooFew) {
+	if err = m.write(ctx, f, data, func(*row, query) {}); errors.Is(err, slot.ErrDamaged) || errors.Is(err, ErrTooFew) {
 		return errMiscoded
 	}
 	return err
@@ -287,13 +287,18 @@ func (m *rebuild) settle(ctx context.Context, f *file, err error) error {
 }
 
 // write restores one slot from a stream, and shows each row to seen.
-func (m *rebuild) write(f *file, blocks *stream, seen func(*row, query)) error {
+func (m *rebuild) write(ctx context.Context, f *file, blocks *stream, seen func(*row, query)) error {
 	defer blocks.leave(f)
 	head := f.head()
 	if head == nil {
 		return ErrTooFew
 	}
+	calls := 0
 	return m.Shelf.Restore(f.Place, *head, func(body io.Writer) error {
+		if calls++; calls > 1 {
+			blocks = m.stream(ctx, []*file{f}, blocks.ways...)
+			defer blocks.stop()
+		}
 		for range f.layout.Stripes() {
 			next := blocks.next()
 			if next.err != nil {

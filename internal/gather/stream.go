@@ -22,13 +22,14 @@ type made struct {
 type stream struct {
 	pull  func() ([]made, bool)
 	stop  func()
+	ways  []query
 	ready []made
 	left  map[*file]bool // nothing more of these is wanted
 }
 
 // stream starts to make blocks, each by the first of the ways that can.
 func (m *rebuild) stream(ctx context.Context, files []*file, ways ...query) *stream {
-	s := &stream{left: map[*file]bool{}}
+	s := &stream{ways: ways, left: map[*file]bool{}}
 	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], stripesOf(files, s.left)), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
 		return m.makeBatch(ctx, batch, ways)
 	}))

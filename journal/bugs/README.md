@@ -195,7 +195,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B430](b430-stalled-reads-were-repeated.md) | a host that stalled every read and ignored some pings kept its seat past the deadline | fixed |
 | [B431](b431-a-restore-crowds-a-slow-link.md) | on a very slow link, `get --list` can run out of three times the time that its bytes need | fixed |
 | [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md) | a keeper whose index lacked a file ended at once on a read-only disk | fixed |
-| [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **partly fixed** |
+| [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | fixed |
 | [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | fixed |
 | [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md) | `put --remove` took the files beside a link in the middle of a chain | fixed |
 | [B450](b450-hosts-that-show-no-shelves-hold-up-each-restarted-keeper.md) | while keepers restarted in turn, k hosts that showed no shelves stopped all repair | fixed |
@@ -237,7 +237,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
 | [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | fixed |
 | [B640](b640-trash-gave-way-while-untrash-moved-it.md) | a purged file gave up its room while `untrash` was moving its slot | fixed |
-| [B641](b641-trash-gives-way-to-a-repair-that-cannot-fit.md) | old trash gives way to a repair that cannot fit | **open** |
+| [B641](b641-trash-gives-way-to-a-repair-that-cannot-fit.md) | old trash gives way to a repair that cannot fit | fixed |
 | [B642](b642-host-leave-outlasted-its-timeout.md) | `host leave` outlasted its `--timeout` while keepers came and went | fixed |
 | [B643](b643-untrash-deleted-a-whole-copy.md) | `untrash` deleted the whole copy of a damaged slot | fixed |
 | [B644](b644-a-group-at-k-slots-waited-for-the-grace.md) | in a storm, a group that was down to k slots got only one rebuild within the grace | fixed |
@@ -300,7 +300,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | fixed |
 | [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | fixed |
 | [B783](b783-an-unreadable-list-is-brought-back-for-ever.md) | trash with an unreadable packing list is brought back and dropped for ever | fixed |
-| [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | **open** |
+| [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | fixed |
 | [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | fixed |
 | [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | fixed |
 | [B787](b787-dropped-connections-fail-a-store.md) | after a router forgets a client's connections, its next store fails | fixed |

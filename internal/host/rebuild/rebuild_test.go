@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/gather"
@@ -271,5 +273,19 @@ func TestARebuildThatWaitsForASlowHelperHoldsUpNoOther(t *testing.T) {
 		if got := p.spare(working, settings.DefaultDeadline); got != want {
 			t.Errorf("%d to spare at %d of %d bytes a second, want %d", got, rate, working.down, want)
 		}
+	}
+}
+
+// B441: there was no room for the right pages to wait in until the slot had been checked.
+func TestAFullHostMendsSlotsThatAreWrongThroughout(t *testing.T) {
+	for _, kind := range []erasure.Kind{erasure.ReedSolomon, erasure.Regenerating, erasure.Lanes} {
+		r := newRigFor(t, must(erasure.NewCode(kind, 3, 9)), 5<<20+1, 1000, 400_000)
+		r.open()
+		r.wantWhole(r.rebuild())
+		file := must(r.disk.Open(shelf.Name(shelfOf(0)) + ".shelf"))
+		must(file.WriteAt(bytes.Repeat([]byte{1}, int(spanOf(r.places))), shelf.SlotsAt))
+		file.Close()
+		r.disk.SetCapacity(r.disk.Used() + 100_000)
+		r.wantWhole(r.rebuild())
 	}
 }

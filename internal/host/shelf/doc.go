@@ -31,12 +31,12 @@
 //     sync begins, and then takes the one with the lowest count.
 //   - A head says clean only if every slot with a header was whole and synced before it was
 //     written. That is taken off, durably, before any slot is written or purged.
-//   - Before a slot is written over, the pages that differ are synced in a .repair file, which
-//     is removed once the shelf is synced.
+//   - Before pages are written over, they are synced in a .repair file, a batch at a time. That is durably
+//     removed once the shelf is synced, and before those pages are written again.
 //   - What has been freed is synced before another place is logged, so that no old header
 //     comes back over a new slot.
 //   - A shelf proves nothing until the folder has been synced with its present name.
 //   - After a sync has failed, a shelf takes no more writes. An .unsynced file says so to the
 //     next process, and stays while the shelf is in the trash. When the shelf is next labelled
-//     it is copied to a new file, which is synced and then takes its name.
+//     all its pages are written again: to a new file that then takes its name, or in place if room is short.
 package shelf

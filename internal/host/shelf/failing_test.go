@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -136,8 +135,9 @@ func TestAShelfIsNotCopiedAtTheCostOfTheTrashOrItself(t *testing.T) {
 	r.failSync(fsys)
 	used := fsys.Used()
 	fsys.SetCapacity(used + 100_000)
-	r.want(ErrFull, r.store.Create(r.SignedLabel(2)))
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
 
+	r.open().failSync(fsys)
 	fsys.SetCapacity(3 * used)
 	fsys.SetHook(func(op disktest.Op) error { // Something else fills the disk half way.
 		if op == disktest.Write {
@@ -145,7 +145,7 @@ func TestAShelfIsNotCopiedAtTheCostOfTheTrashOrItself(t *testing.T) {
 		}
 		return nil
 	})
-	r.want(ErrFull, r.store.Create(r.SignedLabel(2)))
+	r.want(nil, r.store.Create(r.SignedLabel(3)))
 	if r.open().wantSlots(0); fsys.Used() != used || r.store.Trashed() != 1 {
 		t.Errorf("%d bytes are used, not %d, and %d shelves are in the trash", fsys.Used(), used, r.store.Trashed())
 	}
@@ -156,7 +156,10 @@ func TestAShelfThatFillsMostOfItsDiskOutlastsAFailedSync(t *testing.T) {
 	r := newRig(t, fsys, Options{}, 1200_000).putAll()
 	r.failSync(fsys)
 	fsys.SetCapacity(fsys.Used() * 3 / 2)
-	knownbug.Shows(t, "B784", r.store.Create(r.SignedLabel(2)))
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	r.open().wantDamaged(false)
+	must(r.shelf.Keep(0))
+	r.restart(fsys.Crash(nil), Options{}).wantSlots(0)
 }
 
 // An older copy of the log's page still has the place of an upload that was given up.

@@ -79,7 +79,7 @@ func (s *Shelf) keepSynced(offset int64) (*slot.Stored, error) {
 		}
 		if s.handovers.underWay(s.opened) {
 			return nil, ErrBusy // Its successor may not have been asked for this slot.
-		} else if s.copies.Load() != s.copiesAtOpen && s.linked() != nil {
+		} else if s.copies.Load() != s.copiesAtOpen || s.copiesAtOpen%2 == 1 {
 			return nil, ErrBusy // The copy may no longer have it.
 		} else if synced {
 			return stored, nil

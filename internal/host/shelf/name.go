@@ -16,6 +16,7 @@ const (
 	purgedSuffix   = ".purged"
 	transitPrefix  = ".moving-" // of a suffix that ends in a number
 	unsyncedSuffix = ".unsynced"
+	batchSuffix    = ".repair"
 )
 
 func stem(id group.ShelfID) string { return fmt.Sprintf("%x-%d", id.Group[:], id.Index) }
@@ -24,9 +25,12 @@ func fileName(id group.ShelfID) string { return stem(id) + shelfSuffix }
 
 func unsyncedName(id group.ShelfID) string { return stem(id) + unsyncedSuffix }
 
-func parseUnsyncedName(name string) (id group.ShelfID, ok bool) {
-	id, ok = parseName(strings.TrimSuffix(name, unsyncedSuffix) + shelfSuffix)
-	return id, ok && name == unsyncedName(id)
+func batchName(id group.ShelfID) string { return stem(id) + batchSuffix }
+
+// parseSuffixed is [parseName] for a file that has another suffix after its shelf's stem.
+func parseSuffixed(name, suffix string) (id group.ShelfID, ok bool) {
+	id, ok = parseName(strings.TrimSuffix(name, suffix) + shelfSuffix)
+	return id, ok && name == stem(id)+suffix
 }
 
 // freshName returns a name that says which shelf a file came from, and that no

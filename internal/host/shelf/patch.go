@@ -2,10 +2,25 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"strconv"
+	"strings"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
+
+// A patch mends a slot from a file that is on the disk already: a purged copy in the trash, or the
+// replacement that an earlier release left when its repair was cut short.
+
+// parseReplacementName reads GROUP-INDEX.RANDOM.OFFSET.repair.
+func parseReplacementName(name string) (id group.ShelfID, offset int64, ok bool) {
+	parts := strings.Split(strings.TrimSuffix(name, batchSuffix), ".")
+	id, ok = parseName(parts[0] + shelfSuffix)
+	offset, err := strconv.ParseInt(parts[len(parts)-1], 10, 64)
+	return id, offset, ok && err == nil && strings.HasSuffix(name, batchSuffix)
+}
 
 // patch is a slot as it should be, read through to the shelf where that has it right. Its file has only the other pages, each
 // at its position on the shelf. The file begins with a bit for each page of the slot, set if the shelf's is right.
@@ -14,16 +29,6 @@ type patch struct {
 	shelf io.ReaderAt
 	at    int64 // where the slot begins
 	right []byte
-
-	room   *allowance // for writing
-	noRoom error
-}
-
-// newPatch returns a patch that changes nothing yet.
-func newPatch(file disk.File, shelf io.ReaderAt, at, span int64, room *allowance) *patch {
-	right := bytes.Repeat([]byte{0xff}, int(span/page+7)/8)
-	room.wanted += int64(len(right)) + page
-	return &patch{file: file, shelf: shelf, at: at, right: right, room: room}
 }
 
 // readPatch opens a patch that may not have been finished. Only a check of the slot can tell.
@@ -38,18 +43,6 @@ func (p *patch) has(at int64) bool {
 	return n < 0 || n/8 >= int64(len(p.right)) || p.right[n/8]&(1<<(n%8)) == 0
 }
 
-// byPage calls f for each part of b, which begins at a position, that lies within one page.
-func byPage(b []byte, at int64, f func(part []byte, at int64) error) (done int, _ error) {
-	for done < len(b) {
-		n := min(len(b)-done, int(page-at%page))
-		if err := f(b[done:done+n], at); err != nil {
-			return done, err
-		}
-		done, at = done+n, at+int64(n)
-	}
-	return done, nil
-}
-
 func (p *patch) ReadAt(b []byte, at int64) (int, error) {
 	return byPage(b, at, func(part []byte, at int64) (err error) {
 		if p.has(at) {
@@ -61,46 +54,78 @@ func (p *patch) ReadAt(b []byte, at int64) (int, error) {
 	})
 }
 
-// WriteAt discards the rest once there is no room, and leaves that error to [patch.finish]. The slot's
-// check then comes first, so that a helper's wrong bytes do not pass for a lack of room.
-func (p *patch) WriteAt(b []byte, at int64) (int, error) {
-	have := make([]byte, page)
-	return byPage(b, at, func(part []byte, at int64) (err error) {
-		if p.noRoom != nil {
-			return nil
-		} else if p.has(at) {
-			_, err = p.file.WriteAt(part, at)
-			return err
-		}
-		clear(have)
-		within := at % page
-		_, err = p.shelf.ReadAt(have, at-within)
-		if err == nil && bytes.HasPrefix(have[within:], part) || err != nil && !IsLoss(err) {
-			return err
-		} else if p.noRoom = p.takeRoomFor(have); p.noRoom != nil {
-			return nil
-		}
-		n := (at - p.at) / page
-		p.right[n/8] &^= 1 << (n % 8)
-		copy(have[within:], part)
-		_, err = p.file.WriteAt(have, at-within)
+// copyOver syncs a checked replacement, and then writes the pages of it that the
+// shelf has wrong. It syncs the shelf even if it could not write them all.
+func (s *Shelf) copyOver(w *writer, replacement *patch) error {
+	if err := errors.Join(replacement.file.Sync(), s.store.fs.Sync()); err != nil {
 		return err
-	})
+	}
+	err := s.copyWrongPages(w, replacement)
+	if err != nil {
+		s.wholeness.reset(false) // The slot may have its header now, and not all of its body.
+	}
+	return errors.Join(err, s.confirm([]*writer{w}))
 }
 
-// takeRoomFor counts the room that it takes to replace one page of the shelf.
-func (p *patch) takeRoomFor(old []byte) error {
-	if isZeros(old) {
-		return p.room.take(page, page) // It may be a hole, which the shelf must fill too.
+func (s *Shelf) copyWrongPages(w *writer, replacement *patch) error {
+	want, have := make([]byte, page), make([]byte, page)
+	for at := w.at(); at < SlotsAt+w.place.End(); at += page {
+		if !replacement.has(at) {
+			continue
+		} else if _, err := replacement.ReadAt(want, at); err != nil {
+			return err
+		}
+		_, err := s.file.ReadAt(have, at)
+		if IsLoss(err) || err == nil && !bytes.Equal(have, want) {
+			_, err = w.WriteAt(want, at)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return p.room.take(page, 0)
+	return nil
 }
 
-// finish completes the file, but does not sync it.
-func (p *patch) finish() error {
-	if p.noRoom != nil {
-		return p.noRoom
+// resumeReplacement finishes the replacement of a slot that a crash or a failed sync cut short. After an
+// error that may pass, it leaves the file for the next start.
+func (s *Store) resumeReplacement(name string) {
+	id, offset, _ := parseReplacementName(name)
+	switch err := s.applyReplacement(name, id, offset); {
+	case disk.IsBroken(err) || errors.Is(err, errUnreadable) || errors.Is(err, disk.ErrUnsynced):
+	case err == nil || IsLoss(err) || errors.Is(err, ErrStale):
+		_ = s.fs.Remove(name) // If it stays, it only wastes space.
 	}
-	_, err := p.file.WriteAt(p.right, 0)
-	return err
+}
+
+func (s *Store) applyReplacement(name string, id group.ShelfID, offset int64) error {
+	file, err := s.fs.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sh, err := s.Get(id)
+	if err != nil {
+		return err
+	}
+	defer sh.Close()
+	replacement, err := readPatch(file, sh.file, SlotsAt+offset)
+	if err != nil {
+		return err
+	}
+	stored, err := sh.slotsIn(replacement).at(offset)
+	if err == nil {
+		err = stored.Verify()
+	}
+	if err != nil {
+		return err // It was never finished, and the shelf never touched. Or more of the slot has been damaged since.
+	}
+	writers, err := sh.begin(group.List{{Offset: offset, Entry: stored.Entry}}, true)
+	for _, w := range writers {
+		defer w.close()
+	}
+	if err != nil {
+		return err
+	}
+	defer sh.measure()
+	return sh.copyOver(writers[0], replacement)
 }

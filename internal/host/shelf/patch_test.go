@@ -2,13 +2,12 @@ package shelf
 
 import (
 	"bytes"
-	"errors"
 	"io"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -41,7 +40,8 @@ func TestANearlyFullHostRepairsASlotThatIsWrongThroughout(t *testing.T) {
 	r, _, _, _ := newNearlyFull(t, 4<<20)
 	s := r.Slots[1]
 	must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, int(spanOf(s.Place))), SlotsAt+s.Offset))
-	knownbug.Shows(t, "B441", r.restore(s))
+	r.want(nil, r.restore(s))
+	r.wantSlots(0, 1)
 }
 
 // The previous release put the whole slot in that file.
@@ -49,7 +49,7 @@ func TestARepairIsFinishedFromAFileWithEveryPage(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 100_000).putAll().prove(0)
 	s := r.Slots[0]
-	f := must(fsys.Create(replacementName(r.ID, s.Offset)))
+	f := must(fsys.Create(freshName(r.ID, ".0.repair")))
 	r.want(nil, r.shelf.writeSlot(f, SlotsAt+s.Offset, s.Head, s.Write))
 	r.want(nil, f.Close())
 	r.rot(r.bodyAt(0))
@@ -64,12 +64,12 @@ func TestARepairNeedsNoMoreOfTheDiskThanItWrites(t *testing.T) {
 	s := r.Slots[0]
 	hole := spanOf(s.Place) - page
 	r.want(nil, r.shelf.file.Punch(SlotsAt+s.Offset+page, hole))
-	fsys.SetCapacity(fsys.Used() + 2*hole + 2*roomStep)
+	fsys.SetCapacity(fsys.Used() + hole + batchRoom(maxBatchPages))
 	r.want(nil, r.restore(s))
 	r.wantSlots(0)
 }
 
-func TestARepairThatCannotFitLeavesTheTrash(t *testing.T) {
+func TestARepairOfALargeSlotLeavesTheTrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disktest.New()
 		r := newRig(t, fsys, Options{}, 4<<20).putAll().prove(0)
@@ -78,11 +78,75 @@ func TestARepairThatCannotFitLeavesTheTrash(t *testing.T) {
 		time.Sleep(2 * day)
 		s := r.Slots[0]
 		must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, int(spanOf(s.Place))), SlotsAt+s.Offset))
-		r.want(ErrFull, r.restore(s))
-		var err error
-		if len(r.store.InTrash()) == 0 {
-			err = errors.New("the trash gave way to a repair that failed")
+		r.want(nil, r.restore(s))
+		if r.wantSlots(0); len(r.store.InTrash()) == 0 {
+			t.Error("the trash gave way")
 		}
-		knownbug.Shows(t, "B641", err)
 	})
+}
+
+// rotEveryPage flips a byte in each page of the first slot's body, and leaves its other cells good.
+func (r *rig) rotEveryPage() {
+	for at := int64(0); at < int64(len(r.Slots[0].Body)); at += page {
+		r.rot(r.bodyAt(0) + at)
+	}
+}
+
+func TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 8<<20).putAll()
+	r.rotEveryPage()
+	s, calls := r.Slots[0], 0
+	r.want(slot.ErrDamaged, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
+		if calls++; calls == 1 {
+			return errOf(w.Write(s.Body))
+		}
+		return errOf(w.Write(make([]byte, len(s.Body))))
+	}))
+	r.rotEveryPage()
+	r.wantSlots(0)
+}
+
+// wantNoHarmFromPowerCuts cuts the power before each change that mend makes to a nearly full disk. After the next
+// start, each byte of the first slot must be as it was before, or as it is in the end, and the head must be sound.
+func (r *rig) wantNoHarmFromPowerCuts(fsys *disktest.FS, mend func() error) {
+	read := func(r *rig) []byte {
+		return must(io.ReadAll(io.NewSectionReader(r.shelf.file, SlotsAt, spanOf(r.Slots[0].Place))))
+	}
+	before, rng := read(r), rand.New(rand.NewPCG(1, 2))
+	var crashes []*disktest.FS
+	fsys.SetCapacity(fsys.Used() + 20*page)
+	fsys.SetHook(func(op disktest.Op) error {
+		if op != disktest.Read && op != disktest.Open {
+			crashes = append(crashes, fsys.Crash(rng), fsys.Crash(rng), fsys.Clone())
+		}
+		return nil
+	})
+	r.want(nil, mend())
+	fsys.SetHook(nil)
+	r.restart(fsys.Crash(nil), Options{}).wantSlots(0)
+	after := read(r)
+	for n, crashed := range crashes {
+		restarted := r.restart(crashed, Options{})
+		r.want(nil, errOf(restarted.shelf.Head()))
+		for i, b := range read(restarted) {
+			if b != before[i] && b != after[i] {
+				r.t.Fatalf("power cut %d of %d has spoiled byte %d", n, len(crashes), i)
+			}
+		}
+	}
+}
+
+func TestAPowerCutAtAnyWriteOfARepairInBatchesHarmsNoCell(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 300_000).putAll()
+	r.rotEveryPage()
+	r.want(nil, r.shelf.Sync())
+	r.wantNoHarmFromPowerCuts(fsys, func() error { return r.restore(r.Slots[0]) })
+}
+
+func TestAPowerCutAtAnyWriteOfARewriteInPlaceHarmsNoCell(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 300_000).putAll()
+	r.failSync(fsys)
+	r.wantNoHarmFromPowerCuts(fsys, func() error { return r.store.Create(r.SignedLabel(2)) })
 }

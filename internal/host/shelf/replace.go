@@ -2,139 +2,157 @@ package shelf
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 
-	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// replacementSuffix ends the name of a file that holds the [patch] for one damaged slot.
-const replacementSuffix = ".repair"
-
-func replacementName(id group.ShelfID, offset int64) string {
-	return freshName(id, fmt.Sprintf(".%d%s", offset, replacementSuffix))
-}
-
-func parseReplacementName(name string) (id group.ShelfID, offset int64, ok bool) {
-	parts := strings.Split(strings.TrimSuffix(name, replacementSuffix), ".")
-	id, ok = parseName(parts[0] + shelfSuffix)
-	offset, err := strconv.ParseInt(parts[len(parts)-1], 10, 64)
-	return id, offset, ok && err == nil && strings.HasSuffix(name, replacementSuffix)
-}
-
-// replace repairs a damaged slot. Its right pages go to a file of their own until the slot has been checked, so that a lying
-// helper cannot turn one bad cell into many. A power cut cannot either: that file is durable from before
-// the shelf is touched until after it is synced, and [Open] finishes the work.
+// replace repairs a damaged slot where it lies. No page is written until the whole slot has been checked against its
+// root, so that a lying helper cannot turn one bad cell into many. If the wrong pages are more than a batch, it keeps
+// only a sum of each piece of the body, and calls write again. Each piece is then checked against its sum as it comes.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	room := &allowance{space: s.store.space}
-	defer room.release()
+	var b batch
+	var wrong, holes int64
+	var sums pieceSums
+	most := s.store.space.batchPages()
+	err := s.wrongPages(w, head, sums.recording(write), func(at int64, right []byte) error {
+		if next, err := s.file.NextData(at); err != nil || next != at {
+			holes++
+		}
+		if wrong++; wrong <= most {
+			b = b.with(at, right)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	release, err := s.store.space.reserveAfresh(holes*page+batchRoom(b.pages()), forUpkeep)
+	if err != nil {
+		return err
+	}
+	defer release()
 	defer s.measure()
 
-	fsys, name := s.store.fs, replacementName(s.ID, w.place.Offset)
-	file, err := fsys.Create(name)
-	if err != nil {
+	flush := func() error {
+		err := w.do(func() error { return s.overwrite(b, s.sync) })
+		b = b[:0]
 		return err
 	}
-	replacement := newPatch(file, s.file, w.at(), spanOf(w.place), room)
-	if err = s.writeSlot(replacement, w.at(), head, write); err == nil {
-		err = replacement.finish()
+	if wrong > most {
+		b = b[:0]
+		err = s.wrongPages(w, head, sums.checking(write), func(at int64, right []byte) error {
+			if b = b.with(at, right); b.pages() < most {
+				return nil
+			}
+			return flush()
+		})
 	}
 	if err == nil {
-		err = s.slotsIn(replacement).verify(w.place) // The shelf may not read as it did when it was compared.
+		err = flush()
 	}
 	if err == nil {
-		err = s.copyOver(w, replacement)
+		err = s.slotsIn(s.file).verify(w.place) // The shelf may not read as it did when it was compared.
 	}
-	file.Close()
-	s.store.removeReplacement(name, err)
-	return err
-}
-
-// removeReplacement removes a replacement after a repair that ended in err, unless pages that were
-// copied from it may yet be torn.
-func (s *Store) removeReplacement(name string, err error) {
-	if !errors.Is(err, disk.ErrUnsynced) {
-		_ = s.fs.Remove(name) // If it stays, it only wastes space.
-	}
-}
-
-// copyOver syncs a checked replacement, and then writes the pages of it that the
-// shelf has wrong. It syncs the shelf even if it could not write them all.
-func (s *Shelf) copyOver(w *writer, replacement *patch) error {
-	if err := errors.Join(replacement.file.Sync(), s.store.fs.Sync()); err != nil {
-		return err
-	}
-	err := s.copyWrongPages(w, replacement)
 	if err != nil {
 		s.wholeness.reset(false) // The slot may have its header now, and not all of its body.
+		return err
 	}
-	return errors.Join(err, s.confirm([]*writer{w}))
+	return w.do(w.noteSynced)
 }
 
-func (s *Shelf) copyWrongPages(w *writer, replacement *patch) error {
-	want, have := make([]byte, page), make([]byte, page)
-	for at := w.at(); at < SlotsAt+w.place.End(); at += page {
-		if !replacement.has(at) {
-			continue
-		} else if _, err := replacement.ReadAt(want, at); err != nil {
+// wrongPages lays a slot out, and gives found each of its pages that the shelf has wrong.
+// Those are right only if the slot matches its root, which is known at the end.
+func (s *Shelf) wrongPages(w *writer, head slot.Head, write func(io.Writer) error, found func(at int64, right []byte) error) error {
+	have := make([]byte, page)
+	pages := &pageJoiner{partial: map[int64]*partialPage{}, whole: func(at int64, want []byte) error {
+		if _, err := s.file.ReadAt(have, at); err == nil && bytes.Equal(have, want) || err != nil && !IsLoss(err) {
 			return err
 		}
-		_, err := s.file.ReadAt(have, at)
-		if IsLoss(err) || err == nil && !bytes.Equal(have, want) {
-			_, err = w.WriteAt(want, at)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return found(at, want)
+	}}
+	return s.writeSlot(pages, w.at(), head, write)
 }
 
-// resumeReplacement finishes the replacement of a slot that a crash or a failed sync cut short. After an
-// error that may pass, it leaves the file for the next start.
-func (s *Store) resumeReplacement(name string) {
-	id, offset, _ := parseReplacementName(name)
-	switch err := s.applyReplacement(name, id, offset); {
-	case disk.IsBroken(err) || errors.Is(err, errUnreadable):
-	case err == nil || IsLoss(err) || errors.Is(err, ErrStale):
-		s.removeReplacement(name, err)
-	}
+// pageJoiner makes whole pages of writes that come in any order, and give each byte once.
+type pageJoiner struct {
+	partial map[int64]*partialPage
+	whole   func(at int64, content []byte) error
 }
 
-func (s *Store) applyReplacement(name string, id group.ShelfID, offset int64) error {
-	file, err := s.fs.Open(name)
-	if err != nil {
-		return err
+type partialPage struct {
+	content [page]byte
+	filled  int
+}
+
+func (j *pageJoiner) WriteAt(b []byte, at int64) (int, error) {
+	return byPage(b, at, func(part []byte, at int64) error {
+		if len(part) == page {
+			return j.whole(at, part)
+		}
+		start := at - at%page
+		if j.partial[start] == nil {
+			j.partial[start] = new(partialPage)
+		}
+		p := j.partial[start]
+		if p.filled += copy(p.content[at-start:], part); p.filled < page {
+			return nil
+		}
+		delete(j.partial, start)
+		return j.whole(start, p.content[:])
+	})
+}
+
+// byPage calls f for each part of b, which begins at a position, that lies within one page.
+func byPage(b []byte, at int64, f func(part []byte, at int64) error) (done int, _ error) {
+	for done < len(b) {
+		n := min(len(b)-done, int(page-at%page))
+		if err := f(b[done:done+n], at); err != nil {
+			return done, err
+		}
+		done, at = done+n, at+int64(n)
 	}
-	defer file.Close()
-	sh, err := s.Get(id)
-	if err != nil {
-		return err
+	return done, nil
+}
+
+type pieceSum = [merkle.HashSize]byte
+
+// pieceSums has a sum for each piece in which a body was written.
+type pieceSums []pieceSum
+
+// recording returns write, made to add to the sums.
+func (sums *pieceSums) recording(write func(io.Writer) error) func(io.Writer) error {
+	return summed(write, func(sum pieceSum) error {
+		*sums = append(*sums, sum)
+		return nil
+	})
+}
+
+// checking returns write, made to fail before any piece that is not as recorded.
+func (sums pieceSums) checking(write func(io.Writer) error) func(io.Writer) error {
+	return summed(write, func(sum pieceSum) error {
+		if len(sums) == 0 || sums[0] != sum {
+			return fmt.Errorf("the body, when fetched again: %w", slot.ErrDamaged)
+		}
+		sums = sums[1:]
+		return nil
+	})
+}
+
+func summed(write func(io.Writer) error, accept func(pieceSum) error) func(io.Writer) error {
+	return func(body io.Writer) error { return write(summingWriter{body, accept}) }
+}
+
+type summingWriter struct {
+	body   io.Writer
+	accept func(pieceSum) error
+}
+
+func (w summingWriter) Write(piece []byte) (int, error) {
+	if err := w.accept(merkle.Sum(piece)); err != nil {
+		return 0, err
 	}
-	defer sh.Close()
-	replacement, err := readPatch(file, sh.file, SlotsAt+offset)
-	if err != nil {
-		return err
-	}
-	stored, err := sh.slotsIn(replacement).at(offset)
-	if err == nil {
-		err = stored.Verify()
-	}
-	if err != nil {
-		return err // It was never finished, and the shelf never touched. Or more of the slot has been damaged since.
-	}
-	writers, err := sh.begin(group.List{{Offset: offset, Entry: stored.Entry}}, true)
-	for _, w := range writers {
-		defer w.close()
-	}
-	if err != nil {
-		return err
-	}
-	defer sh.measure()
-	return sh.copyOver(writers[0], replacement)
+	return w.body.Write(piece)
 }

@@ -47,8 +47,10 @@ type shared struct {
 	sizing sync.Mutex // keeps an older measurement from being recorded last
 	syncer syncer
 
+	overwriting sync.Mutex // a shelf has one [batch] at a time
+
 	handovers handoverCount
-	copies    atomic.Uint64 // rises before and after a copy takes the file's place
+	copies    atomic.Uint64 // rises before and after the shelf is written again
 }
 
 func (s *Store) share(id group.ShelfID) *shared {

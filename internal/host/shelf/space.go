@@ -178,7 +178,6 @@ type space struct {
 	used      int64 // the sum of sizes
 	others    int64 // the host's own files, as they were at the start
 	reserved  int64 // for writes under way
-	written   int64 // those of the reserved bytes that the disk already counts as taken
 	kept      int64 // for repairs; see [Store.KeepForRepairs]
 	fullUntil time.Time
 	noHoles   bool
@@ -259,31 +258,6 @@ func (s *space) release(n int64) {
 	s.reserved -= n
 }
 
-// allowance is room for upkeep that is reserved in steps, as the need for it turns up.
-type allowance struct {
-	space                     *space
-	wanted, reserved, written int64
-}
-
-const roomStep = 32 * page
-
-// take finds room for some bytes that are written at once, and for others that are written later. The caller holds no lock.
-func (a *allowance) take(now, later int64) error {
-	for a.wanted += now + later; a.reserved < a.wanted; a.reserved += roomStep {
-		if _, err := a.space.reserveAfresh(roomStep, forUpkeep); err != nil {
-			return err
-		}
-	}
-	a.written += now
-	holding(&a.space.mu, func() { a.space.written += now })
-	return nil
-}
-
-func (a *allowance) release() {
-	holding(&a.space.mu, func() { a.space.written -= a.written })
-	a.space.release(a.reserved)
-}
-
 // room returns the bytes that are free without emptying the trash.
 func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 	if need != forUpkeep && s.noHoles {
@@ -299,7 +273,7 @@ func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 	} else {
 		underLimit += s.overdraft
 	}
-	return min(underLimit, onDisk+s.written) - s.reserved
+	return min(underLimit, onDisk) - s.reserved
 }
 
 func (s *space) slack() int64 { return min(maxSlack, s.limit/8) }

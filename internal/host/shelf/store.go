@@ -128,12 +128,14 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	}
 	s.space.noteExcess(opts.LastLimit)
 	for name := range files {
-		if id, ok := parseUnsyncedName(name); ok {
+		if id, ok := parseSuffixed(name, unsyncedSuffix); ok {
 			s.loadFailedSync(id)
+		} else if id, ok := parseSuffixed(name, batchSuffix); ok {
+			s.resumeBatch(id)
 		}
 	}
 	for name := range files {
-		if id, _, ok := parseReplacementName(name); ok && s.Has(id) && s.copyIfUnsynced(id) != nil {
+		if id, _, ok := parseReplacementName(name); ok && s.Has(id) && s.rewriteIfUnsynced(id) != nil {
 			continue // It is finished once the shelf can be copied.
 		} else if ok {
 			s.resumeReplacement(name)
@@ -245,7 +247,7 @@ func (s *Store) CreateBeside(signed identity.Signed[group.Label], beside bool) e
 	if err := s.checkOnlyShelf(label.Shelf); err != nil && !beside {
 		return explain(label.Shelf, err)
 	}
-	if err := s.copyIfUnsynced(label.Shelf); err != nil {
+	if err := s.rewriteIfUnsynced(label.Shelf); err != nil {
 		return explain(label.Shelf, err)
 	}
 	sh, unlock := s.lock(label.Shelf)
@@ -330,6 +332,9 @@ func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh 
 		return err
 	}
 	s.forget(id, sh) // An earlier shelf of this name may have been deleted by hand.
+	if err := s.removeBatch(id); err != nil {
+		return err
+	}
 	s.space.testHoles()
 	release, err := s.space.reserve(headSize, forSlots)
 	if err != nil {

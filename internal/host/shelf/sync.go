@@ -3,8 +3,6 @@ package shelf
 import (
 	"errors"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,9 +20,14 @@ func (s *Shelf) sync() error {
 	if err == nil {
 		s.recent.synced(s.syncer.done.Load())
 	} else if errors.Is(err, disk.ErrUnsynced) {
-		s.note(syncSpot, err)
-		s.store.saveFailedSync(s.ID)
+		return s.noteFailedSync(err)
 	}
+	return err
+}
+
+func (s *Shelf) noteFailedSync(err error) error {
+	s.note(syncSpot, err)
+	s.store.saveFailedSync(s.ID)
 	return err
 }
 
@@ -65,71 +68,48 @@ func (s *Store) forgetSyncs(id group.ShelfID, sh *shared) {
 	sh.syncer.nameChanged()
 	if sh.syncer.failed.Swap(nil) != nil {
 		_ = s.fs.Remove(unsyncedName(id)) // If it stays, it only costs a copy.
+		_ = s.removeBatch(id)             // A new shelf is made only once that has gone.
 	}
 }
 
-// copyIfUnsynced replaces a shelf whose sync has failed with a copy, and then finishes
-// the repairs that the failure interrupted.
-func (s *Store) copyIfUnsynced(id group.ShelfID) error {
-	replacements, err := s.copyAndListReplacements(id)
-	for _, name := range replacements {
-		s.resumeReplacement(name)
-	}
-	return err
-}
-
-// copyAndListReplacements copies the shelf, and returns the replacement files of its interrupted repairs.
-// It lists them under the lock, so that none belongs to a repair that began after the copy.
-func (s *Store) copyAndListReplacements(id group.ShelfID) ([]string, error) {
+// rewriteIfUnsynced makes a shelf whose sync has failed take writes again.
+func (s *Store) rewriteIfUnsynced(id group.ShelfID) error {
 	sh, unlock := s.lock(id)
 	defer unlock()
 	if sh.syncer.failure() == nil {
-		return nil, nil
+		return nil
 	} else if _, err := s.restore(id); err != nil {
-		return nil, err
+		return err
 	}
 	old, err := s.Get(id)
 	if errors.Is(err, ErrMissing) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer old.Close()
-	files, err := s.fs.List()
-	if err != nil {
-		return nil, err
-	} else if err := old.rewrite(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
-		of, _, ok := parseReplacementName(name)
-		return !ok || of != id
-	}), nil
+	return old.rewrite()
 }
 
-// rewrite replaces a shelf whose sync has failed with a copy of itself. The kernel may
-// have dropped any of the unsynced pages, so only a new file can be made durable. The
-// caller holds s.order.
+// rewrite writes every page of a shelf again, since after a failed sync the kernel may count pages as
+// written that are not. It makes a copy if there is room, as that takes one sync. The caller holds s.order.
 func (s *Shelf) rewrite() error {
 	s.stopWriters(func(*writer) bool { return true })
-	size, err := s.file.Allocated()
-	if err != nil {
+	if err := s.finishBatch(); err != nil {
 		return err
 	}
-	release, err := s.store.space.reserve(size, forUpkeep)
-	if err != nil {
-		return err
-	}
-	defer release()
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
 	s.copies.Add(1)
 	defer s.copies.Add(1)
-	err = disk.Replace(s.store.fs, fileName(s.ID), s.copyTo)
+	err := s.rewriteAsCopy()
+	if errors.Is(err, ErrFull) || disk.IsFull(err) && s.file.Linked() == nil {
+		err = s.rewriteInPlace()
+	}
 	if err != nil && !errors.Is(err, disk.ErrUnsynced) {
 		return err
 	}
-	s.forgetLog() // The copy may lack pages of it, and of any slot.
+	s.forgetLog() // The shelf may now lack pages of it, and of any slot.
 	s.wholeness.reset(false)
 	if s.note(syncSpot, err); err == nil {
 		s.store.forgetSyncs(s.ID, s.shared)
@@ -137,15 +117,52 @@ func (s *Shelf) rewrite() error {
 	return err
 }
 
-// copyTo copies the shelf's file, and keeps its holes. A page that cannot be read is an
-// error, since that may pass.
-func (s *Shelf) copyTo(to disk.File) error {
-	size, err := s.file.Size()
+// rewriteAsCopy takes no room from the trash.
+func (s *Shelf) rewriteAsCopy() error {
+	size, err := s.file.Allocated()
 	if err != nil {
 		return err
-	} else if err := to.Truncate(size); err != nil { // The last slot may end in a hole.
+	} else if taken, _ := s.store.space.take(size, forUpkeep); !taken {
+		return ErrFull
+	}
+	defer s.store.space.release(size)
+	return disk.Replace(s.store.fs, fileName(s.ID), func(to disk.File) error {
+		length, err := s.file.Size()
+		if err != nil {
+			return err
+		} else if err := to.Truncate(length); err != nil { // The last slot may end in a hole.
+			return err
+		}
+		return s.eachPage(func(at int64, content []byte) error {
+			_, err := to.WriteAt(content, at)
+			return err
+		})
+	})
+}
+
+func (s *Shelf) rewriteInPlace() error {
+	most := s.store.space.batchPages()
+	release, err := s.store.space.reserve(batchRoom(most), forUpkeep)
+	if err != nil {
 		return err
 	}
+	defer release()
+	var b batch
+	err = s.eachPage(func(at int64, content []byte) (err error) {
+		if b = b.with(at, content); b.pages() == most {
+			b, err = b[:0], s.overwrite(b, s.file.Sync)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.overwrite(b, s.file.Sync)
+}
+
+// eachPage shows f the pages of the shelf's file that are no holes. A page that cannot be read is an
+// error, since that may pass.
+func (s *Shelf) eachPage(f func(at int64, content []byte) error) (err error) {
 	buf := make([]byte, page)
 	for at := int64(0); ; at += page {
 		if at, err = s.file.NextData(at); errors.Is(err, io.EOF) {
@@ -156,7 +173,7 @@ func (s *Shelf) copyTo(to disk.File) error {
 		n, err := s.file.ReadAt(buf, at)
 		if err != nil && err != io.EOF {
 			return err
-		} else if _, err := to.WriteAt(buf[:n], at); err != nil {
+		} else if err := f(at, buf[:n]); err != nil {
 			return err
 		}
 	}
