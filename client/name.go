@@ -33,7 +33,7 @@ type Name struct {
 
 // pin is what follows the @ in a name.
 type pin struct {
-	number uint32 // zero for the latest
+	number uint64 // zero for the latest
 	root   string // the start of its root in hexadecimal, to choose among versions that have one number
 }
 
@@ -63,8 +63,8 @@ func (c *Client) OpenName(text string) (*Name, error) {
 
 func parsePin(text string) (pin, error) {
 	if match := pinPattern.FindStringSubmatch(text); match != nil {
-		if number, err := strconv.ParseUint(match[1], 10, 32); err == nil {
-			return pin{uint32(number), match[2]}, nil
+		if number, err := strconv.ParseUint(match[1], 10, 53); err == nil {
+			return pin{number, match[2]}, nil
 		}
 	}
 	return pin{}, fmt.Errorf("%.80q is not the number of a version: they count from 1", text)
@@ -163,7 +163,7 @@ func askOfNames[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Re
 type NameInfo struct {
 	Label   string `json:"label"`
 	Name    string `json:"name"`
-	Version uint32 `json:"version"` // the latest, or if it NeedsResume, the highest that was found
+	Version uint64 `json:"version"` // the latest, or if it NeedsResume, the highest that was found
 	// NeedsResume means that the catalog has been lost since the name was last written. See [Name.Resume].
 	NeedsResume bool           `json:"needs_resume,omitempty"`
 	Skipped     []VersionRange `json:"skipped,omitempty"` // see [Name.Skipped]

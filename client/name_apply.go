@@ -53,7 +53,7 @@ func IfAbsent(current *Object) error {
 //
 // After an error other than a condition's, the changes may yet take effect, but never
 // over a change that began after ctx ended. Apply waits for a busy swarm as [Client.Put] does.
-func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint32, _ error) {
+func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint64, _ error) {
 	if err := n.CheckWritable(); err != nil {
 		return 0, err
 	}
@@ -97,7 +97,7 @@ type write struct {
 	unstored int // bytes
 
 	done    chan struct{} // closed once these are set:
-	version uint32
+	version uint64
 	err     error
 }
 
@@ -175,7 +175,7 @@ type writeQueue struct {
 	serving bool
 }
 
-func (n *Name) submit(w *write) (uint32, error) {
+func (n *Name) submit(w *write) (uint64, error) {
 	if n.writes.add(w) {
 		go n.serveWrites()
 	}

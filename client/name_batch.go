@@ -35,7 +35,7 @@ type versionBatch struct {
 	name   *Name
 	writes []*write
 
-	version uint32
+	version uint64
 	giveWay time.Duration // for which no further version should be begun, so that another writer gets one in
 }
 
@@ -222,7 +222,7 @@ func (b *versionBatch) store(ctx context.Context, base *Snapshot, changes map[st
 type draft struct {
 	abandons slot.VersionRef // see [api.Advance]
 
-	number uint32
+	number uint64
 	base   *Snapshot
 	rows   []listing.Row // whose bytes are all stored
 	inline []listing.Row // that have some in packed

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -15,7 +14,7 @@ import (
 // Highest returns the highest committed version that can be found, by asking for one number after another. It is for when
 // [Name.Snapshot] has failed with [ErrNoKeeper]. It may be older than the latest.
 func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
-	var highest uint32
+	highest := n.highestLongResume(ctx)
 	for ctx.Err() == nil {
 		higher := n.highestAmong(ctx, numbersAbove(highest))
 		if higher == 0 {
@@ -43,25 +42,40 @@ func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 
 // numbersAbove returns, in order, about a hundred numbers to look for once one has been found. They lie ever further apart,
 // so that each round leaves an eighth of the way to go.
-func numbersAbove(found uint32) (numbers []uint32) {
-	step := uint64(found) / slot.ResumeStep * slot.ResumeStep
-	for ahead := uint64(1); uint64(found)+ahead < min(step+slot.ResumeStep, math.MaxUint32); ahead += max(ahead/8, 1) {
-		numbers = append(numbers, found+uint32(ahead))
+func numbersAbove(found uint64) (numbers []uint64) {
+	step := found / slot.ResumeStep * slot.ResumeStep
+	for ahead := uint64(1); found+ahead < step+slot.ResumeStep; ahead += max(ahead/8, 1) {
+		numbers = append(numbers, found+ahead)
 	}
 	return numbers
 }
 
-// resumesAbove returns every number at which a name may have been resumed after a version.
-func resumesAbove(found uint32) (numbers []uint32) {
-	for step := found/slot.ResumeStep + 1; step <= math.MaxUint32/slot.ResumeStep; step++ {
+// resumesAbove returns every number up to [slot.MaxShortNumber] at which a name may have been resumed after a version.
+func resumesAbove(found uint64) (numbers []uint64) {
+	for step := found/slot.ResumeStep + 1; step <= slot.MaxShortNumber/slot.ResumeStep; step++ {
 		numbers = append(numbers, step*slot.ResumeStep)
 	}
 	return numbers
 }
 
+// highestLongResume returns the highest number above [slot.MaxShortNumber] at which a signed version resumes the name, or zero.
+func (n *Name) highestLongResume(ctx context.Context) (highest uint64) {
+	c := n.client
+	// No location ends the search, so it always fails.
+	_ = c.newSearch(n.id.LongResumesID()).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+		v, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
+		if err != nil {
+			return false, err
+		}
+		highest = max(highest, v.Number)
+		return false, errLookFurther
+	})
+	return highest
+}
+
 // highestAmong returns the highest of some numbers that a signed version has, or zero.
-func (n *Name) highestAmong(ctx context.Context, numbers []uint32) uint32 {
-	c, found := n.client, make([]uint32, len(numbers)+1)
+func (n *Name) highestAmong(ctx context.Context, numbers []uint64) uint64 {
+	c, found := n.client, make([]uint64, len(numbers)+1)
 	ids := make([]ContentID, len(numbers))
 	for i, number := range numbers {
 		ids[i] = n.id.Version(number).ID()

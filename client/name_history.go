@@ -25,7 +25,7 @@ type history struct {
 	head slot.VersionRef // zero unless the keepers have a quorum, and know of no loss since it. They then know of all its ancestors since the last resume
 }
 
-func (h history) isAboveHead(number uint32) bool { return h.head.Number > 0 && number > h.head.Number }
+func (h history) isAboveHead(number uint64) bool { return h.head.Number > 0 && number > h.head.Number }
 
 // foundVersion is a version whose signature holds, and where it was seen.
 type foundVersion struct {
@@ -47,11 +47,14 @@ func (r rivals) roots() []Root {
 var errLookFurther = errors.New("there may be other versions with this number")
 
 // rivalsAt reads the statements of all the versions that have a number.
-func (h history) rivalsAt(ctx context.Context, number uint32) rivals {
+func (h history) rivalsAt(ctx context.Context, number uint64) rivals {
 	c, id := h.name.client, h.name.id.Version(number).ID()
 	r := rivals{signed: map[Root]foundVersion{}, unread: map[Root]bool{}}
 	read := func(ctx context.Context, loc api.Location) (_ bool, err error) {
 		root := loc.Place.Entry.Root
+		if loc.Place.Entry.Param != number { // Resumes share an ID.
+			return false, errLookFurther
+		}
 		v, known := r.signed[root]
 		if !known {
 			v.VersionStatement, err = c.gatherer.Statement(ctx, loc, c.trust().Network())
@@ -82,7 +85,7 @@ func (h history) noted(ctx context.Context, r rivals) []Root {
 }
 
 // winner returns the version with a number that was the name's head.
-func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, error) {
+func (h history) winner(ctx context.Context, number uint64) (slot.VersionRef, error) {
 	if number == h.head.Number {
 		return h.head, nil
 	} else if ref, ok := h.parentOfNext(ctx, number); ok {
@@ -104,7 +107,7 @@ func (h history) winner(ctx context.Context, number uint32) (slot.VersionRef, er
 }
 
 // parentOfNext returns the winner of a number, if a successor says which that is.
-func (h history) parentOfNext(ctx context.Context, number uint32) (_ slot.VersionRef, ok bool) {
+func (h history) parentOfNext(ctx context.Context, number uint64) (_ slot.VersionRef, ok bool) {
 	if h.isAboveHead(number) {
 		return slot.VersionRef{}, false
 	}
@@ -141,7 +144,7 @@ func (h history) find(ctx context.Context, p pin) (slot.VersionRef, error) {
 	return slot.VersionRef{}, h.errUndecided(p.number, r, "several roots begin so")
 }
 
-func (h history) errMissing(ctx context.Context, number uint32, r rivals) error {
+func (h history) errMissing(ctx context.Context, number uint64, r rivals) error {
 	if ctx.Err() != nil {
 		return interrupted(ctx, errUnfinished)
 	}
@@ -149,7 +152,7 @@ func (h history) errMissing(ctx context.Context, number uint32, r rivals) error 
 }
 
 // errUndecided refuses a number, and says how to read each of the versions that have it.
-func (h history) errUndecided(number uint32, r rivals, why string) error {
+func (h history) errUndecided(number uint64, r rivals, why string) error {
 	var choices []string
 	for _, root := range r.roots() {
 		choices = append(choices, pinByRoot(h.name.id, slot.VersionRef{Number: number, Root: root}))

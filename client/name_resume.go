@@ -15,11 +15,11 @@ import (
 // Resumed is what came of [Name.Resume]. Its JSON is what `holdfast name resume` prints.
 type Resumed struct {
 	Name    string `json:"name"`
-	Version uint32 `json:"version"` // the latest now
+	Version uint64 `json:"version"` // the latest now
 	Resumed bool   `json:"resumed"` // false if the name needed none
-	From    uint32 `json:"from"`    // the version that it goes on from; zero if it begins empty
+	From    uint64 `json:"from"`    // the version that it goes on from; zero if it begins empty
 	// Highest is the highest version that was found. If it is above From, those in between could not be read, and were passed over.
-	Highest uint32 `json:"highest_found"`
+	Highest uint64 `json:"highest_found"`
 }
 
 var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for hosts, which may have later versions; try again once `holdfast status` says that they are sure")
@@ -110,7 +110,7 @@ func (n *Name) checkSigners(ctx context.Context, r rivals, versions []*Snapshot)
 
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
-func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, []listing.Row, error) {
+func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Snapshot, []listing.Row, error) {
 	h := history{name: n}
 	var winner slot.VersionRef
 	for _, highest := range found {
@@ -142,7 +142,7 @@ func (n *Name) highestReadable(ctx context.Context, found []uint32) (*Snapshot, 
 }
 
 // readEach returns those of some versions that are not lost.
-func (n *Name) readEach(ctx context.Context, number uint32, roots []Root) (readable []*Snapshot, _ error) {
+func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (readable []*Snapshot, _ error) {
 	for _, root := range roots {
 		if s, err := n.readUnlessLost(ctx, slot.VersionRef{Number: number, Root: root}); err != nil {
 			return nil, err

@@ -20,7 +20,7 @@ type Snapshot struct {
 }
 
 // Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.
-func (s *Snapshot) Version() uint32 { return s.ref.Number }
+func (s *Snapshot) Version() uint64 { return s.ref.Number }
 
 // String returns NAME@N.ROOT, by which [Client.OpenName] opens this version and no other.
 func (s *Snapshot) String() string { return pinByRoot(s.name, s.ref) }

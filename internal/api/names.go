@@ -47,13 +47,13 @@ type NameState struct {
 // NameLoss says that the catalog may have forgotten a name's latest version.
 type NameLoss struct {
 	// Found has the highest signed version in each [slot.ResumeStep] numbers that have any, highest first.
-	Found []uint32 `cbor:"1,keyasint,omitempty"`
+	Found []uint64 `cbor:"1,keyasint,omitempty"`
 	// ResumeAt is the number that a version must have to resume the name. It is zero while the keepers wait for hosts.
-	ResumeAt uint32 `cbor:"2,keyasint,omitempty"`
+	ResumeAt uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Highest returns the highest version that was found, or zero.
-func (l NameLoss) Highest() uint32 {
+func (l NameLoss) Highest() uint64 {
 	if len(l.Found) == 0 {
 		return 0
 	}
@@ -62,8 +62,8 @@ func (l NameLoss) Highest() uint32 {
 
 // VersionRange is the versions from First through Last.
 type VersionRange struct {
-	First uint32 `json:"first" cbor:"1,keyasint"`
-	Last  uint32 `json:"last" cbor:"2,keyasint"`
+	First uint64 `json:"first" cbor:"1,keyasint"`
+	Last  uint64 `json:"last" cbor:"2,keyasint"`
 }
 
 // String returns the range for people to read.

@@ -20,7 +20,7 @@ import (
 // addVersion uploads the next version of a name to a shelf, and returns its true note.
 func (r *rig) addVersion(s *shelftest.Shelf) api.NoteToSave {
 	var body []byte
-	statement := slot.Name{Owner: r.operator.ID(), Label: "n"}.Version(uint32(len(s.Slots)))
+	statement := slot.Name{Owner: r.operator.ID(), Label: "n"}.Version(uint64(len(s.Slots)))
 	head := must(slot.EncodeVersion(r.operator, statement, s.Code, strings.NewReader("x"), 1, slot.AsBlocks(s.Code, func(blocks [][]byte) error {
 		body = slices.Clone(blocks[shelftest.Index])
 		return nil

@@ -19,7 +19,7 @@ func TestEachWriteToOneKeyIsInTheVersionThatItWasGiven(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		n := s.name("n")
-		var versions [8]uint32
+		var versions [8]uint64
 		var errs [len(versions)]error
 		var writers sync.WaitGroup
 		for i := range versions {

@@ -29,7 +29,7 @@ type signedVersion struct {
 }
 
 // signVersion makes a version that has empty files under some sorted keys.
-func (s *swarm) signVersion(signer *identity.Self, number uint32, parent slot.VersionRef, keys ...listing.Key) signedVersion {
+func (s *swarm) signVersion(signer *identity.Self, number uint64, parent slot.VersionRef, keys ...listing.Key) signedVersion {
 	var record listing.Record
 	for _, key := range keys {
 		record.Changes = append(record.Changes, listing.Row{Key: key})
@@ -88,7 +88,7 @@ func (s *swarm) awaitNeedsResume(found string) {
 	})
 }
 
-func (s *swarm) resume(from uint32) uint32 {
+func (s *swarm) resume(from uint64) uint64 {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	defer cancel()
@@ -189,7 +189,7 @@ func TestANameIsUnavailableAfterALossUntilItIsResumed(t *testing.T) {
 
 // B900. No host has heard that the catalog came further than the copy.
 func TestAKeeperWhoseDiskLacksOnlyTheLatestVersionDoesNotGiveTheOneBefore(t *testing.T) {
-	for _, latest := range []uint32{1, 2} {
+	for _, latest := range []uint64{1, 2} {
 		t.Run(fmt.Sprint("version ", latest), func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {
 				s := newSwarm(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -37,7 +38,7 @@ func (s *swarm) hostsOfVersions() []*node {
 
 // catalogAnswers returns all that depends on whether the catalog can be believed.
 func (s *swarm) catalogAnswers() string {
-	var version uint32
+	var version uint64
 	latest, nameErr := s.name("n").Snapshot(s.Context())
 	if nameErr == nil {
 		version = latest.Version()
@@ -118,12 +119,12 @@ func TestAHostThatComesLateDoesNotUndoARecovery(t *testing.T) {
 	})
 }
 
-// B1430. Two draws are the same once in 1,074 runs, so the test fails only if three are.
+// B1430. Two draws are the same once in 16 million runs.
 func TestAResumeDoesNotTakeTheNumbersOfAForgottenOne(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		var away []*node
-		resumeUnseen := func(key string) uint32 {
+		resumeUnseen := func(key string) uint64 {
 			away = s.hostsOfVersions()
 			s.addHosts(s.code.N)
 			s.loseCatalogWithout(away...)
@@ -131,11 +132,8 @@ func TestAResumeDoesNotTakeTheNumbersOfAForgottenOne(t *testing.T) {
 			return s.write(s.name("n"), contents{key: ""})
 		}
 		first, second := resumeUnseen("first"), resumeUnseen("second")
-		if second == first {
-			if resumeUnseen("third") == first {
-				t.Errorf("version %d was acknowledged three times", first)
-			}
-			return
+		if second == first || max(first, second) <= slot.MaxShortNumber {
+			t.Fatalf("versions %d and %d were acknowledged", first, second)
 		}
 		s.startEach(away)
 		s.awaitWarning("resumed without forgotten versions")
@@ -157,10 +155,18 @@ func TestAResumedNameIsFoundWithNoKeeper(t *testing.T) {
 		s := newSwarm(t)
 		s.write(s.name("n"), contents{"a": ""})
 		s.loseCatalogWithout()
-		s.resume(1)
-		s.write(s.name("n"), contents{"b": ""})
+		first := s.resume(1)
+		last := s.write(s.name("n"), contents{"b": ""})
+		for range 10 { // They share an ID, and past eight the keepers take its entries for rivals.
+			s.loseCatalogWithout()
+			last = s.resume(last)
+		}
+		s.write(s.name("n"), contents{"c": ""})
+		s.wantContents(fmt.Sprint("n@", first), contents{"a": ""})
 		s.stopKeeperOnceHostsHaveTheRoster()
-		s.wantWithNoKeeper("", "a b")
+		s.wantWithNoKeeper("", "a b c")
+		s.wantWithNoKeeper(fmt.Sprint("@", first), "a")
+		s.wantWithNoKeeper(fmt.Sprint("@", last), "a b")
 	})
 }
 

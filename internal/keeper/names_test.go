@@ -43,13 +43,13 @@ func (s *swarm) change(key, data string) client.Change {
 	return client.Change{Object: client.Object{Key: key, Content: content}}
 }
 
-func (s *swarm) apply(n *client.Name, changes ...client.Change) (uint32, error) {
+func (s *swarm) apply(n *client.Name, changes ...client.Change) (uint64, error) {
 	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 	defer cancel()
 	return n.Apply(ctx, changes...)
 }
 
-func (s *swarm) write(n *client.Name, files contents) uint32 {
+func (s *swarm) write(n *client.Name, files contents) uint64 {
 	s.Helper()
 	var changes []client.Change
 	for key, data := range files {

@@ -9,7 +9,13 @@ Found by a model that tested names. After two lost catalogs, an acknowledged `NA
 The number went only by the versions that were found.
 
 ## Fix
-Each loss has a random draw, which picks among the first quarter of the steps that are left. Numbers have 32 bits, so two resumes still collide once in 1,074, and once in about 270 after ten. A name lasts some 50 resumes, and a reader with no keeper asks for up to 4,294 more IDs. A forgotten resume may now lie above the head. A floor in the signed tally would order them, and was not built.
+Each loss has a random draw, which picks one of the next 2^24 multiples of 1,000,000. So two resumes collide once in 16 million, and a name lasts 536 resumes at least below 2^53.
+
+The first attempt kept numbers to 32 bits. That gave 1 in 1,074, and some 50 resumes. It is still used while any node speaks protocol 2, since those cannot read a longer number.
+An entry has a fixed length, so a long number takes the bits that its size and symbol leave free. A reader with no keeper cannot ask for 16 million numbers, so all long resumes of a name share one ID.
+
+## Cost
+A new kind of entry, protocol 3, and `uint64` in the Go package. A reader with no keeper asks for up to 4,294 more IDs. A forgotten resume may now lie above the head, and is then read as `NAME@N.ROOT`.
 
 ## Tests
-`TestAResumeDoesNotTakeTheNumbersOfAForgottenOne` in `internal/keeper`.
+`TestAResumeDoesNotTakeTheNumbersOfAForgottenOne` and `TestAResumedNameIsFoundWithNoKeeper` in `internal/keeper`, and `number_test.go` in `internal/format/slot`.

@@ -33,7 +33,7 @@ type publisher struct {
 
 	uploaded chan *uploaded
 	failure  atomic.Pointer[error] // set once a version has failed
-	version  uint32
+	version  uint64
 }
 
 // uploaded is a file that waits for a version.
@@ -48,7 +48,7 @@ func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err:
 
 // Publish is [Store.Run] into a folder of a name. A file is reported, and removed, only once a version that names it is acknowledged.
 // Standard input takes the folder's own path. It returns the latest such version, or zero. Its error is about the name alone.
-func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name, folder string, paths []string) (version uint32, _ error) {
+func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name, folder string, paths []string) (version uint64, _ error) {
 	if err := name.CheckWritable(); err != nil {
 		return 0, err
 	}

@@ -116,7 +116,7 @@ func printObject(w io.Writer, version *client.Snapshot, object client.Object, as
 		RawPath []byte           `json:"raw_path,omitempty"`
 		Size    int64            `json:"size"`
 		CID     client.ContentID `json:"cid,omitzero"`
-		Version uint32           `json:"version"`
+		Version uint64           `json:"version"`
 	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version()})
 }
 

@@ -35,7 +35,7 @@ func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	if err = cmp.Or(err, checkFolder(folder, paths)); err != nil {
 		return err
 	}
-	var version uint32
+	var version uint64
 	err = reportStores(cmd, job, "", quiet, func() (err error) {
 		version, err = job.Publish(ctx, c, name, strings.TrimSuffix(folder, "/"), paths)
 		return err
@@ -64,7 +64,7 @@ func checkFolder(folder string, paths []string) error {
 
 type nameAndVersion struct {
 	Name    string `json:"name"`
-	Version uint32 `json:"version"`
+	Version uint64 `json:"version"`
 }
 
 func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, arg, into string, quiet bool) error {

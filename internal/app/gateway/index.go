@@ -16,7 +16,7 @@ import (
 
 // listing is what an index needs of a [client.Snapshot].
 type listing interface {
-	Version() uint32
+	Version() uint64
 	List(context.Context, client.ListOptions) iter.Seq2[client.Object, error]
 }
 

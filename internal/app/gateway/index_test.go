@@ -18,7 +18,7 @@ import (
 // failingListing is whole for some reads, and then fails at its end.
 type failingListing struct{ wholeReads int }
 
-func (*failingListing) Version() uint32 { return 1 }
+func (*failingListing) Version() uint64 { return 1 }
 
 func (l *failingListing) List(context.Context, client.ListOptions) iter.Seq2[client.Object, error] {
 	return func(yield func(client.Object, error) bool) {

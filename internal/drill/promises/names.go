@@ -68,7 +68,7 @@ func (u *nameUser) readWithNoKeeper() error {
 type nameUser struct {
 	*strike
 	label string
-	seen  []uint32 // versions that have been read
+	seen  []uint64 // versions that have been read
 }
 
 // nameMachine is a machine with a client of its own.

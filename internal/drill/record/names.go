@@ -5,7 +5,7 @@ type NameWrite struct {
 	Span
 	Outcome
 	Name, Key, Value string
-	Version          uint32 `json:",omitempty"` // that was acknowledged
+	Version          uint64 `json:",omitempty"` // that was acknowledged
 }
 
 // NameRead is one attempt to read all of a version of a name.
@@ -17,6 +17,6 @@ type NameRead struct {
 	InDoubt   bool              `json:",omitempty"` // it was refused, since nothing said that Version was committed
 	Last      bool              `json:",omitempty"` // it came after the swarm had settled, and the name been resumed if need be
 	Unresumed bool              `json:",omitempty"` // the name needed a resume, and the outcome is that one's failure
-	Version   uint32            `json:",omitempty"`
+	Version   uint64            `json:",omitempty"`
 	Contents  map[string]string `json:",omitempty"`
 }

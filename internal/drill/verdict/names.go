@@ -100,7 +100,7 @@ func (h *history) shouldSucceed(r record.NameRead, sinceWrite record.Span) bool 
 
 // mayForget reports whether a version may come after a resume that passed over others. That takes a loss of the catalog
 // during one span, and too few hosts from then on, counting those that lost their data during the other.
-func (h *history) mayForget(version uint32, loss, damage record.Span) bool {
+func (h *history) mayForget(version uint64, loss, damage record.Span) bool {
 	losses := h.catalogLosses().Plus(h.under(h.keepers[0], record.Copied))
 	first := slices.IndexFunc(losses, loss.Touches)
 	return version >= slot.ResumeStep && first >= 0 && h.manyHostsFailed(damage, record.Span{From: max(losses[first].From, loss.From), To: loss.To})

@@ -2,17 +2,17 @@ package verdict
 
 import "github.com/ferrowood/holdfast/internal/drill/record"
 
-func (s *story) writeName(second float64, version uint32, key, value string) {
+func (s *story) writeName(second float64, version uint64, key, value string) {
 	s.NameWrites = append(s.NameWrites, record.NameWrite{Span: span(second, second+1), Key: key, Value: value, Version: version})
 }
 
-func (s *story) readName(second float64, version uint32, contents map[string]string) *record.NameRead {
+func (s *story) readName(second float64, version uint64, contents map[string]string) *record.NameRead {
 	s.NameReads = append(s.NameReads, record.NameRead{Span: span(second, second+1), Version: version, Contents: contents})
 	return &s.NameReads[len(s.NameReads)-1]
 }
 
 // nameRead has a key acknowledged in version 2, and then some version read.
-func (s *story) nameRead(version uint32, contents map[string]string) *record.NameRead {
+func (s *story) nameRead(version uint64, contents map[string]string) *record.NameRead {
 	s.writeName(20, 2, "key", "value")
 	return s.readName(30, version, contents)
 }

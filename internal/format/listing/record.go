@@ -31,7 +31,7 @@ func EncodeVersion(r Record, packed []byte) []byte {
 }
 
 // DecodeVersion reads the version that has a number and a root. It gives both to the extents that lie in b itself.
-func DecodeVersion(b []byte, number uint32, root slot.Hash) (Record, error) {
+func DecodeVersion(b []byte, number uint64, root slot.Hash) (Record, error) {
 	if len(b) < lengthSize || len(b) > MaxSize {
 		return Record{}, invalid("a version of %d bytes", len(b))
 	}

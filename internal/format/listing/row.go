@@ -67,7 +67,7 @@ type Row struct {
 // Extent is a stretch of a stored file, or of a version of the same name.
 type Extent struct {
 	File    slot.ContentID `cbor:"1,keyasint,omitzero"`
-	Version uint32         `cbor:"2,keyasint,omitempty"`
+	Version uint64         `cbor:"2,keyasint,omitempty"`
 	// Root is that of the file or version. For a file it is only a hint, which spares a verifier reading it.
 	Root   slot.Hash `cbor:"3,keyasint,omitzero"`
 	Offset int64     `cbor:"4,keyasint,omitempty"`

@@ -57,7 +57,7 @@ func (s *Seed) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(it
 type Entry struct {
 	Kind Kind
 	// Param is a part's start or a list's part size, both in stripes, or a version's number. A file has zero.
-	Param uint32
+	Param uint64
 	CID   ContentID
 	Size  int64
 	Code  erasure.Code
@@ -74,6 +74,12 @@ const (
 	// fileByte begins the entry of a [File]. Any other kind is written as it is.
 	fileByte    = 1
 	rootPurpose = "holdfast root v1"
+
+	// longVersionByte begins the entry of a [Version] whose number is above [MaxShortNumber]. The number's low 40 bits
+	// then lie above the size, and its other 13 above the symbol, so that the entry is as long as any other.
+	longVersionByte = 'W'
+	longSizeBits    = 24
+	longSymbolBits  = 19
 )
 
 // Validate reports whether e could describe a file. Entries from peers must
@@ -93,9 +99,14 @@ func (e Entry) Append(dst []byte) []byte { return append(e.appendClaim(dst), e.R
 
 func (e Entry) appendClaim(dst []byte) []byte {
 	c := e.Code
-	dst = append(dst, cmp.Or(byte(e.Kind), fileByte), byte(c.Kind), byte(c.K), byte(c.N), byte(c.D))
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(c.Symbol))
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(e.Size)|uint64(e.Param)<<32)
+	kind, symbol, size := cmp.Or(byte(e.Kind), fileByte), uint32(c.Symbol), uint64(e.Size)|e.Param<<32
+	if e.Kind == Version && e.Param > MaxShortNumber {
+		kind, size = longVersionByte, uint64(e.Size)|e.Param<<longSizeBits
+		symbol |= uint32(e.Param>>(64-longSizeBits)) << longSymbolBits
+	}
+	dst = append(dst, kind, byte(c.Kind), byte(c.K), byte(c.N), byte(c.D))
+	dst = binary.LittleEndian.AppendUint32(dst, symbol)
+	dst = binary.LittleEndian.AppendUint64(dst, size)
 	return append(dst, e.CID[:]...)
 }
 
@@ -115,7 +126,7 @@ func DecodeEntry(b []byte) (Entry, error) {
 }
 
 func isKnownKind(b byte) bool {
-	return b == fileByte || Kind(b) == Part || Kind(b) == PartList || Kind(b) == Version
+	return b == fileByte || Kind(b) == Part || Kind(b) == PartList || Kind(b) == Version || b == longVersionByte
 }
 
 func entryOf(b []byte) Entry {
@@ -128,8 +139,16 @@ func entryOf(b []byte) Entry {
 		CID:  ContentID(b[17:]),
 		Root: Hash(b[claimSize:]),
 	}
-	if b[0] != fileByte {
-		e.Kind, e.Param, e.Size = Kind(b[0]), uint32(e.Size>>32), int64(uint32(e.Size))
+	switch b[0] {
+	case fileByte:
+	case longVersionByte:
+		e.Kind, e.Param = Version, uint64(e.Size)>>longSizeBits|uint64(uint32(e.Code.Symbol)>>longSymbolBits)<<(64-longSizeBits)
+		e.Size, e.Code.Symbol = e.Size&(1<<longSizeBits-1), e.Code.Symbol&(1<<longSymbolBits-1)
+		if e.Param <= MaxShortNumber { // It would be a second encoding of a short one.
+			return Entry{}
+		}
+	default:
+		e.Kind, e.Param, e.Size = Kind(b[0]), uint64(e.Size)>>32, int64(uint32(e.Size))
 	}
 	return e
 }

@@ -33,11 +33,11 @@ const (
 )
 
 // PartAt returns the start of an entry for the part that begins at a multiple of the part size, below 1 PiB.
-func PartAt(start int64) Entry { return Entry{Kind: Part, Param: uint32(start / erasure.StripeSize)} }
+func PartAt(start int64) Entry { return Entry{Kind: Part, Param: uint64(start / erasure.StripeSize)} }
 
 // ListOfParts returns the start of an entry for a list of parts of a size that passes [CheckPartSize].
 func ListOfParts(partSize int64) Entry {
-	return Entry{Kind: PartList, Param: uint32(partSize / erasure.StripeSize)}
+	return Entry{Kind: PartList, Param: uint64(partSize / erasure.StripeSize)}
 }
 
 // Start returns where a [Part] begins in its file, and zero for any other kind.
@@ -63,7 +63,7 @@ func CheckPartSize(size int64) error {
 
 // validateKind checks the size and the parameter against the kind.
 func (e Entry) validateKind() error {
-	ok := e.Size > 0 && e.Size <= maxShortSize
+	ok := e.Size > 0 && e.Size <= maxShortSize && e.Param <= MaxShortNumber
 	switch e.Kind {
 	case File:
 		ok = e.Param == 0
@@ -72,7 +72,7 @@ func (e Entry) validateKind() error {
 	case PartList:
 		ok = ok && e.Size >= 2*merkle.HashSize && e.Size%merkle.HashSize == 0 && CheckPartSize(e.PartSize()) == nil
 	case Version:
-		ok = ok && e.Param > 0
+		ok = e.Param > 0 && (ok || e.Size > 0 && e.Size < 1<<longSizeBits && e.Param <= MaxNumber)
 	default:
 		ok = false
 	}

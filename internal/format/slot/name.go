@@ -2,7 +2,6 @@ package slot
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -18,7 +17,7 @@ type Name struct {
 func (n Name) String() string { return n.Label + "~" + n.Owner.String() }
 
 // Version returns the start of a statement for the name's version with a number.
-func (n Name) Version(number uint32) VersionStatement {
+func (n Name) Version(number uint64) VersionStatement {
 	return VersionStatement{Owner: n.Owner, Label: n.Label, Number: number}
 }
 
@@ -40,7 +39,7 @@ func CheckLabel(label string) error {
 
 // VersionRef names one version of a known name.
 type VersionRef struct {
-	Number uint32 `cbor:"1,keyasint"`
+	Number uint64 `cbor:"1,keyasint"`
 	Root   Hash   `cbor:"2,keyasint"`
 }
 
@@ -53,21 +52,6 @@ func (e Entry) RoutingID() ContentID {
 		return ContentID(e.NameID())
 	}
 	return e.CID
-}
-
-// ResumeStep divides the number of every version that resumes a name. Otherwise numbers count up by one.
-const ResumeStep = 1_000_000
-
-// ResumeNumber returns the number at which a name goes on after a loss, given the highest that was found. It skips at least 100,000,
-// which versions on hosts that are away may have. Those hosts may also have an earlier resume, so a random draw chooses among the first
-// quarter of the steps that are left: 1,074 at first, and an eighth fewer, on average, after each. It returns false if none is left.
-func ResumeNumber(highest, draw uint32) (uint32, bool) {
-	const last = math.MaxUint32 / ResumeStep
-	first := (uint64(highest)+ResumeStep/10)/ResumeStep + 1
-	if first > last {
-		return 0, false
-	}
-	return uint32((first + uint64(draw)%((last-first)/4+1)) * ResumeStep), true
 }
 
 // OpenOwnedVersion is [Head.OpenVersion] for a version whose signer may write to its name.

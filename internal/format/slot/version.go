@@ -3,7 +3,6 @@ package slot
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,7 +36,7 @@ type VersionStatement struct {
 	// Owner and Label are the name. The owner is the key that began it.
 	Owner  identity.ID `cbor:"1,keyasint"`
 	Label  string      `cbor:"2,keyasint"`
-	Number uint32      `cbor:"3,keyasint"` // from 1
+	Number uint64      `cbor:"3,keyasint"` // from 1
 	// Root is the one that the version would have if its signature block were all zeros.
 	Root Hash `cbor:"4,keyasint"`
 	// Signer differs from Owner if the name has passed to another key.
@@ -62,13 +61,6 @@ func (v VersionStatement) ID() ContentID { return ContentID(maskWithNumber(v.Nam
 // NameID returns the name that a [Version] claims to be of. Its Param is its number. So packing
 // lists alone show the highest number of each name, once a catalog has been lost.
 func (e Entry) NameID() Hash { return maskWithNumber(Hash(e.CID), e.Param) }
-
-// maskWithNumber is its own inverse.
-func maskWithNumber(id Hash, number uint32) Hash {
-	mask := merkle.Sum(binary.LittleEndian.AppendUint32([]byte("holdfast number v1"), number))
-	subtle.XORBytes(id[:], id[:], mask[:])
-	return id
-}
 
 // encodedStatement is signed and checked as it is, so that the fields of a later release survive.
 type encodedStatement []byte

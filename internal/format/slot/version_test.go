@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
-func encodeVersion(signer *identity.Self, label string, number uint32, data []byte) (f file, err error) {
+func encodeVersion(signer *identity.Self, label string, number uint64, data []byte) (f file, err error) {
 	f = file{data: data, bodies: make([][]byte, 4)}
 	v := VersionStatement{Owner: signer.ID(), Label: label, Number: number}
 	f.Head, err = EncodeVersion(signer, v, rs(2, 4), bytes.NewReader(data), int64(len(data)), AsBlocks(rs(2, 4), f.collect))

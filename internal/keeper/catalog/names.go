@@ -21,7 +21,7 @@ type NameHead struct {
 	BehindMS int64   `cbor:"4,keyasint,omitempty"`
 	Loss     Loss    `cbor:"5,keyasint,omitzero"` // the generation's last
 	// Shown is a later version that hosts have shown, if any. The name then needs a resume, whatever becomes of those hosts.
-	Shown uint32 `cbor:"6,keyasint,omitempty"`
+	Shown uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // VouchesFor reports whether no later version than a head can have been lost, as far as the catalog has learned.
@@ -58,7 +58,7 @@ func (c *Catalog) Labels(owner identity.ID) []string {
 }
 
 // NoteLaterVersion sets a name's [NameHead.Shown]. It is an [ErrConflict] if the head is no longer the old one.
-func (c *Catalog) NoteLaterVersion(ctx context.Context, name slot.Name, old NameHead, number uint32) error {
+func (c *Catalog) NoteLaterVersion(ctx context.Context, name slot.Name, old NameHead, number uint64) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		head := read(c, func(s *state) versioned[NameHead] { return s.heads[name.Owner][name.Label] })
 		if head.value != old {

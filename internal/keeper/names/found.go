@@ -16,7 +16,7 @@ import (
 )
 
 // highestVersions returns [api.NameLoss.Found], by the survey as it stands. The known versions count even if their hosts are away.
-func (s *Service) highestVersions(ctx context.Context, name slot.Name, known ...uint32) (found []uint32) {
+func (s *Service) highestVersions(ctx context.Context, name slot.Name, known ...uint64) (found []uint64) {
 	claims := s.survey.claimsOf(name.ID())
 	for _, number := range known {
 		claims = append(claims, claim{number: number})
@@ -27,13 +27,13 @@ func (s *Service) highestVersions(ctx context.Context, name slot.Name, known ...
 			continue
 		} else if slices.Contains(known, c.number) {
 			found = append(found, c.number)
-		} else if _, signed := s.statementOf(ctx, c.id); signed {
+		} else if _, signed := s.statementOf(ctx, c); signed {
 			found = append(found, c.number)
 		}
 	}
 	// A false claim hides the true ones of its stretch.
 	for next := (api.NameLoss{Found: found}).Highest() + 1; ; next++ {
-		if _, signed := s.statementOf(ctx, name.Version(next).ID()); !signed {
+		if _, signed := s.statementOf(ctx, claimTo(name, next)); !signed {
 			return found
 		} else if len(found) > 0 && next%slot.ResumeStep != 0 {
 			found = found[1:]
@@ -42,18 +42,19 @@ func (s *Service) highestVersions(ctx context.Context, name slot.Name, known ...
 	}
 }
 
-// statementOf returns the statement of a version with an ID, if some host has one that the name's owner signed.
-func (s *Service) statementOf(ctx context.Context, id slot.ContentID) (_ slot.VersionStatement, signed bool) {
-	if v, ok := s.statements.get(id); ok {
+// statementOf returns the statement of a claimed version, if some host has one that the name's owner signed.
+func (s *Service) statementOf(ctx context.Context, c claim) (_ slot.VersionStatement, signed bool) {
+	c.listed = false // which makes no difference to the statement
+	if v, ok := s.statements.get(c); ok {
 		return v, true
 	}
-	for _, f := range s.copiesOf(id) {
+	for _, f := range s.copiesOf(c) {
 		if ctx.Err() != nil || !s.statements.unsigned.Get(f.Place.Entry).IsZero() || time.Since(s.statements.unread.Get(f)) < s.Deadline.Retry() {
 			continue
 		}
 		switch v, err := s.readStatement(ctx, f); {
 		case err == nil:
-			s.statements.add(id, v)
+			s.statements.add(c, v)
 			return v, true
 		case errors.Is(err, gather.ErrFalse):
 			s.statements.unsigned.Set(f.Place.Entry)
@@ -66,7 +67,7 @@ func (s *Service) statementOf(ctx context.Context, id slot.ContentID) (_ slot.Ve
 
 // hasNotedChild reports whether some host has the commit note of a version that was made from parent.
 func (s *Service) hasNotedChild(ctx context.Context, name slot.Name, parent slot.VersionRef) bool {
-	for _, f := range s.copiesOf(name.Version(parent.Number + 1).ID()) {
+	for _, f := range s.copiesOf(claimTo(name, parent.Number+1)) {
 		if time.Since(s.statements.unnoted.Get(f)) < s.Deadline.Retry() {
 			continue
 		} else if v, err := s.readStatement(ctx, f); err == nil && v.Parent == parent && s.showsNote(ctx, f, v.Signer) {
@@ -86,9 +87,10 @@ func (s *Service) showsNote(ctx context.Context, f catalog.Found, signer identit
 	return len(api.FindCommitNotes(ctx, s.Client, f.Group, sources, api.Signers{f.Place.Entry.Root: signer})) > 0
 }
 
-func (s *Service) copiesOf(id slot.ContentID) []catalog.Found {
-	unlisted := s.Catalog.FindUnlisted(id, 1) // first, as files move from there into the lists
-	return append(s.Catalog.Find(id), unlisted...)
+func (s *Service) copiesOf(c claim) []catalog.Found {
+	unlisted := s.Catalog.FindUnlisted(c.id, 1) // first, as files move from there into the lists
+	otherResume := func(f catalog.Found) bool { return f.Place.Entry.Param != c.number }
+	return slices.DeleteFunc(append(s.Catalog.Find(c.id), unlisted...), otherResume)
 }
 
 func (s *Service) readStatement(ctx context.Context, f catalog.Found) (slot.VersionStatement, error) {
@@ -115,21 +117,21 @@ type statements struct {
 	unnoted  recent.Times[catalog.Found] // when no host last gave its commit note
 
 	mu     sync.Mutex
-	signed map[slot.ContentID]slot.VersionStatement
+	signed map[claim]slot.VersionStatement
 }
 
-func (s *statements) get(id slot.ContentID) (slot.VersionStatement, bool) {
+func (s *statements) get(c claim) (slot.VersionStatement, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v, ok := s.signed[id]
+	v, ok := s.signed[c]
 	return v, ok
 }
 
-func (s *statements) add(id slot.ContentID, v slot.VersionStatement) {
+func (s *statements) add(c claim, v slot.VersionStatement) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.signed == nil || len(s.signed) == maxStatements {
-		s.signed = map[slot.ContentID]slot.VersionStatement{}
+		s.signed = map[claim]slot.VersionStatement{}
 	}
-	s.signed[id] = v
+	s.signed[c] = v
 }

@@ -56,7 +56,7 @@ func (s *Service) labelsOnShelves(ctx context.Context, owner identity.ID) (label
 	}
 	for _, name := range slices.DeleteFunc(s.survey.names(), func(id slot.Hash) bool { return known[id] }) {
 		for _, c := range s.survey.claimsOf(name) {
-			v, signed := s.statementOf(ctx, c.id)
+			v, signed := s.statementOf(ctx, c)
 			if signed && v.Owner == owner {
 				labels = append(labels, v.Label)
 			}

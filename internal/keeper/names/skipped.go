@@ -3,7 +3,6 @@ package names
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,27 +16,27 @@ import (
 
 // skippedVersions returns the listed versions that lie between a resume and its parent, or follow a forgotten resume above the head,
 // the highest first. The signed versions alone say which those are, so the answer outlasts any further loss.
-func (s *Service) skippedVersions(ctx context.Context, name slot.Name, head uint32) (skipped []api.VersionRange) {
+func (s *Service) skippedVersions(ctx context.Context, name slot.Name, head uint64) (skipped []api.VersionRange) {
 	if head < slot.ResumeStep {
 		return nil
 	}
 	s.survey.refresh(s.Catalog)
 	claims := slices.DeleteFunc(s.survey.claimsOf(name.ID()), func(c claim) bool { return !c.listed })
-	addBetween := func(after, below uint32) {
+	addBetween := func(after, below uint64) {
 		for _, c := range claims {
 			if c.number <= after || c.number >= below {
 				continue
-			} else if _, signed := s.statementOf(ctx, c.id); signed {
+			} else if _, signed := s.statementOf(ctx, c); signed {
 				below = max(after+1, c.step()*slot.ResumeStep)
 				skipped = append(skipped, api.VersionRange{First: below, Last: c.number})
 			}
 		}
 	}
-	if nearest, ok := slot.ResumeNumber(head, 0); ok {
-		addBetween(nearest-1, math.MaxUint32)
+	if nearest, ok := slot.ResumeNumber(head, 0, slot.MaxNumber); ok {
+		addBetween(nearest-1, slot.MaxNumber)
 	}
 	for head >= slot.ResumeStep {
-		resume, ok := s.statementOf(ctx, name.Version(head-head%slot.ResumeStep).ID())
+		resume, ok := s.statementOf(ctx, claimTo(name, head-head%slot.ResumeStep))
 		if !ok {
 			break
 		}

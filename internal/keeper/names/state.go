@@ -3,10 +3,12 @@ package names
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -42,13 +44,13 @@ func (s *Service) isOvertakenOnShelves(ctx context.Context, name slot.Name, head
 	if g.UnbrokenSince(head.Written) {
 		return false
 	}
-	_, signed := s.statementOf(ctx, name.Version(head.Version.Number+2).ID())
+	_, signed := s.statementOf(ctx, claimTo(name, head.Version.Number+2))
 	return signed || s.hasNotedChild(ctx, name, head.Version)
 }
 
 // noteFound writes down that hosts have shown a later version than a name's head. That is no loss of the whole
 // catalog, or any operator could bring one about, by signing the commit note of a version that was never committed.
-func (s *Service) noteFound(ctx context.Context, seen catalog.HeadSwap, number uint32) error {
+func (s *Service) noteFound(ctx context.Context, seen catalog.HeadSwap, number uint64) error {
 	if number <= max(seen.Old.Version.Number, seen.Old.Shown) || s.isOneNameTooMany(seen) || !s.CanWrite(s.View()) {
 		return nil
 	} else if err := s.Catalog.NoteLaterVersion(ctx, seen.Name, seen.Old, number); err != nil && !errors.Is(err, catalog.ErrConflict) {
@@ -71,8 +73,24 @@ func (s *Service) lossOf(ctx context.Context, seen catalog.HeadSwap) (api.NameLo
 		return loss, ctx.Err()
 	}
 	var ok bool
-	if loss.ResumeAt, ok = slot.ResumeNumber(loss.Highest(), seen.Loss.Draw); !ok {
+	if loss.ResumeAt, ok = slot.ResumeNumber(loss.Highest(), seen.Loss.Draw, highestStorable(s.View(), loss.Highest())); !ok {
 		return loss, rpc.Errorf(rpc.Failed, "%v has used up its version numbers; copy %v@%d to another name", name, name, loss.Highest())
 	}
 	return loss, nil
+}
+
+// highestStorable returns the highest number that a resume may take. Keepers and hosts of release 0.1.0 cannot read a packing list
+// that has a long number, so a name keeps to short ones until they are upgraded.
+func highestStorable(v *view.View, found uint64) uint64 {
+	isOld := func(version api.Version) bool {
+		return version.Protocol >= rpc.OldestProtocol && version.Protocol < rpc.LongNumbersProtocol
+	}
+	anyOld := slices.ContainsFunc(v.Keepers, func(k catalog.Keeper) bool { return isOld(k.Version) })
+	for h := range v.All() {
+		anyOld = anyOld || !h.Retired() && isOld(h.Status.Version)
+	}
+	if _, fits := slot.ResumeNumber(found, 0, slot.MaxShortNumber); anyOld && fits {
+		return slot.MaxShortNumber
+	}
+	return slot.MaxNumber
 }

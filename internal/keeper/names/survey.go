@@ -26,18 +26,23 @@ type survey struct {
 // stretch is one name's versions in one group, within one [slot.ResumeStep] of numbers.
 type stretch struct {
 	group  group.ID
-	step   uint32
+	step   uint64
 	listed bool // or else only some hosts keep them
 }
 
 // claim is the highest version of a stretch. A list that came from hosts may be false, so it counts only once its signature has been read.
 type claim struct {
-	number uint32
+	number uint64
 	id     slot.ContentID
 	listed bool
 }
 
-func (c claim) step() uint32 { return c.number / slot.ResumeStep }
+func (c claim) step() uint64 { return c.number / slot.ResumeStep }
+
+// claimTo returns the claim that a name has a version with a number.
+func claimTo(name slot.Name, number uint64) claim {
+	return claim{number: number, id: name.Version(number).ID()}
+}
 
 func highestFirst(a, b claim) int { return cmp.Compare(b.number, a.number) }
 
