@@ -86,16 +86,24 @@ func checkDatabase(path string, intact func(key, value []byte) bool) (applied lo
 }
 
 func checkBucket(name []byte, b *bolt.Bucket, intact func(key, value []byte) bool) error {
+	var last mvcc.Revision
 	return b.ForEach(func(key, value []byte) error {
 		if string(name) != schema.Key.String() {
 			return nil
 		}
-		mvcc.BytesToRev(key)
 		var kv mvccpb.KeyValue
-		if err := proto.Unmarshal(value, &kv); err != nil || intact == nil || intact(kv.Key, kv.Value) {
+		if err := proto.Unmarshal(value, &kv); err != nil {
 			return err
+		} else if intact != nil && !intact(kv.Key, kv.Value) {
+			return fmt.Errorf("key %q fails its checksum", kv.Key)
 		}
-		return fmt.Errorf("key %q fails its checksum", kv.Key)
+		// The revision says which version is the latest, and has no checksum. But each version repeats its own, unless it is a deletion.
+		revision := mvcc.BytesToRev(key)
+		if !revision.GreaterThan(last) || !mvcc.IsTombstone(key) && revision.Main != kv.ModRevision {
+			return fmt.Errorf("key %q is filed under the wrong revision", kv.Key)
+		}
+		last = revision
+		return nil
 	})
 }
 
@@ -124,16 +132,15 @@ func refoundDatabase(path, old string, members []Member) (err error) {
 			RaftAttributes: membership.RaftAttributes{PeerURLs: m.peerURLs().StringSlice()},
 		})
 	}
-	if old == "" {
-		stored.MustSaveClusterVersionToBackend(&version.V3_7)
-	}
+	// Every release has had this version. It has no checksum, and etcd would not start on a damaged one, so it is written anew.
+	stored.MustSaveClusterVersionToBackend(&version.V3_7)
 
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()
 	schema.MustUnsafeSaveConfStateToBackend(quiet, tx, &voters)
+	schema.UnsafeSetStorageVersion(tx, &version.V3_7)
 	if old == "" {
-		schema.UnsafeSetStorageVersion(tx, &version.V3_7)
 		schema.UnsafeUpdateConsistentIndexForce(tx, 1, 1) // Raft takes index 0 for no snapshot at all.
 	}
 	return nil

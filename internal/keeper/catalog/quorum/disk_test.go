@@ -6,11 +6,17 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"syscall"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -72,6 +78,31 @@ func TestAFullDiskIsNotTakenForADamagedOne(t *testing.T) {
 	} {
 		if err := giveUp(cause); err == nil || errors.Is(err, errPanicked) != damaged {
 			t.Errorf("%v became %v", cause, err)
+		}
+	}
+}
+
+func TestAFlippedBitInARevisionIsDamage(t *testing.T) {
+	for bit := -1; bit < 64; bit++ {
+		path := filepath.Join(t.TempDir(), "db")
+		made := refoundDatabase(path, "", []Member{someMember})
+		db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true})
+		if err := errors.Join(made, err); err != nil {
+			t.Fatal(err)
+		}
+		err = db.Update(func(tx *bolt.Tx) error {
+			key := mvcc.RevToBytes(mvcc.Revision{Main: 5}, mvcc.NewRevBytes())
+			if bit >= 0 {
+				key[bit/8] ^= 1 << (bit % 8)
+			}
+			value, _ := proto.Marshal(&mvccpb.KeyValue{Key: []byte("key"), ModRevision: 5})
+			keys, _ := tx.CreateBucketIfNotExists(schema.Key.Name())
+			return keys.Put(key, value)
+		})
+		if err := errors.Join(err, db.Close()); err != nil {
+			t.Fatal(err)
+		} else if _, err := checkDatabase(path, nil); (err != nil) != (bit >= 0) {
+			t.Fatalf("with bit %d flipped: %v", bit, err)
 		}
 	}
 }

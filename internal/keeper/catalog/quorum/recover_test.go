@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -317,6 +318,7 @@ func TestALoneMemberStartsWhateverIsLeftOfItsDisk(t *testing.T) {
 		"log of noise":          {"wal/*.wal", func([]byte) []byte { return noise(make([]byte, 4096)) }, true},
 		"log with a rotten bit": {"wal/*.wal", func(b []byte) []byte { b[200] ^= 1; return b[:1<<16] }, true},
 		"log cut short":         {"wal/*.wal", func(b []byte) []byte { return b[:300] }, true},
+		"a rotten version":      {"snap/db", func(b []byte) []byte { return bytes.ReplaceAll(b, []byte("Version3.7.0"), []byte("Version3.3.0")) }, true},
 		"database of noise":     {"snap/db", noise, false},
 		"pages of noise":        {"snap/db", func(b []byte) []byte { noise(b[2*os.Getpagesize():]); return b }, false},
 		"database cut short":    {"snap/db", func(b []byte) []byte { return b[:2*os.Getpagesize()] }, false},
