@@ -9,7 +9,7 @@ A model that checked the code against its libraries killed the reader of a keepe
 Go ends a program that writes to a closed pipe on stderr. Lines were also written by whoever logged them, so a full pipe held up each in turn.
 
 ## Fix
-Keepers, hosts and gateways log through `system/logpipe`. It survives a closed pipe, and holds a caller up for at most 100 ms. After that it queues up to 1 MiB.
+Keepers, hosts, gateways and fronts log through `system/logpipe`. It survives a closed pipe, and holds a caller up for at most 100 ms. After that it queues up to 1 MiB.
 
 ## Cost
 Lines beyond that MiB are dropped, and so are those that are queued when the node ends.

@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/system/logpipe"
 	"github.com/ferrowood/holdfast/s3/internal/front"
 )
 
@@ -116,5 +117,5 @@ func (cmd command) run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return front.Serve(ctx, c, keys, cmd.listen, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	return front.Serve(ctx, c, keys, cmd.listen, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }
