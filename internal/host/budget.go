@@ -29,7 +29,7 @@ func (h *Host) month() traffic.Month {
 func (h *Host) room() (bytes int64, byBudget bool) {
 	bytes = h.store.Free()
 	if h.cfg.Traffic > 0 {
-		budget := traffic.Budget{Bytes: h.cfg.Traffic, RepairCost: h.cfg.Self.Trust().Set().Code.RepairCost()}
+		budget := traffic.Budget{Bytes: h.cfg.Traffic, RepairCost: h.cfg.Self.Trust().Set().MostRepairCost()}
 		fits := budget.Room(time.Now(), h.month(), h.store.Used())
 		bytes, byBudget = min(bytes, fits), fits < bytes
 	}

@@ -166,3 +166,12 @@ func TestPromtoolAcceptsItAll(t *testing.T) {
 		promtool(want(t, node, "/metrics", 200), "check", "metrics")
 	}
 }
+
+func TestTheWeakestFileIsComparedWithItsOwnCode(t *testing.T) {
+	// Some files are whole with two slots to spare, as new ones would be. One of an earlier code has three left of ten.
+	node := OfKeeper(fakeKeeper{&api.SwarmOverview{
+		Settings: settings.Network{Code: erasure.Code{K: 2, N: 4}, Deadline: settings.DefaultDeadline},
+		Spare:    []int64{0, 0, 50, 1}, FullSpare: []int{0, 0, 2, 10},
+	}})
+	want(t, node, "/metrics", 200, "holdfast_swarm_least_spare_slots 3", "holdfast_swarm_full_spare_slots 10")
+}

@@ -40,6 +40,15 @@ func (s Set) LeastK() int {
 	return k
 }
 
+// MostRepairCost returns the highest [erasure.Code.RepairCost] that any group may have.
+func (s Set) MostRepairCost() float64 {
+	cost := s.Code.RepairCost()
+	for _, code := range s.EarlierCodes {
+		cost = max(cost, code.RepairCost())
+	}
+	return cost
+}
+
 // HasHadCode reports whether a code is the set's, or an earlier one's.
 func (s Set) HasHadCode(code erasure.Code) bool {
 	return code == s.Code || slices.Contains(s.EarlierCodes, code)

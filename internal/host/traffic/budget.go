@@ -40,7 +40,7 @@ const (
 // A host keeps to it only by taking fewer shelves: what it holds, it always serves.
 type Budget struct {
 	Bytes      int64
-	RepairCost float64 // bytes that helpers send for each that is rebuilt, under the network's code
+	RepairCost float64 // bytes that helpers send for each that is rebuilt, under the dearest code that a shelf may have
 }
 
 // Room returns how many more bytes of shelves fit, for a host that holds some already. A new shelf is
