@@ -404,6 +404,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
 | [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **open** |
+| [B1401](b1401-overrule-forgot-a-code.md) | `--overrule` forgot a code, and a recovery then dropped its files | fixed |
 | [B1402](b1402-abandoned-s3-write-lands-later.md) | an S3 write whose caller had gone landed over a later one | fixed |
 | [B1403](b1403-copy-undoes-a-put.md) | a copy of a key onto itself undid a confirmed PUT | fixed |
 | [B1404](b1404-s3-request-half-understood.md) | a request that the front did not understand was taken for a plain write | fixed |
@@ -413,6 +414,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1408](b1408-the-gateway-hid-files-with-a-colon.md) | the gateway said 404 to rclone for a file with a colon in its name | fixed |
 | [B1409](b1409-hosts-that-never-answered-counted-as-heard.md) | restored keepers counted hosts that had never answered as heard | fixed |
 | [B1410](b1410-fewer-members-lost-the-catalog.md) | going to fewer members lost the catalog | fixed |
+| [B1411](b1411-older-files-went-by-the-new-code.md) | after a change of code, older files were placed and judged by the new one | fixed |
 | [B1412](b1412-revoke-took-the-wrong-key.md) | `operator revoke NAME` revoked the replacement of a stolen key | fixed |
 | [B1413](b1413-abandoned-stores-hid-a-slot.md) | with no keeper, four abandoned stores hid a whole file | fixed |
 | [B1414](b1414-a-name-that-could-not-be-restored.md) | `put --name` made a name that could not be restored | fixed |
@@ -427,6 +429,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1432](b1432-a-restart-ends-a-name.md) | a plain restart ended a name that had needed no resume | fixed |
 | [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
 | [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
+| [B1436](b1436-a-flipped-bit-stopped-etcd.md) | one flipped bit kept a lone keeper from starting etcd | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
 | [B1443](b1443-members-used-a-proxy.md) | members sent raft through `HTTPS_PROXY` | fixed |
 | [B1444](b1444-settings-that-could-not-be-read-again.md) | commands saved settings that they could not read again | fixed |
@@ -449,5 +452,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
 | [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
+| [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |

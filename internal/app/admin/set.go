@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -47,22 +48,29 @@ func (n *Network) currentSet() identity.Set {
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
 	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline ||
-		next.Closed != last.Closed || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) {
+		next.Closed != last.Closed || lacksCodes(last, next) || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) {
 		n.signAfter(last.Number)
 	}
+}
+
+func lacksCodes(set, of identity.Set) bool {
+	return slices.ContainsFunc(of.EarlierCodes, func(code erasure.Code) bool { return !set.HasHadCode(code) })
+}
+
+// RecallCodes is [Network.CheckCurrent], and then signs the next set if the newest lacks a code of some earlier one. Release 0.1.0
+// left out those of the sets that it overruled.
+func (n *Network) RecallCodes(ctx context.Context) error {
+	if !lacksCodes(n.currentSet(), n.describeSet()) {
+		return n.CheckCurrent(ctx)
+	} else if err := n.RequireCurrent(ctx); err != nil {
+		return err
+	}
+	return n.rewrite(n.record)
 }
 
 func (n *Network) signAfter(number uint64) {
 	set := n.describeSet()
 	set.Number = number + 1
-	for _, signed := range n.record.Sets { // Files may have been stored under any of them, overruled or not.
-		old, err := signed.Open(n.self.Network())
-		for _, code := range append(old.EarlierCodes, old.Code) {
-			if err == nil && !set.HasHadCode(code) {
-				set.EarlierCodes = append(set.EarlierCodes, code)
-			}
-		}
-	}
 	n.record.noteFormer(n.currentSet(), set)
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
@@ -74,6 +82,14 @@ func (n *Network) describeSet() identity.Set {
 	set.PartSize = int64(n.record.Settings.PartSize)
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)
+	}
+	for _, signed := range n.record.Sets { // Files may have been stored under any of them, overruled or not.
+		old, err := signed.Open(n.self.Network())
+		for _, code := range append(old.EarlierCodes, old.Code) {
+			if err == nil && !set.HasHadCode(code) {
+				set.EarlierCodes = append(set.EarlierCodes, code)
+			}
+		}
 	}
 	return set
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -151,5 +152,21 @@ func TestAChangeThatIsNotRecordedIsInNoInvitation(t *testing.T) {
 
 	if !loadInvitation(n.InvitationFile()).Set.Equal(must(Open(dir)).signedSet()) {
 		t.Error("the invitation has a set that the folder has no record of")
+	}
+}
+
+func TestASetThatHasLostACodeGetsItBack(t *testing.T) {
+	listener := rpctest.Listen(t)
+	n := must(Init(t.TempDir(), config.DefaultSettings, []string{listener.Addr().String()}, 1))
+	overruled, next := n.currentSet(), n.currentSet()
+	overruled.Number, overruled.Code, next.Number = 2, must(erasure.UsualCode(erasure.ReedSolomon, 2, 6)), 3
+	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, overruled), identity.SignSet(n.self, next)) // As release 0.1.0 left them.
+	set, keeper := n.signedSet(), rpctest.StartOn(t, must(config.LoadKey(n.KeeperDir(0))), listener, rpc.ServerOptions{}).Server
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) { return api.Welcome{Set: set}, nil })
+	for range 2 {
+		must(0, n.RecallCodes(t.Context()))
+		if set := must(Open(n.dir)).currentSet(); set.Number != 4 || !set.HasHadCode(overruled.Code) {
+			t.Errorf("the set is %+v", set)
+		}
 	}
 }

@@ -25,7 +25,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
-		prepare := network.CheckCurrent
+		prepare := network.RecallCodes
 		if *overrule {
 			prepare = network.Overrule
 		}

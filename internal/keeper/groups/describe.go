@@ -52,12 +52,8 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	if err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
 		return seats.Shown{Places: d.Places}, ErrUnsound
 	}
-	isGuest := func() bool {
-		record, _ := s.Catalog.HostByID(host.ID)
-		return !trust.Invited(host.ID, record.Voucher) || trust.Revoked(host.ID)
-	}
-	// A set from an older copy of the network's folder may lack a code, so an invited host's shelf counts under any.
-	if d.SignerRemoved && !trust.Set().HasHadCode(d.Label.Code) && isGuest() {
+	if d.SignerRemoved && !trust.Set().HasHadCode(d.Label.Code) {
+		s.unknownCodes.note(d.Label)
 		return seats.Shown{Places: d.Places}, ErrUnsound // With a k of 1 its host alone could list junk.
 	}
 	// Otherwise a stolen key's label could give a group's true list a record with too few seats.
@@ -65,7 +61,7 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	d.Places, d.Unlisted = slices.DeleteFunc(d.Places, otherCode), slices.DeleteFunc(d.Unlisted, otherCode)
 	// An honest host refuses a revoked key, so it had the label before, and the label counts as a removed key's does.
 	// A guest may be the thief's own, and could have junk listed for ever.
-	if revoked && isGuest() {
+	if record, _ := s.Catalog.HostByID(host.ID); revoked && (!trust.Invited(host.ID, record.Voucher) || trust.Revoked(host.ID)) {
 		return d, ErrRevoked
 	} else if reply.Seal != nil && len(d.Places) > 0 {
 		seal, removed, err := reply.Seal.OpenPast(trust)

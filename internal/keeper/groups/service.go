@@ -15,13 +15,15 @@ type Service struct {
 	*node.Node
 	generation *generation.Service
 
-	index index
+	index        index
+	unknownCodes unknownCodes
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, generation *generation.Service) *Service {
 	s := &Service{Node: n, generation: generation}
 	s.index.init()
+	s.unknownCodes.shelves = map[group.ShelfID]unknownCode{}
 	return s
 }
 

@@ -9,9 +9,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// reportPlacement warns of stand-ins, if the limits of any code are looser than the ideal, and of the groups that exceed
+// reportPlacement warns of unknown codes, of stand-ins, if the limits of any code are looser than the ideal, and of the groups that exceed
 // even those limits: because the swarm was smaller when they were placed, or because repair found room nowhere else.
 func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
+	s.groups.ReportUnknownCodes(r)
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
 	totals.surplusGuests.report(v, r)
