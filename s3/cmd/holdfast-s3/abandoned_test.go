@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,6 +23,7 @@ func TestInterruptedWrites(t *testing.T) {
 	a.want(t, 200, "PUT /b", "")
 	t.Run("callers that have gone", func(t *testing.T) { testGoneCallers(t, a, b) })
 	t.Run("abort beside complete", func(t *testing.T) { testAbortBesideComplete(t, a, s.Keepers()[0]) })
+	t.Run("date of a slow copy", func(t *testing.T) { testDateOfSlowCopy(t, a, s.Keepers()[0]) })
 	t.Run("upload across a restart", func(t *testing.T) { testUploadAcrossARestart(t, s) })
 	t.Run("copy of a lost object", func(t *testing.T) { testCopyOfLostObject(t, a, s) })
 }
@@ -99,7 +101,10 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
 	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	overtaken := f.begin(t, "/b/overtaken")
+	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", "new")
 	check(t, keeper.Kill())
+	f.want(t, 503, "POST "+overtaken, completion(partXML(1, "new")))
 	f.want(t, 503, "POST "+u, completion(partXML(1, "new")))
 	f.want(t, 503, "DELETE "+u, "") // The front cannot know what became of the Complete.
 	check(t, keeper.Restart())
@@ -107,6 +112,9 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 		t.Errorf("the Abort got %d: %s", got.status, got.body)
 	}
 	f.want(t, 404, "GET /b/doubted", "")
+	f.untilSure("PUT /b/overtaken", "later")
+	f.want(t, 409, "POST "+overtaken, completion(partXML(1, "new")))
+	f.wantObject(t, "/b/overtaken", "later")
 }
 
 // untilSure repeats a request while it gets 503, for two minutes at most.
@@ -132,9 +140,27 @@ func testUploadAcrossARestart(t *testing.T, s *swarm.Swarm) {
 	knownbug.Shows(t, "B935", forgotten)
 }
 
+func testDateOfSlowCopy(t *testing.T, f server, keeper *swarm.Node) {
+	f.untilSure("PUT /backup", "")
+	f.untilSure("PUT /b/live", "old")
+	check(t, keeper.Pause())
+	copying := f.dial(t)
+	copying.send(t, f.wire(t, "PUT /backup/live", "", "X-Amz-Copy-Source: b/live"))
+	asked := time.Now()
+	time.Sleep(time.Second)
+	check(t, keeper.Resume())
+	if got := copying.status(t); got != 200 {
+		t.Fatalf("the copy got %d", got)
+	} else if date, err := http.ParseTime(f.untilSure("HEAD /backup/live", "").header.Get("Last-Modified")); err != nil || date.After(asked) {
+		t.Errorf("a copy that was asked for at %v is dated %v (%v)", asked, date, err)
+	}
+}
+
 func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
 	lost := random(200_000)
 	f.want(t, 200, "PUT /b/lost", lost)
+	u := f.begin(t, "/b/joined")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", lost)
 	reports, err := s.Stat(t.Context(), client.ContentID(merkle.Sum([]byte(lost))).String())
 	check(t, err)
 	slots := reports[0].Slots
@@ -147,4 +173,11 @@ func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
 	f.untilSure("PUT /other/sound", "sound")
 	f.want(t, 503, "PUT /other/sound", "", "X-Amz-Copy-Source: b/lost")
 	f.wantObject(t, "/other/sound", "sound")
+
+	for began := time.Now(); reports[0].State != "lost" && reports[0].State != "unavailable" && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		if again, _ := s.Stat(t.Context(), fmt.Sprint(reports[0].CID)); len(again) > 0 {
+			reports = again
+		}
+	}
+	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
 }

@@ -112,7 +112,7 @@ func testDates(t *testing.T, a, b server) {
 
 	// Two uploads begin, and end over a second later, after another write.
 	u := a.begin(t, "/dates/a")
-	slow := a.dial(t)
+	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", "by a proxy")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
 	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
@@ -129,7 +129,15 @@ func testDates(t *testing.T, a, b server) {
 			t.Errorf("%s is dated %v (%v), so a file that was rewritten at %v seems no newer", path, date, err, rewritten)
 		}
 	}
-	b.want(t, 200, "GET /dates/a", "", "If-Modified-Since: "+between)
+	if date, _ := http.ParseTime(b.want(t, 200, "GET /dates/a", "", "If-Modified-Since: "+between).header.Get("Last-Modified")); !date.After(rewritten) {
+		t.Errorf("what has changed since %s is dated %v, so wget -N would drop it", between, date)
+	}
+	late := a.dial(t)
+	late.send(t, held)
+	late.status(t)
+	if date, _ := http.ParseTime(dateOf("/dates/held")); !date.Before(rewritten) {
+		t.Errorf("an upload that a proxy held back is dated %v", date)
+	}
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
 	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
 }

@@ -1,22 +1,31 @@
 package front
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 // An object is dated from the start of its upload, as Amazon's are, so that a tool that syncs sends a file
 // that was rewritten meanwhile. That date alone cannot say whether the key has changed since some
-// other, so an object's metadata has these keys where it needs them.
-const (
-	// writtenKey has the time at which the key got the object, if that was in a later second.
-	writtenKey = "http:written"
-	// sharedDateKey is present if an earlier object of the key may have had the same Last-Modified.
-	sharedDateKey = "http:shared-date"
-)
+// other, so an object's metadata has [conditional.WrittenKey] and sharedDateKey where it needs them.
+
+// sharedDateKey is present if an earlier object of the key may have had the same Last-Modified.
+const sharedDateKey = "http:shared-date"
+
+// startOf returns when a request's sender began it. A proxy may have held it back until its last byte.
+func startOf(request context.Context) time.Time {
+	arrived := httpOf(request).Time()
+	signed, err := time.Parse("20060102T150405Z", string(httpOf(request).Request.Header.Peek("X-Amz-Date")))
+	if err != nil || signed.After(arrived) {
+		return arrived
+	}
+	return signed.Add(time.Duration(arrived.Nanosecond())) // See [dateOf].
+}
 
 // modified is in whole seconds, as the dates that it is compared with are.
 func modified(a client.Attributes) *time.Time { return new(a.Modified.UTC().Truncate(time.Second)) }
@@ -35,10 +44,10 @@ func httpDate(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 func replacing(current *client.Object, a client.Attributes) client.Attributes {
 	meta := map[string]string{}
 	maps.Copy(meta, a.Meta)
-	delete(meta, writtenKey)
+	delete(meta, conditional.WrittenKey)
 	delete(meta, sharedDateKey)
 	if now := time.Now(); now.Unix() > a.Modified.Unix() {
-		meta[writtenKey] = httpDate(now)
+		meta[conditional.WrittenKey] = httpDate(now)
 	}
 	if dateOf(current).Unix() >= a.Modified.Unix() {
 		meta[sharedDateKey] = "true"
@@ -49,8 +58,8 @@ func replacing(current *client.Object, a client.Attributes) client.Attributes {
 
 // changedAt returns the time to compare with the date in a condition.
 func changedAt(o *client.Object, date string) time.Time {
-	if written, err := http.ParseTime(o.Meta[writtenKey]); err == nil && date != httpDate(o.Modified) {
-		return written
+	if date != httpDate(o.Modified) {
+		return conditional.Written(o.Attributes)
 	}
 	return o.Modified
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -26,7 +28,7 @@ func (f *front) CreateMultipartUpload(request context.Context, in s3response.Cre
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	attributes := h.attributes()
-	attributes.Modified = httpOf(request).Time()
+	attributes.Modified = startOf(request)
 	out.Bucket, out.Key = *in.Bucket, *in.Key
 	out.UploadId, err = f.uploads.add(&upload{
 		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]part{},
@@ -122,17 +124,26 @@ func digestOf(parts []types.CompletedPart) [sha256.Size]byte {
 // complete writes an upload to its key, and ends it. The caller holds its lock.
 func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMultipartUploadInput) error {
 	o, err := u.join(in)
+	if err == nil {
+		err = f.checkNoneLost(o.Content)
+	}
 	if err != nil {
 		return err
 	}
 	var offered atomic.Pointer[completion] // unless the latest try was refused
 	change := writing(request, o)
-	condition := change.If
+	condition, earlier := change.If, u.inDoubt
 	change.If = func(current *client.Object) error {
 		// An earlier request may have written the object, though it ended in an error.
-		if err := condition(current); err != nil && !(dateOf(current).Equal(o.Modified) && current.ETag() == o.Content.ETag()) {
-			offered.Store(nil)
-			return err
+		if isOwn := dateOf(current).Equal(o.Modified) && current.ETag() == o.Content.ETag(); !isOwn {
+			err := condition(current)
+			if err == nil && earlier != nil && !dateOf(current).Equal(earlier.replaced) {
+				err = errOvertakenUpload
+			}
+			if err != nil {
+				offered.Store(nil)
+				return err
+			}
 		}
 		offered.Store(&completion{etag: o.Content.ETag(), checksum: parseChecksum(o.Checksum), replaced: dateOf(current)})
 		return nil
@@ -146,6 +157,30 @@ func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMult
 		}
 	}
 	return err
+}
+
+var errOvertakenUpload = s3err.APIError{
+	Code: "ConditionalRequestConflict", HTTPStatusCode: http.StatusConflict,
+	Description: "an earlier try to complete this upload may have taken effect, and the key has changed since; to overwrite it, begin a new upload",
+}
+
+// checkNoneLost refuses content with a part that the keepers know cannot be read. It may have been stored a day ago.
+func (f *front) checkNoneLost(content client.Content) error {
+	checks, ctx := errgroup.WithContext(client.WithoutRetries(f.life))
+	checks.SetLimit(32)
+	for _, piece := range content.Pieces() {
+		checks.Go(func() error {
+			report, err := f.client.QuickStat(ctx, piece.In.CID)
+			if err == nil && report.Root == piece.In.Root && report.State != "whole" && report.State != "repairing" {
+				return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", piece.In.CID), HTTPStatusCode: http.StatusBadRequest}
+			}
+			return err
+		})
+	}
+	if refusal, ok := errors.AsType[s3err.APIError](checks.Wait()); ok {
+		return refusal
+	}
+	return nil // If keepers do not answer, the write will say so.
 }
 
 // join returns the object that a request to complete the upload describes, if it has the size and checksum given there.

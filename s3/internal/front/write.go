@@ -33,7 +33,7 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
-	o.Checksum, o.Modified = body.checksum.String(), httpOf(request).Time()
+	o.Checksum, o.Modified = body.checksum.String(), startOf(request)
 	if err := f.apply(request, *in.Bucket, writing(request, o)); err != nil {
 		return out, err
 	}
@@ -66,6 +66,7 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	algorithm, replaces := types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))), in.MetadataDirective == types.MetadataDirectiveReplace
 	given := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
 
+	began := startOf(request)
 	change, within := writing(request, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
 	if within {
 		change.From = first.Key
@@ -82,7 +83,11 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		if a = source.Attributes; replaces {
 			a.ContentType, a.Meta = given.ContentType, given.Meta
 		}
-		a.Modified = time.Now()
+		if a.Modified.Before(began) || a.Modified.After(time.Now()) {
+			a.Modified = began
+		} else { // A copy that seemed older than its source would be made again at each sync.
+			a.Modified = a.Modified.Add(time.Nanosecond)
+		}
 		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
 		return replacing(current, a), nil
 	}
