@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
 // MaxPacked is the size of the largest file that a name packs with others. Alone, a small file would be mostly padding.
@@ -67,9 +68,9 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 	hashing, stop := context.WithCancel(ctx)
 	defer stop()
 	var beside errgroup.Group
-	sum := md5.New()
+	sum, hashed := md5.New(), merkle.NewHasher(size, nil)
 	beside.Go(func() error {
-		_, err := io.Copy(sum, contextReader{hashing, io.NewSectionReader(f, 0, size)})
+		_, err := io.Copy(io.MultiWriter(sum, hashed), contextReader{hashing, io.NewSectionReader(f, 0, size)})
 		return readFailure(err)
 	})
 	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) { return c.PutOpened(ctx, f, opts...) })
@@ -78,6 +79,8 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 	}
 	if unhashed := beside.Wait(); err == nil && unhashed != nil {
 		err = interrupted(ctx, unhashed)
+	} else if cid, short := hashed.Sum(); err == nil && (short != nil || cid != content.Sum()) {
+		err = ErrChanged // The MD5 is that of other bytes.
 	}
 	sum.Sum(content.md5[:0])
 	return content, err

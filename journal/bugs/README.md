@@ -443,11 +443,16 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1455](b1455-a-full-disk-deleted-a-download.md) | a full disk deleted a download that could be resumed | fixed |
 | [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
 | [B1500](b1500-a-long-page-got-500.md) | a page of an S3 listing with long keys got 500 | fixed |
+| [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) | a sync kept stale bytes after a slow copy, or behind a proxy that buffers | fixed |
+| [B1502](b1502-a-keys-date-went-back.md) | `wget -N` stayed stale, and the gateway spliced, after a slow upload replaced a quick one | fixed |
+| [B1503](b1503-a-complete-wrote-twice.md) | a Complete that was repeated after a 503 undid a later write | fixed |
+| [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete confirmed an upload whose part had been lost | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
 | [B1522](b1522-unchanged-files-were-charged-again.md) | with one host down, `put --name` sent and charged unchanged files again | fixed |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored its own `.removing` files | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
+| [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
 | [B1540](b1540-leave-trusted-an-unmounted-disk.md) | `host leave` called a folder safe to delete without seeing its shelves | fixed |
 | [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
 | [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |

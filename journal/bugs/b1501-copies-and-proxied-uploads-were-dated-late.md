@@ -1,0 +1,15 @@
+# B1501: a sync kept stale bytes after a slow copy, or behind a proxy that buffers
+
+Status: fixed.
+
+## How it showed
+A model that tested the fixes to S3 found it on real processes. `aws s3 sync` exited 0, and sent nothing, though the source had been rewritten (P195). The case of the copy came with the fixes of B1403 and B1415.
+
+## Cause
+A copy was dated at its commit, and an upload when the front got it. nginx passes an upload on only after its last byte.
+
+## Fix
+Every write is dated by its signed `X-Amz-Date`, unless it arrived before that (`startOf`). That is the clock with which its sender dates files, too. A presigned URL has no such header, and goes by its arrival.
+
+## Tests
+`TestProtocol/dates` and `TestInterruptedWrites/date_of_a_slow_copy`.
