@@ -57,3 +57,22 @@ func TestASingleLaneGoesOnlyToTheHolderOfAFreshPermit(t *testing.T) {
 		}
 	})
 }
+
+// B1563: the removed key's mark stayed as the line of expiry, so a permit lasted only until the next mark.
+func TestARemovedKeysMarkExpiresNoPermit(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const deadline = time.Minute
+		r := newRig(t, deadline)
+		send := func(signer *identity.Self, mark group.Mark) {
+			must(order(r, api.Ping, api.PingRequest{News: &api.News{Mark: identity.Sign(signer, mark)}}))
+		}
+		thief := r.network.Keeper()
+		send(thief, group.Mark{Generation: 9})
+		time.Sleep(2*deadline + time.Second)
+		must(order(r, api.AdoptSet, r.setWithout(thief)))
+		send(r.keeper, group.Mark{Generation: 1, Revision: 2})
+		if r.host.hasExpired(api.SharePermit{Mark: group.Mark{Generation: 1, Revision: 1}}) {
+			t.Error("a permit has expired as soon as the host saw a later mark")
+		}
+	})
+}

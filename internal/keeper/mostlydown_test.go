@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -188,10 +187,8 @@ func TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss(t *testing.T) 
 		if report, err := s.client.Stat(t.Context(), f.cid); err != nil || report.Slots[0].Host != flaky.self.ID() {
 			t.Fatalf("the host has not been given the older loss: %+v, %v", report, err)
 		}
-		var unwarned error
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
-			unwarned = fmt.Errorf("%v after the loss, the oldest is %.0f s old", time.Since(lost), r.OldestLoss)
+			t.Errorf("%v after the loss, the oldest is %.0f s old", time.Since(lost), r.OldestLoss)
 		}
-		knownbug.Shows(t, "B753", unwarned)
 	})
 }

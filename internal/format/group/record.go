@@ -73,6 +73,18 @@ type Record struct {
 	// Checked means that every file of the group came by a commit that checked its encoding. That is not
 	// so once the list has grown in another way, nor of a group that was recovered or that an earlier version opened.
 	Checked bool `cbor:"30,keyasint,omitempty"`
+	// Losses has at most one entry for a seat.
+	Losses []Loss `cbor:"35,keyasint,omitempty"`
+}
+
+// Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder. Most losses need none.
+type Loss struct {
+	Index  int   `cbor:"1,keyasint"`
+	UnixMS int64 `cbor:"2,keyasint"` // its date
+	// Tried has the hosts that have failed to rebuild the shelf, or have been late with it.
+	Tried []HostNum `cbor:"3,keyasint,omitempty"`
+	// SeatedMS is when the seat went to a host that had lately been down, if it did. The loss ends only if that host stays up.
+	SeatedMS int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Redraw is what one order to untrash has asked of a group's seats.
@@ -138,7 +150,10 @@ func (r *Record) Clone() *Record {
 		t.Holes, t.ExtraSources = slices.Clone(t.Holes), slices.Clone(t.ExtraSources)
 	}
 	c.WriteOffs, c.Partial, c.RescuedFrom = slices.Clone(r.WriteOffs), slices.Clone(r.Partial), slices.Clone(r.RescuedFrom)
-	c.Genuine = slices.Clone(r.Genuine)
+	c.Genuine, c.Losses = slices.Clone(r.Genuine), slices.Clone(r.Losses)
+	for i := range c.Losses {
+		c.Losses[i].Tried = slices.Clone(c.Losses[i].Tried)
+	}
 	c.Redraw.Asked, c.Redraw.Due = slices.Clone(r.Redraw.Asked), slices.Clone(r.Redraw.Due)
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -257,6 +258,30 @@ func TestRoutineProbesReadBothLargeAndSmallFiles(t *testing.T) {
 		}
 		if large.Load() < rounds/2 || small.Load() < rounds/2 {
 			t.Errorf("in %d rounds the large file was read %d times, and small ones %d", rounds, large.Load(), small.Load())
+		}
+	})
+}
+
+// B1562: a ban dates all of a host's losses that have no date yet.
+func TestALossThatTheCatalogRefusedKeepsItsDateWhenItsHostIsBanned(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		rec, _ := k.Catalog.Group(k.Rec.ID)
+		held, _ := groups.HoldingOf(rec, k.Host.Num)
+		found := time.Now().UnixMilli()
+		refused, cancel := context.WithCancel(t.Context())
+		if cancel(); k.RecordLoss(refused, held, judge.Lied) == nil {
+			t.Fatal("the loss was written")
+		}
+		time.Sleep(time.Duration(k.Deadline))
+		for range judge.BanAt {
+			check(t, k.RecordOffence(t.Context(), k.Host, judge.Lie, group.NewID()))
+		}
+		host, _ := k.Catalog.Host(k.Host.Num)
+		rec, _ = k.Catalog.Group(k.Rec.ID)
+		need := seats.Needs(rec, func(group.HostNum) seats.Holder { return view.HolderOf(host) })[held.Shelf.Index]
+		if host.Standing != api.Banned || need.SinceMS > found {
+			t.Errorf("the host is %s, and the loss is dated %d ms after it was found", host.Standing, need.SinceMS-found)
 		}
 	})
 }

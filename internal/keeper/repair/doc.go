@@ -39,7 +39,7 @@
 // again until the keeper can read it (unmet.go). No copy of a file is given up because another exists
 // (copies.go).
 //
-// The keeper saves nothing about a move. Its successor finds the same needs in the catalog, and takes over
+// Of a move the keeper saves only that its host has failed. Its successor finds the same needs in the catalog, and takes over
 // the rebuilds for which hosts can show a signed order (orders.go, takeover.go). So does the same keeper after
 // trouble of its own, such as a lost quorum, which never ends a rebuild.
 //

@@ -116,6 +116,7 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		}
 		return hosts
 	}
+	swarm.SaveTried = s.saveTried
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	moves, rest := s.scheduler.planner.Dispatch(time.Now(), swarm, queue)
@@ -126,6 +127,22 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		s.Tasks.Go(func(ctx context.Context) { s.endMove(mv, guard.Do(func() error { return s.move(ctx, mv) })) })
 	}
 	return rest
+}
+
+var triedTask = &task.Kind{Name: "record the hosts that have failed a rebuild", Limit: 4}
+
+func (s *Service) saveTried(need seats.Need, hosts []group.HostNum) {
+	s.Tasks.Start(triedTask, need.Shelf.Group, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+		defer cancel()
+		_, err := s.Catalog.UpdateGroup(ctx, need.Shelf.Group, func(rec *group.Record) error {
+			if !seats.AddTried(rec, need, hosts) {
+				return catalog.ErrConflict
+			}
+			return nil
+		})
+		return err
+	})
 }
 
 // release tells the planner that a move's host has finished rebuilding, and says that it can take spare

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -124,7 +125,9 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			}
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
-		swapped, err = seats.Swap(rec, built, need)
+		if swapped, err = seats.Swap(rec, built, need); swapped && successor.Downtime > 0 {
+			seats.KeepDate(rec, need, time.Now().UnixMilli())
+		}
 		return err
 	}, unchanged...)
 	if err != nil {

@@ -145,6 +145,7 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 		}
 	}
 	setFault(rec, t)
+	endLoss(rec, r.Index)
 	if r.Host != seat.Host {
 		rec.Redraw.Due.Remove(r.Index)
 	}

@@ -80,7 +80,7 @@ func NeedsInto(buffer []Need, rec *group.Record, holder func(group.HostNum) Hold
 		if sound && h == (Holder{}) { // A storm has this run for millions of seats.
 			continue
 		}
-		var fault group.Fault
+		fault := group.Fault{Index: i}
 		if !sound {
 			fault = FaultOf(rec, i)
 		}
@@ -164,13 +164,13 @@ func reasonFor(rec *group.Record, t group.Fault, h Holder) (Reason, int64) {
 	case t.Kind == group.Lost:
 		return Lost, t.UnixMS
 	case h.Presence == Gone:
-		return Lost, withHoles(t, h.SinceMS)
+		return Lost, dateOfAbsence(rec, t, h.SinceMS)
 	case t.Overdue == group.Replace:
 		return Lost, t.UnixMS
 	case t.Overdue == group.Rebuild:
 		return AtRisk, t.UnixMS
 	case h.Presence == Silent:
-		return AtRisk, withHoles(t, h.SinceMS)
+		return AtRisk, dateOfAbsence(rec, t, h.SinceMS)
 	case h.Presence == Leaving:
 		return Departing, h.SinceMS
 	case h.Shed.Takes(rec.ID) && !awaitsRepair(rec, t):
@@ -185,14 +185,6 @@ func reasonFor(rec *group.Record, t group.Fault, h Holder) (Reason, int64) {
 func awaitsRepair(rec *group.Record, t group.Fault) bool {
 	fillable := func(offset int64) bool { return seatsWith(rec, offset) >= rec.Code.K && !rec.IsPartial(offset) }
 	return t.Kind == group.Holed && (len(t.Holes) == 0 || slices.ContainsFunc(t.Holes, fillable))
-}
-
-// withHoles returns the date of a silence, or of the seat's holes if they are older.
-func withHoles(t group.Fault, unixMS int64) int64 {
-	if len(t.Holes) > 0 {
-		return min(t.UnixMS, unixMS)
-	}
-	return unixMS
 }
 
 // Sort puts needs in the order in which to meet them: endangered groups first, by

@@ -51,6 +51,7 @@ func Restore(rec *group.Record, host group.HostNum, shelf Shown, holes []int64, 
 		t.ExtraSources = slices.DeleteFunc(FaultOf(rec, t.Index).ExtraSources, func(source group.HostNum) bool { return source == host })
 	}
 	setFault(rec, t)
+	endLoss(rec, t.Index)
 	seat := &rec.Seats[t.Index]
 	seat.Host = host
 	if !shelf.SignerRemoved { // A stolen key could have signed the highest order there is.

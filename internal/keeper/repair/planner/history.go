@@ -15,6 +15,7 @@ type history struct {
 	seen  time.Time // the last round that considered the need
 	moves []*Move   // under way, oldest first
 
+	loaded       bool // what the record says of earlier keepers' tries
 	holderAsked  bool
 	finishedBy   group.HostNum   // had finished the shelf when its move was interrupted; or Vacant
 	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late
@@ -33,6 +34,22 @@ func (h *history) tried(num group.HostNum) bool { return slices.Contains(h.tried
 func (h *history) addTried(num group.HostNum) {
 	if !h.tried(num) {
 		h.triedHosts = append(h.triedHosts[max(0, len(h.triedHosts)+1-maxTried):], num)
+	}
+}
+
+// shareTried begins a history with the hosts that earlier keepers have tried, and has further ones saved for the next.
+// Else a keeper that keeps restarting would offer a shelf to the same liars for ever. A storm makes many hosts late
+// and keeps the catalog busy, so it saves only those of endangered groups.
+func (r *round) shareTried(h *history, rec *group.Record) {
+	if !h.loaded && h.need.Reason == seats.Lost {
+		saved := seats.Tried(rec, h.need)
+		for _, num := range saved {
+			h.addTried(num)
+		}
+		h.loaded, h.failures = true, max(h.failures, len(saved))
+	}
+	if hosts := seats.Untold(rec, h.need, h.triedHosts); len(hosts) > 0 && r.SaveTried != nil && (!r.storm || h.need.Endangered) {
+		r.SaveTried(h.need, hosts)
 	}
 }
 

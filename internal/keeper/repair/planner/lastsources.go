@@ -26,7 +26,19 @@ const (
 )
 
 func (r *round) onLastSources(need seats.Need, rec *group.Record) bool {
-	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K
+	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K && !r.readsLostShelves(rec)
+}
+
+// readsLostShelves reports whether a group can be rebuilt only from shelves that count as lost, and has quick holders to spare.
+// That is so when one of its files has been destroyed: every shelf then fails its proof, and still has the other files.
+func (r *round) readsLostShelves(rec *group.Record) bool {
+	quick := 0
+	for _, seat := range rec.Seats {
+		if r.host(seat.Host).helps() {
+			quick++
+		}
+	}
+	return quick > rec.Code.K && len(slices.Collect(r.sources(rec))) < rec.Code.K
 }
 
 // bottleneck is a source that is slower than a typical host, and that a rebuild cannot do without.

@@ -28,8 +28,8 @@ import (
 const immediateRetries = 4
 
 // Planner matches the shelves that need rebuilding with the hosts that have
-// link to spare. Nothing in it need be saved: the needs follow from the
-// catalog, and the hosts say what they are already building.
+// link to spare. The needs follow from the catalog, which also has the hosts
+// that have failed each. The hosts say what they are already building.
 type Planner struct {
 	deadline    settings.Deadline
 	rng         *rand.Rand
@@ -191,6 +191,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 			continue
 		}
 		r.tick(h, rec)
+		r.shareTried(h, rec)
 		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
 			rest, r.lostWaiting = append(rest, need), r.lostWaiting || !need.Extant
 		}

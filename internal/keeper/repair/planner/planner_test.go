@@ -53,6 +53,7 @@ func (w *world) swarm() Swarm {
 		return w.groups[id], w.groups[id] != nil
 	}
 	s.Spares = func(group.ShelfID) []group.HostNum { return w.spares }
+	s.SaveTried = func(need seats.Need, hosts []group.HostNum) { seats.AddTried(w.groups[need.Shelf.Group], need, hosts) }
 	var answering []placement.Host
 	for _, h := range w.hosts {
 		if h.answering() {
@@ -273,13 +274,20 @@ func TestAGroupsLastKSourcesServeTwoRebuildsAtATime(t *testing.T) {
 	}
 }
 
-func TestTwoSeatsThatKeepFailingDoNotKeepTheLastSourcesFromTheOthers(t *testing.T) {
+// inPlace is the latest loss of [atKSlots]. It needs neither of the two free hosts, which fail every move.
+const inPlace = 15
+
+func atKSlots() *world {
 	w := newWorld(26, 1)
 	for num := 1; num <= 15; num++ {
 		w.hosts[num].Member, w.hosts[num].Reachable = false, false
 	}
-	const inPlace = 15 // The latest loss. It needs neither of the two free hosts, which fail every move.
 	seats.Lose(w.groups[group.ID{}], inPlace, w.now.UnixMilli())
+	return w
+}
+
+func TestTwoSeatsThatKeepFailingDoNotKeepTheLastSourcesFromTheOthers(t *testing.T) {
+	w := atKSlots()
 	for range 4 {
 		for _, mv := range w.dispatch() {
 			if mv.Shelf.Index == inPlace {
@@ -290,6 +298,32 @@ func TestTwoSeatsThatKeepFailingDoNotKeepTheLastSourcesFromTheOthers(t *testing.
 		w.wait(w.deadline.Grace())
 	}
 	t.Error("a shelf that its holder could rebuild was never ordered")
+}
+
+// B1162: each keeper offered the same two seats to the same hosts.
+func TestAKeeperThatKeepsRestartingRemembersWhoHasFailedASeat(t *testing.T) {
+	w := atKSlots()
+	for minute := range 15 {
+		if minute%3 == 0 {
+			w.Planner = New(w.deadline, w.rng)
+		}
+		if slices.ContainsFunc(w.dispatch(), func(mv *Move) bool { return mv.Shelf.Index == inPlace }) {
+			return
+		}
+		w.wait(time.Minute)
+	}
+	t.Error("a shelf that its holder could rebuild was not ordered in half a deadline")
+}
+
+// B1706: each rebuild may wait half a grace for the destroyed file, and they went two at a time.
+func TestShelvesThatAllLackOneFileAreRebuiltTogether(t *testing.T) {
+	w := newWorld(60, 1)
+	for index := range seatstest.Code.N {
+		seats.Lose(w.groups[group.ID{}], index, w.now.UnixMilli())
+	}
+	if moves := w.dispatch(); len(moves) != seatstest.Code.N {
+		t.Errorf("%d moves have begun", len(moves))
+	}
 }
 
 func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {

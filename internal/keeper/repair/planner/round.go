@@ -120,7 +120,7 @@ func (r *round) exhausted() bool {
 func (r *round) begunBy(h *history) group.HostNum {
 	if h.finishedBy != group.Vacant && r.host(h.finishedBy).answering() {
 		return h.finishedBy
-	} else if num := r.inherited[h.need.Shelf]; len(h.triedHosts) == 0 && num != group.Vacant && r.rebuilders[num].mayResume(r.now) {
+	} else if num := r.inherited[h.need.Shelf]; (len(h.triedHosts) == 0 || !h.asked) && num != group.Vacant && r.rebuilders[num].mayResume(r.now) {
 		return num
 	}
 	return group.Vacant

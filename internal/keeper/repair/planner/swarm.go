@@ -31,6 +31,8 @@ type Swarm struct {
 	OtherSource func(rec *group.Record, index int) bool
 	// Spares, if not nil, returns the hosts that have a shelf without its seat, or in their trash.
 	Spares func(group.ShelfID) []group.HostNum
+	// SaveTried, if not nil, is to call [seats.AddTried] on the group's record. It must not block.
+	SaveTried func(seats.Need, []group.HostNum)
 }
 
 // LimitsOf returns the limits for the groups of a code.
