@@ -42,6 +42,9 @@ func dialTCP(opts ClientOptions) Dial {
 		if ScopeOf(to.Addr()) < minScopeIn(ctx) {
 			return errTooPrivate
 		}
+		if opts.Source.IsValid() {
+			sharePorts(socket)
+		}
 		if opts.Prepare != nil {
 			return opts.Prepare(ctx, socket)
 		}

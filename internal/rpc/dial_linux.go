@@ -1,0 +1,13 @@
+package rpc
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// sharePorts has a socket get its port when it connects, and not when it is bound. Calls to different peers can then
+// have the same port. Else each keeps one of 28,000 for itself, until a minute after it has ended.
+func sharePorts(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+}

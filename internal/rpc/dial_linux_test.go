@@ -1,0 +1,24 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// B1703: each call from a given source took a port for itself, so a keeper had too few for a storm.
+func TestASocketWithASourceAddressGetsItsPortOnlyWhenItConnects(t *testing.T) {
+	deferred, errEnough := 0, errors.New("enough")
+	dial := dialTCP(ClientOptions{Source: netip.MustParseAddr("127.0.0.1"), Prepare: func(_ context.Context, socket syscall.RawConn) error {
+		return errors.Join(errEnough, socket.Control(func(fd uintptr) {
+			deferred, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT)
+		}))
+	}})
+	if _, err := dial(t.Context(), "tcp", "127.0.0.1:1"); !errors.Is(err, errEnough) || deferred != 1 {
+		t.Errorf("the option is %d (%v)", deferred, err)
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package rpc
+
+import "syscall"
+
+// sharePorts has a counterpart only on Linux.
+func sharePorts(syscall.RawConn) {}
