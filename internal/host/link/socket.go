@@ -100,6 +100,8 @@ func (l *Link) tune(s socket, narrowed bool) {
 		// BBR would hold paced bytes back and then send them together, and it keeps so few in flight that a block takes many round trips.
 		if l.up.given > 0 && l.up.given < slowLink {
 			useReno(fd)
+		} else {
+			avoidBBR(fd)
 		}
 	})
 }

@@ -14,3 +14,5 @@ func unreadBytes(uintptr) int { return 0 }
 
 // useReno is not needed on a system that does not use BBR.
 func useReno(uintptr) {}
+
+func avoidBBR(uintptr) {}

@@ -1,11 +1,9 @@
 package forecast
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -119,13 +117,4 @@ func TestSmallSlotsShareTheirSeeks(t *testing.T) {
 	if !Admits(network, held) {
 		t.Errorf("hosts with a gigabyte of small slots each would take %v", HealTime(network, held))
 	}
-}
-
-func TestB1132AStormUnderBBROutlastsTheForecastForLinks(t *testing.T) {
-	s := machineStorm{60, 6390, 752e9, 500e6, 0.96}
-	var late error
-	if share := s.forecast(); share < s.measured-0.05 {
-		late = fmt.Errorf("it healed in %v deadlines, and the forecast is %.3f", s.measured, share)
-	}
-	knownbug.Shows(t, "B1132", late)
 }
