@@ -13,11 +13,16 @@ import (
 
 // permitExpiry holds the highest mark that the host had seen one to two deadlines ago.
 // An [api.SharePermit] with a lower one has expired. For a deadline after a start none has.
-type permitExpiry struct{ before atomic.Pointer[group.Mark] }
+type permitExpiry struct{ before atomic.Pointer[seenMark] }
+
+type seenMark struct {
+	group.Mark
+	signed *api.SignedMark // nil if the host has seen none
+}
 
 func (h *Host) expirePermits(ctx context.Context) {
 	for {
-		mark := h.state.highestMark()
+		mark := seenMark{h.state.highestMark(), h.state.get().Mark}
 		if !pause.For(ctx, time.Duration(h.deadline())) {
 			return
 		}
@@ -34,8 +39,8 @@ func (h *Host) isPermitted(from rpc.Caller, req api.ReadRequest) bool {
 	return err == nil && permit.Holder == from.ID && permit.Group == req.Shelf.Group && !h.hasExpired(permit)
 }
 
-// hasExpired also goes by the mark that the host has now. That is lower if a stolen key gave the earlier one, and has been removed.
+// hasExpired ignores a mark whose signer has since been removed, as a stolen key can sign any.
 func (h *Host) hasExpired(permit api.SharePermit) bool {
 	before := h.permits.before.Load()
-	return before != nil && permit.Mark.Compare(*before) < 0 && permit.Mark.Compare(h.state.highestMark()) < 0
+	return before != nil && before.signed != nil && permit.Mark.Compare(before.Mark) < 0 && !before.signed.Void(h.cfg.Self.Trust())
 }

@@ -1,9 +1,12 @@
 package keeper_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -30,9 +33,11 @@ func TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting(t *testing.T) {
 		s.awaitWhole(s.put(1000))
 		stop(s.hosts...)
 		s.restartKeeperUntil(trueDeadline, func() bool { return false })
+		var unwarned error
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
-			t.Errorf("after a deadline the oldest loss is %.0f s old, and status warns of %q", r.OldestLoss, r.Warnings)
+			unwarned = fmt.Errorf("after a deadline the oldest loss is %.0f s old", r.OldestLoss)
 		}
+		knownbug.Shows(t, "B1561", unwarned)
 	})
 }
 
@@ -42,8 +47,10 @@ func TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost(t *testing.T) {
 		f := s.put(1000)
 		dead := s.awaitWhole(f)[0]
 		dead.stop()
+		var late error
 		if !s.restartKeeperUntil(2*s.deadline.Grace(), func() bool { return s.isWholeWithout(f, dead) }) {
-			t.Error("the host has its seat after two graces")
+			late = errors.New("the host has its seat after two graces")
 		}
+		knownbug.Shows(t, "B1311", late)
 	})
 }

@@ -1,6 +1,6 @@
 # B1311: under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline
 
-Status: limit.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by the simulator: seed 28345, just before b11e632, broke `repaired` (P4) by two minutes. The only keeper restarted every three or four minutes, so a dead host was declared gone only after 13 minutes ([B37](b37-restarting-keepers.md)).
@@ -11,3 +11,9 @@ The 13 minutes alone broke `repaired` in seed 50834 at 2e387c5. Four of a group'
 ## Why it stays
 The keeper cannot tell that mark from a true sign that its catalog has gone back. A scan may end early only once no hosts have come back for a whole grace, and a keeper that has not listened for so long does not know that.
 A shorter scan would take seats from slow hosts that hold them rightly.
+
+## Tests
+Expected failure: `TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` in `internal/keeper`.
+
+## Known issue
+If every keeper restarts every few minutes, a dead host is given up after about 13 minutes, and not 5. A recovery of the catalog at the same time can then make its repair late.

@@ -1,6 +1,6 @@
 # B753: a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 101279 at 6c635dc, traced by a developer who wrote none of the code at fault. A lost slot was rebuilt and proved on a host in the second of its brief returns.
@@ -11,12 +11,12 @@ Seed 50786 at 2e387c5 shows the same with a host that was not yet known to be mo
 A group that is down to k slots takes any disk, even that of a host that is mostly down ([B273](b273-repair-onto-a-host-that-is-mostly-down.md)).
 The move ends the seat's fault, and its date with it. The loss is then dated from the new holder's first silence, which was six minutes later in the seed.
 
-## What was tried
-Nothing was built. To refuse such a host the seat would cost a file at k slots a copy. To keep the date, a seat with no fault would need a new field, and a rule for when that lapses.
+## Fix
+If a lost seat goes to a host that has downtime, the group's record keeps the date of the loss (`seats.KeepDate`). That date stands if the host is silent or gone again before it has worked that downtime off.
+To refuse such a host the seat would cost a file at k slots a copy.
+
+## Cost
+About 30 bytes in the record, until the seat next moves. A host whose downtime the catalog has refused to save still gives the loss a new date.
 
 ## Tests
-`TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss` in `internal/keeper` is an expected failure. If the host takes no seat, `status` warns in time.
-
-## Known issue
-If a file is down to k slots and the only free host is mostly down, a lost slot is rebuilt there. `status` then dates the loss from that host's first silence, so the warning of a late repair can come late.
-It still counts the slot as lost once that host is declared gone. Add hosts that stay up.
+`TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss` in `internal/keeper`.

@@ -3,6 +3,8 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +49,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && why == judge.Stalled && held.StandsIn(rec) {
 		_ = s.RecordOffence(ctx, holder, judge.Stall, held.Shelf.Group) // If this fails, the next stall will do.
 	}
-	if err := s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, s.DateMS(since)) }); err != nil {
+	if err := s.writeLoss(ctx, held, since); err != nil {
 		s.withAudit(held.Seat.Host, func(a *hostAudit) { set(&a.unrecorded, held, since.Milliseconds()) })
 		return err
 	}
@@ -61,6 +63,21 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 		return s.RecordOffence(ctx, holder, judge.Lie, held.Shelf.Group)
 	}
 	return nil
+}
+
+// recordRefusedLosses writes down those of a host's losses that the catalog has refused, with their own dates.
+func (s *Service) recordRefusedLosses(ctx context.Context, num group.HostNum) {
+	var refused map[groups.Holding]int64
+	s.withAudit(num, func(a *hostAudit) { refused = maps.Clone(a.unrecorded) })
+	for _, held := range slices.SortedFunc(maps.Keys(refused), func(a, b groups.Holding) int { return a.Shelf.Compare(b.Shelf) }) {
+		if err := s.writeLoss(ctx, held, time.Duration(refused[held])*time.Millisecond); err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return
+		}
+	}
+}
+
+func (s *Service) writeLoss(ctx context.Context, held groups.Holding, since time.Duration) error {
+	return s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, s.DateMS(since)) })
 }
 
 // lastSound returns the earliest steady time at which a shelf can have been lost.

@@ -28,6 +28,9 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 
 // recordOffence is [Service.RecordOffence]. With onlyFirst, it adds nothing to a record that has an offence of that kind.
 func (s *Service) recordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID, onlyFirst bool) error {
+	if kind == judge.Lie { // A ban would give them its own date.
+		s.recordRefusedLosses(ctx, offender.Num)
+	}
 	now := time.Now()
 	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, bans func() judge.Bans) error {
 		previous := time.UnixMilli(h.Offences[kind].LastMS)

@@ -269,11 +269,10 @@ func TestALossThatTheCatalogRefusedKeepsItsDateWhenItsHostIsBanned(t *testing.T)
 		rec, _ := k.Catalog.Group(k.Rec.ID)
 		held, _ := groups.HoldingOf(rec, k.Host.Num)
 		found := time.Now().UnixMilli()
-		refused, cancel := context.WithCancel(t.Context())
-		if cancel(); k.RecordLoss(refused, held, judge.Lied) == nil {
-			t.Fatal("the loss was written")
-		}
-		time.Sleep(time.Duration(k.Deadline))
+		k.EditView(func(v *view.View) { v.Session, v.Working = 1, []identity.ID{v.Self} })
+		k.Recount()
+		k.withAudit(k.Host.Num, func(a *hostAudit) { set(&a.unrecorded, held, k.SteadyTime().Milliseconds()) })
+		time.Sleep(time.Second)
 		for range judge.BanAt {
 			check(t, k.RecordOffence(t.Context(), k.Host, judge.Lie, group.NewID()))
 		}

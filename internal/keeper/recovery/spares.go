@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -60,7 +61,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		return false, nil
 	case recorded && known:
 		return true, nil
-	case !held.Assigned && slices.Contains(s.View().Host(h.Num).Status.Building, held.Shelf):
+	case !held.Assigned && slices.Contains(s.View().Host(h.Num).Status.Building, held.Shelf) && !(known && s.isBelowK(rec)):
 		return false, nil // It will soon have its seat.
 	}
 	shown, err := describe(ctx, h.Peer, held.Shelf)
@@ -87,6 +88,11 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	// Once it is recorded it is asked for again only if its host has refused.
 	err = s.bringBack(ctx, h, held.Shelf)
 	return errors.Is(err, node.ErrTooSoon) || (err == nil || errors.Is(err, errStaysInTrash)) && !empty, err
+}
+
+// isBelowK reports whether a group has too few sources for any move to be resumed.
+func (s *Service) isBelowK(rec *group.Record) bool {
+	return slices.ContainsFunc(seats.Needs(rec, s.View().Holder), func(n seats.Need) bool { return n.Margin < 0 })
 }
 
 // errStaysInTrash means that a host cannot now bring back a shelf that does not name its files.

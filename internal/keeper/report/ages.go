@@ -81,6 +81,17 @@ func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
 	}
 }
 
+// warnOfEarlierLoss warns once the shelves of a host that left may have been lost for too long. It may have erased them just after their last proof.
+func (s *Service) warnOfEarlierLoss(r *api.SwarmReport, leftMS int64) {
+	if leftMS == 0 {
+		return
+	}
+	if age, limit := s.Age(leftMS), s.Deadline.LossLimit(); age <= limit && age+s.Settings.ProofPeriod() > limit {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("shelves of a host that left %v ago are not yet rebuilt. Their last proof may be %v older, so if the host "+
+			"lost them before it left, their repair may miss the deadline", node.InSeconds(age.Seconds()), s.Settings.ProofPeriod()))
+	}
+}
+
 // noteLoss takes in the date of a loss, if it has one.
 func (s *Service) noteLoss(r *api.SwarmReport, sinceMS int64) {
 	if sinceMS > 0 {

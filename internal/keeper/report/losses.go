@@ -1,6 +1,8 @@
 package report
 
 import (
+	"cmp"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -11,6 +13,7 @@ import (
 func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	copies, unreadable, undated := s.repair.NewCopySearch(), 0, 0
 	shelvesSince := map[int64]int{} // by the date of their loss, which all of a host's share
+	var leftMS int64                // the oldest of those that is only when a holder left
 	for rec, needs := range s.repair.Needs(v) {
 		replaced, readable, all := copies.Replaced(rec, needs), true, int64(s.ContentsOf(rec).Files)
 		r.CopiesRetired += int64(len(replaced))
@@ -24,6 +27,9 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 			}
 			if need.Reason == seats.Departing || files <= 0 || allReplaced {
 				continue
+			}
+			if need.Reason == seats.Lost && need.SinceMS != 0 && seats.FaultOf(rec, need.Shelf.Index).Kind != group.Lost {
+				leftMS = min(cmp.Or(leftMS, need.SinceMS), need.SinceMS)
 			}
 			if readable = readable && need.Margin >= 0; need.SinceMS != 0 {
 				shelvesSince[need.SinceMS]++
@@ -42,6 +48,7 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	}
 	if !s.RepairsWait(v) { // Until then most seats only seem lost, and there is a warning of the wait.
 		warnOfLosses(r, unreadable, undated)
+		s.warnOfEarlierLoss(r, leftMS)
 	}
 	for h := range v.All() {
 		s.countUnwritten(h, r)
