@@ -164,7 +164,7 @@ In none did the product lose a file, give a wrong byte or acknowledge a store wr
 | 52159 | `not-robbed` | The cost that [B1163](bugs/b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) states. From the trace alone | product, a limit |
 | 52620 | `progress` | It had 19 stores of the 20 needed. Forgers spoiled the rest ([B42](bugs/b42-spoiled-stores.md)), and the repair clock stood still for 85 minutes of 120. From the record alone | product, a limit |
 | 51688 | `remembered` | [B55](bugs/b55-the-admins-word.md): every machine went back to a backup, but for a host that had been banned before it, and so had no later mark | checker, not changed |
-| 52642 | `warned` | The drill erased all of a file's slots, as none of its hosts was idle. Stored again, its dead copy was retired, and was just then being rebuilt | checker, not changed |
+| 52642 | `warned` | The drill erased all of a file's slots, as none of its hosts was idle. Stored again, its dead copy was retired, and was just then being rebuilt. Traced again at 779d6422: `status` warned until that store, counted the copy as retired 21 s after it, and warned again in the next report | checker, not changed |
 | 50588 | `readable` | A lost catalog filled 14 s after the hosts came back. Only the client that may not ask hosts failed | checker |
 | 50693 | `repaired` | As seed 1060, but the first host had kept its slot | checker |
 | 50803 | `trash` | A liar that a store had replaced before its acknowledgement freed that upload | checker |

@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"errors"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -210,4 +212,16 @@ func TestAStrayThatWasOverruledDoesNotWinOnceTheHolderIsSilent(t *testing.T) {
 	if rec, _ = Reconcile(rec, s.Evidence); rec.Seats[0].Host != holder {
 		t.Errorf("the seat is %+v", rec.Seats[0])
 	}
+}
+
+// The catalog has gone back to when the stray's host had another seat, whose shelf it has since handed over.
+func TestAScanGivesAHostTheSeatThatItHasMovedTo(t *testing.T) {
+	s := newStory()
+	inAnotherSeat(s)
+	proved(s)
+	var err error
+	if rec, _ := Reconcile(s.rec, s.Evidence); rec.Seats[0].Host != stray {
+		err = errors.New("the host keeps a seat for which it has no shelf")
+	}
+	knownbug.Shows(t, "B1564", err)
 }
