@@ -279,7 +279,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B750](b750-a-new-hole-hid-the-age-of-a-loss.md) | a new hole hid the age of a lost shelf, so `status` warned late | fixed |
 | [B751](b751-repair-waited-for-hosts-that-had-earned-a-ban.md) | a repair waited for older hosts that had earned a ban, while an honest host was free | fixed |
 | [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | fixed |
-| [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | **open** |
+| [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | fixed |
 | [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | fixed |
 | [B760](b760-dropped-connections-held-up-a-read.md) | after a router forgot a client's connections, a read waited six minutes and failed | fixed |
 | [B761](b761-a-long-list-could-not-be-looked-up-on-a-slow-link.md) | on a slow link, `verify` of a long list said that no keeper could answer | fixed |
@@ -327,7 +327,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B816](b816-slow-hosts-lost-shelves-in-a-storm.md) | in a storm, honest hosts on slow links fell behind on their proofs and lost shelves | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
-| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
+| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | fixed |
 | [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
 | [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **limit** |
@@ -380,12 +380,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1100](b1100-a-host-keeps-a-false-limit.md) | a host that finds its own limit can take a trickle for it, and is slow to learn better | fixed |
 | [B1130](b1130-proofs-wait-behind-rebuilders-at-the-disk.md) | a proof waited behind rebuilders at the disk, and cost an honest host a shelf | fixed |
 | [B1131](b1131-a-storm-excuses-only-hosts-whose-pings-are-late.md) | one late read in a storm cost a slow host a shelf, because its pings were prompt | fixed |
-| [B1132](b1132-storms-on-real-machines-outlast-the-forecast.md) | where hosts' kernels use BBR and their disks are not the limit, a storm takes a quarter longer than its forecast | **open** |
+| [B1132](b1132-storms-on-real-machines-outlast-the-forecast.md) | where hosts' kernels use BBR and their disks are not the limit, a storm takes a quarter longer than its forecast | fixed |
 | [B1140](b1140-a-claim-came-before-its-host.md) | a claim that came before its host's record was dropped | fixed |
 | [B1142](b1142-challenges-of-frozen-hosts-ended-pings.md) | challenges of frozen hosts ended the pings of slow ones | fixed |
 | [B1160](b1160-a-mostly-silent-host-voided-every-check.md) | a host that went silent at each read could void every check | fixed |
 | [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
-| [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | **partly fixed** |
+| [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |
 | [B1163](b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) | hosts that were down hid that a keeper was cut off from others | fixed |
 | [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | **partly fixed** |
 | [B1165](b1165-a-stuck-stray-kept-unproved-uploads.md) | a stray that had to stay kept a vanished client's slots too | fixed |
@@ -399,11 +399,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1302](b1302-a-young-swarm-did-not-pace-a-flood.md) | a swarm paced no stores until it had sealed a group | fixed |
 | [B1303](b1303-several-fetches-found-each-silent-host.md) | when several hosts went silent, many fetches had to find that out | fixed |
 | [B1310](b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md) | a move that was called off left the seat's own shelf without its assignment | fixed |
-| [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **limit** |
-| [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | **limit** |
+| [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **open** |
+| [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | fixed |
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
-| [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | **open** |
+| [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | fixed |
 | [B1401](b1401-overrule-forgot-a-code.md) | `--overrule` forgot a code, and a recovery then dropped its files | fixed |
 | [B1402](b1402-abandoned-s3-write-lands-later.md) | an S3 write whose caller had gone landed over a later one | fixed |
 | [B1403](b1403-copy-undoes-a-put.md) | a copy of a key onto itself undid a confirmed PUT | fixed |
@@ -456,7 +456,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1540](b1540-leave-trusted-an-unmounted-disk.md) | `host leave` called a folder safe to delete without seeing its shelves | fixed |
 | [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
 | [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |
+| [B1560](b1560-a-shelf-being-built-was-no-source.md) | a group below k did not use the shelves that a stopped keeper had had rebuilt | fixed |
+| [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hides how long the hosts have been away | **open** |
+| [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
+| [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
+| [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
+| [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
+| [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
