@@ -181,7 +181,12 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 
 // checkStillWanted fails if another client has stored the file meanwhile. It costs a round
 // trip, so it asks only if there was another sender, or the keeper may have let one in since.
+// A provisional ticket always needs the keeper's consent.
 func (d *delivery) checkStillWanted(ctx context.Context) error {
+	if d.offer.Provisional && !d.challenged {
+		_, err := callKeeper(ctx, d.store, d.keeper, api.BeginCommit, d.offer.ID)
+		return err
+	}
 	if d.challenged || len(d.files) > 1 || !d.offer.Contested && time.Since(d.began) < d.timing.brief {
 		return nil
 	}

@@ -32,7 +32,7 @@ type OfferRequest struct {
 	Refer bool `cbor:"5,keyasint,omitempty"`
 	// Alone asks for a group of its own for one small file, whose stores hosts keep spoiling. A keeper need not grant it.
 	Alone bool `cbor:"6,keyasint,omitempty"`
-	// NoGuests insists on avoiding every guest, as well as the hosts in Avoid. A keeper grants it if the invited hosts can fill a group.
+	// NoGuests insists on avoiding every guest, as well as the hosts in Avoid. If the invited hosts cannot fill a group, the earliest guests do.
 	NoGuests bool `cbor:"7,keyasint,omitempty"`
 	// BatchFailed means that the file was in a batch of this client's that came to nothing, so it need not wait for that.
 	BatchFailed bool `cbor:"70,keyasint,omitempty"`
@@ -77,6 +77,8 @@ type OfferReply struct {
 	Alone  bool                    `cbor:"9,keyasint"` // the file has a group of its own, so Replace works
 	// Contested means that another sender of the file has used up its turn, and is still at work.
 	Contested bool `cbor:"115,keyasint,omitempty"`
+	// Provisional means that no room is held for the ticket. Its sender has no slot proved until [BeginCommit] has succeeded.
+	Provisional bool `cbor:"116,keyasint,omitempty"`
 }
 
 // Stored reports whether the swarm has every file that was offered.

@@ -1,14 +1,15 @@
 package keeper_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -63,18 +64,25 @@ func newSwarmOfSlowDisks(t *testing.T) *swarm {
 }
 
 // beginStore offers a new file. It returns what ends the store, or nil if the keeper is busy.
-func (op byHand) beginStore(size int) (finish func()) {
+func (op byHand) beginStore(size int) (finish func() (stored bool)) {
 	entry, slots := op.s.encode(random(size))
 	offer, err := op.tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
 	if rpc.CodeOf(err) == rpc.Busy {
 		return nil
 	}
 	op.s.must(err)
-	return func() {
+	return func() bool {
 		op.send(offer, slots, 0, 1, 2, 3)
+		if _, err := api.BeginCommit.Do(op.s.Context(), op.c, op.s.keeper.peer(), offer.ID); err != nil {
+			if !offer.Contested || !strings.Contains(err.Error(), "stores that are under way") {
+				op.s.Errorf("a store that was sent got %v", err)
+			}
+			return false
+		}
 		if !op.commit(offer).Stored {
 			op.s.Error("an admitted store was not committed")
 		}
+		return true
 	}
 }
 
@@ -90,7 +98,7 @@ func (s *swarm) lateForecast() error {
 func TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmOfSlowDisks(t)
-		var stores []func()
+		var stores []func() bool
 		beginAll := func() (begun int) {
 			for op := s.byHand(s.network.Operator()); begun < 40; begun++ {
 				finish := op.beginStore(80 << 10)
@@ -104,8 +112,10 @@ func TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal(t *testing.T) {
 		if first, second := beginAll(), beginAll(); first < 15 || second == 0 {
 			t.Errorf("one operator got %d tickets, and then another got %d", first, second)
 		}
-		for _, finish := range stores {
-			finish()
+		for i, finish := range stores {
+			if !finish() && i < 20 {
+				t.Errorf("store %d was refused, though it fits", i)
+			}
 		}
 		if s.byHand(s.operator).beginStore(80<<10) != nil { // before the keeper's next tick
 			t.Error("the swarm is full, and gave another ticket")
@@ -120,12 +130,12 @@ func TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits(t *testing.T) 
 		other := *s
 		other.keeper = s.addKeeper()
 		time.Sleep(s.deadline.Grace())
-		for _, finish := range []func(){s.byHand(s.operator).beginStore(1500 << 10), other.byHand(s.operator).beginStore(1500 << 10)} {
-			if finish != nil {
-				finish()
+		for i, finish := range []func() bool{s.byHand(s.operator).beginStore(1500 << 10), other.byHand(s.operator).beginStore(1500 << 10)} {
+			if stored := finish != nil && finish(); stored != (i == 0) {
+				t.Errorf("file %d was stored: %v", i, stored)
 			}
 		}
-		knownbug.Shows(t, "B573", s.lateForecast())
+		s.must(s.lateForecast())
 	})
 }
 
@@ -140,10 +150,9 @@ func (op byHand) holdTickets() {
 func (op byHand) storeUpTo(files int) (stored int) {
 	for ; stored < files; stored++ {
 		finish := op.beginStore(80 << 10)
-		if finish == nil {
+		if finish == nil || !finish() {
 			break
 		}
-		finish()
 	}
 	return stored
 }
@@ -175,7 +184,45 @@ func TestOneLargeUnusedTicketKeepsNobodyOut(t *testing.T) {
 		if s.byHand(s.network.Operator()).beginStore(1800<<10) == nil {
 			t.Fatal("a file that fits got no ticket")
 		}
-		knownbug.Shows(t, "B651", s.takesTenFiles())
+		s.must(s.takesTenFiles())
+	})
+}
+
+// B651.
+func TestAnOperatorThatOnlySaysThatItHasSentAFileKeepsNobodyOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		op := s.byHand(s.network.Operator())
+		entry, _ := s.encode(random(1800 << 10))
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		if _, err := api.BeginCommit.Do(t.Context(), op.c, s.keeper.peer(), offer.ID); rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("a store that had sent nothing got %v", err)
+		}
+		s.must(s.takesTenFiles())
+	})
+}
+
+// B573. Hosts keep what they have proved, so the files that are refused must not appear after the seal either.
+func TestClientsThatStoreAtOnceLeaveOnlyWhatFits(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		s.addKeeper()
+		s.addKeeper()
+		time.Sleep(s.deadline.Grace())
+		var all sync.WaitGroup
+		for range 8 {
+			c := s.clientOf(s.network.Operator())
+			all.Go(func() {
+				if _, err := c.Put(t.Context(), bytes.NewReader(random(1500<<10)), 1500<<10); err != nil && rpc.CodeOf(err) != rpc.Busy {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+		time.Sleep(3 * s.deadline.Grace())
+		if files := s.anyStatus().Files; files != 2 {
+			t.Errorf("the swarm has %d files, and had room for one besides its first", files)
+		}
 	})
 }
 

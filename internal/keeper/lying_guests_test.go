@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -50,7 +50,26 @@ func TestLyingGuestsStopNoStoreThatNeedsHonestGuests(t *testing.T) {
 		for tries := 0; tries < 10 && err == nil; tries++ {
 			_, err = s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
 		}
-		knownbug.Shows(t, "B870", err)
+		s.must(err)
+	})
+}
+
+// B870. Each spoiled try uses up some of the liars.
+func TestLyingGuestsThatJoinedFirstDoNotStopStoresForGood(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		network.Closed = true
+		s := startSwarmIn(t, network, 8, 5, settings.DefaultDeadline, false)
+		s.addUncatchableLiars()
+		for range 3 {
+			s.addGuest()
+		}
+		s.awaitGoodHosts()
+		for i := range 6 {
+			if _, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup); err != nil && i > 0 {
+				t.Fatalf("store %d: %v", i, err)
+			}
+		}
 	})
 }
 

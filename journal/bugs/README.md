@@ -218,7 +218,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B570](b570-crowded-groups-without-a-warning.md) | over n−k slots of a file were on one machine, and `status` did not warn | fixed |
 | [B571](b571-a-batch-stored-whole-files-again.md) | every `put` of a folder stored its small files again while their oldest copy was not whole | fixed |
 | [B572](b572-a-leaving-holder-made-a-second-copy.md) | a whole file was stored a second time if one of its holders was leaving | fixed |
-| [B573](b573-stores-at-once-all-passed-admission.md) | stores that came at once all passed admission | **partly fixed** |
+| [B573](b573-stores-at-once-all-passed-admission.md) | stores that came at once all passed admission | fixed |
 | [B580](b580-a-new-address-without-a-quorum.md) | without a quorum, a host that changed its address could not be read from | fixed |
 | [B581](b581-a-failed-store-after-a-lost-catalog.md) | after a lost catalog, what a failed store left cannot be purged | **open** |
 | [B582](b582-no-start-with-new-flags-on-a-full-disk.md) | a host did not start with new flags on a full or read-only disk | fixed |
@@ -243,7 +243,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B644](b644-a-group-at-k-slots-waited-for-the-grace.md) | in a storm, a group that was down to k slots got only one rebuild within the grace | fixed |
 | [B645](b645-stat-said-unavailable-for-a-keepers-link.md) | `stat` calls a readable file unavailable while a keeper is cut off from its hosts | fixed |
 | [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
-| [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **partly fixed** |
+| [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | fixed |
 | [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
 | [B661](b661-a-host-was-blamed-for-a-paused-relay.md) | a host was blamed for a paused relay | fixed |
 | [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md) | a keeper that could call no other kept its groups, and did not repair them | fixed |
@@ -336,7 +336,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
 | [B868](b868-an-old-folder-lists-stale-invitations.md) | an old copy of the network's folder called a closed network open | fixed |
 | [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | **open** |
-| [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | **partly fixed** |
+| [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | fixed |
 | [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | **open** |
 | [B885](b885-calls-keep-views-alive.md) | calls to frozen hosts kept whole views alive | fixed |
 | [B886](b886-trash-questions-cut-operators-off.md) | hosts' questions about their trash cut operators off | fixed |
@@ -387,7 +387,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1161](b1161-a-restart-gave-a-loss-a-later-date.md) | a keeper's restart gave a new loss a later date | fixed |
 | [B1162](b1162-two-failing-seats-stopped-their-groups-repair.md) | two seats that kept failing stopped the repair of the rest of their group | fixed |
 | [B1163](b1163-dead-hosts-hid-that-a-keeper-was-cut-off.md) | hosts that were down hid that a keeper was cut off from others | fixed |
-| [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | **partly fixed** |
+| [B1164](b1164-one-refuser-stopped-stores-in-a-small-closed-network.md) | one host that refused shelves stopped stores in a small closed network | fixed |
 | [B1165](b1165-a-stuck-stray-kept-unproved-uploads.md) | a stray that had to stay kept a vanished client's slots too | fixed |
 | [B1166](b1166-short-turns-kept-a-reader-from-slow-hosts.md) | short turns at two copies kept a reader from its slow hosts | fixed |
 | [B1200](b1200-parts-fetched-ahead-were-not-checked-again.md) | parts that were fetched ahead came back from the disk unchecked | fixed |
@@ -430,6 +430,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
 | [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
 | [B1436](b1436-a-flipped-bit-stopped-etcd.md) | one flipped bit kept a lone keeper from starting etcd | fixed |
+| [B1440](b1440-one-full-host-stopped-all-stores.md) | one full host stopped all stores in a network of few machines | fixed |
+| [B1441](b1441-a-hosts-restart-locked-an-operator-out.md) | one host's restart locked an operator out | fixed |
 | [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
 | [B1443](b1443-members-used-a-proxy.md) | members sent raft through `HTTPS_PROXY` | fixed |
 | [B1444](b1444-settings-that-could-not-be-read-again.md) | commands saved settings that they could not read again | fixed |

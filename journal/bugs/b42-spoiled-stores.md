@@ -50,3 +50,6 @@ Four parts of the fix were taken out in turn, and a test failed for three. That 
 Hosts that pass a keeper's first proof and fail the client's can make a store of a small file leave spare copies: one for each such host, in each run of `put`, and again every 30 minutes.
 If the swarm has so few other hosts, or so few older or invited ones, that every group needs one of them, stores end as `busy`.
 The copies take space and are repaired like any other; no data is at risk. If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.
+
+## Looked at again
+When B870 was mended, no way to one copy was found beyond the two above. Stores that guests spoil now get through; the spare copies stay.

@@ -42,8 +42,8 @@ const (
 	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms may
 	// take up to 0.05 longer than their forecasts, and hosts leave after stores have stopped.
 	AdmitShare = 0.85
-	// UnderWayShare is the longest forecast if every store that is under way ends well. One operator's
-	// stop at AdmitShare, so tickets that it never uses leave the difference to the others.
+	// UnderWayShare is the longest forecast if every store that is under way ends well.
+	// The difference is for small stores, which are admitted without counting each other.
 	UnderWayShare = 0.9
 )
 

@@ -38,6 +38,9 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 		return api.CommitReply{}, errGroupChanged
 	}
 	places := t.places
+	if err := s.admitSent(ctx, t); err != nil {
+		return api.CommitReply{}, err
+	}
 	s.table.beginCommit(t)
 	if failed, mismatch := s.proveFiles(ctx, proved, places, true); failed != nil || mismatch != nil {
 		t.noteMismatch(proved, mismatch)
@@ -102,6 +105,7 @@ func (s *Service) abandon(_ context.Context, from rpc.Caller, req api.AbandonReq
 	if rec, ok := s.Catalog.Group(req.Ticket.Group); ok {
 		for i, seat := range rec.Seats {
 			if slices.Contains(req.Failed, i) {
+				s.blamed.Set(blame{from.ID, seat.Host})
 				s.pings.Ping(s.View().Host(seat.Host).Record.Peer)
 				s.Tasks.Start(checkTask, seat.Host, func(ctx context.Context) error {
 					s.checkHost(ctx, t, rec, i)
@@ -134,12 +138,16 @@ func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceR
 	}
 
 	var chosenBy *identity.ID
-	w, host := constraints{code: rec.Code, room: t.places.Span(), noGuests: g.noGuests}, s.View().Host(rec.Seats[req.Index].Host)
+	w, host := constraints{code: rec.Code, room: t.places.Span()}, s.View().Host(rec.Seats[req.Index].Host)
 	if s.gradeOf(host, w) == goodHost && !s.passOverIfSilent(ctx, g, rec.Code, host) && !s.checkHost(ctx, t, rec, req.Index) {
 		if !req.Insist {
 			return rpc.Peer{}, api.ErrHostSound
 		}
 		chosenBy = &from.ID
+	}
+	if s.blamed.Set(blame{from.ID, host.Num}); g.noGuests {
+		w.noGuests = true
+		w = s.withoutGuests(s.View(), from.ID, w)
 	}
 	// An operator that hangs up must not leave the new host without its shelf.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())

@@ -16,6 +16,9 @@ var errStoredMeanwhile = rpc.Errorf(rpc.Conflict, "another client has just store
 // beginCommit gives a sender that is already having the file proved a moment to finish.
 func (s *Service) beginCommit(ctx context.Context, from rpc.Caller, id api.TicketID) (rpc.None, error) {
 	t, err := s.table.renew(from.ID, id, s.Deadline.CommitLease())
+	if err == nil {
+		err = s.admitSent(ctx, t)
+	}
 	if err != nil || !t.yields || t.advance.swap != nil {
 		return rpc.None{}, err
 	}

@@ -118,28 +118,18 @@ type constraints struct {
 	// insist means that the operator would rather have a copy that nobody else
 	// counts on than a host that it avoids.
 	insist bool
-	// noGuests means that the operator avoids every guest too.
+	// noGuests means that the operator avoids every guest too, but for those in guests.
 	noGuests bool
+	guests   []group.HostNum
 	// invited means that one seat is being filled, and it is not for a guest.
 	invited bool
 }
 
 func (w constraints) avoids(h *view.Host) bool {
-	return w.noGuests && h.Guest || slices.Contains(w.avoid, h.Record.Peer.ID)
+	return w.noGuests && h.Guest && !slices.Contains(w.guests, h.Num) || slices.Contains(w.avoid, h.Record.Peer.ID)
 }
 
 func (w constraints) avoidsNobody() bool { return len(w.avoid) == 0 && !w.noGuests }
-
-// withoutGuests returns constraints that insist on avoiding all guests, if the invited hosts that
-// remain can fill a group. Keys are free, so no list of hosts to avoid could name all hostile guests.
-func (s *Service) withoutGuests(v *view.View, w constraints) constraints {
-	strict := w
-	strict.noGuests, strict.insist = true, true
-	if _, worst := s.draw(v, placement.Key{}, strict); worst >= failingHost {
-		return w
-	}
-	return strict
-}
 
 // withoutAvoid returns the constraints without what rests on the operator's word.
 func (w constraints) withoutAvoid() constraints { return constraints{code: w.code, room: w.room} }
@@ -147,7 +137,7 @@ func (w constraints) withoutAvoid() constraints { return constraints{code: w.cod
 // gradeOf returns how well a host meets some constraints.
 func (s *Service) gradeOf(h *view.Host, w constraints) grade {
 	switch {
-	case !h.Answering() || h.Status.Crowded || h.Status.Free < w.room+s.View().Room.KeptOn(h) || w.avoids(h):
+	case !h.Answering() || h.Status.Crowded || !s.hasRoom(h, w) || w.avoids(h):
 		return unusableHost
 	case s.hostChecks.failing(h.Num, s.Deadline):
 		return failingHost
@@ -155,6 +145,33 @@ func (s *Service) gradeOf(h *view.Host, w constraints) grade {
 		return slowHost
 	}
 	return goodHost
+}
+
+func (s *Service) hasRoom(h *view.Host, w constraints) bool {
+	return h.Status.Free >= w.room+s.View().Room.KeptOn(h)
+}
+
+// limitsAmongFit returns the tightest limits under which the hosts that answer, have room and do not fail stores can fill
+// some seats. Neither load nor an operator's word loosens them, nor a host that the keepers have yet to hear.
+func (s *Service) limitsAmongFit(v *view.View, key placement.Key, w constraints, seated []placement.Host, count int) (placement.Limits, bool) {
+	for h := range v.All() {
+		if h.Record.Standing == api.Good && !h.Guest && h.StatusAt.IsZero() {
+			return v.Limits, false
+		}
+	}
+	return v.Limits.LeastThatFill(w.code, func(l placement.Limits) bool {
+		_, ok := v.Pool.Choose(key, l, seated, count, func(h placement.Host) bool {
+			return s.hasRoom(v.Host(h.Num), w) && !s.hostChecks.failing(h.Num, s.Deadline) && !(h.Guest && w.invited)
+		})
+		return ok
+	})
+}
+
+// Limits returns those under which a group would be opened now.
+func (s *Service) Limits(v *view.View) placement.Limits {
+	code := s.CodeForNewFiles()
+	limits, _ := s.limitsAmongFit(v, placement.Key{}, constraints{code: code, room: slot.Align}, nil, code.N)
+	return limits
 }
 
 // worstSeat returns the grade of the worst of an open group's hosts.
@@ -190,6 +207,11 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 	if lax := v.Limits; lax.Newcomers < code.N-code.K && (failing != nil || len(w.avoid)+len(except) > 0) {
 		lax.Newcomers = code.N - code.K
 		if hosts := fill(slowHost, lax); hosts != nil {
+			return hosts, slowHost
+		}
+	}
+	if limits, ok := s.limitsAmongFit(v, key, w, seated, count); ok {
+		if hosts := fill(slowHost, limits.StrictFirst(code)...); hosts != nil {
 			return hosts, slowHost
 		}
 	}

@@ -24,7 +24,7 @@ type openGroup struct {
 	file     slot.Entry  // that file
 	chosen   bool        // it was opened without hosts that an operator would not have
 	operator identity.ID // whose it is, in either case
-	noGuests bool        // those hosts include all guests
+	noGuests bool        // those hosts include all guests that it can do without
 
 	next      int64 // offset of the next place
 	places    int

@@ -33,6 +33,7 @@ import (
 type hostChecks struct {
 	running         singleflight.Group // by host
 	checked, failed recent.Times[group.HostNum]
+	refused         recent.Times[group.HostNum]    // a shelf, and could not be replaced
 	struck          recent.Times[node.HostInGroup] // for a wrong first proof
 	falsified       recent.Times[group.HostNum]    // a fingerprint; see mismatch.go
 }

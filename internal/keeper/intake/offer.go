@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -121,20 +120,15 @@ func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*o
 // sent. If there are none, it returns why: a channel that closes when another sender has
 // finished or given up, or an error.
 func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, following int64, unreserve func()) (_ *ticket, otherSender <-chan struct{}, err error) {
-	d, now, rival := &s.table, time.Now(), v.RivalMayDeny()
+	d, now, refusal := &s.table, time.Now(), s.Refusal(v)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease()), unreserve: unreserve}
 	for _, f := range files {
 		if f.outcome != api.OfferAgain || f.refused || !s.mayShare(v, t, f.entry) {
 			continue
-		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
-			err = full // Hosts would keep the slots of every try.
-		} else if rival {
-			err = ErrRival
-		} else if failing := s.Catalog.DiskError(); failing != nil {
-			// etcd may still take the commit, but it would not start again, and no saved copy would have the file.
-			err = rpc.Errorf(rpc.Unavailable, "this keeper's disk is full or failing: %v", failing)
+		} else if refusal != nil {
+			err = refusal
 		} else if other := d.senders.ahead(f.entry, from.ID, s.sendingTime(f.entry), s.Deadline.CallTimeout()); other != nil {
 			otherSender = other.done
 		} else if s.isOvertaken(f.advance) || f.advance.swap == nil && len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
@@ -199,7 +193,8 @@ func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, re
 	}
 	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator})
 	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
-	reply.Contested = s.table.contested(t)
+	reply.Provisional = t.admission.kind == provisional
+	reply.Contested = reply.Provisional || s.table.contested(t)
 	s.ping(reply.Hosts...) // If one is silent, the keeper knows by the time that the client offers again.
 	return nil
 }

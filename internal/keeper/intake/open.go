@@ -47,7 +47,7 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 		}
 	}
 	if req.NoGuests && v.Pool.HasGuests() {
-		w = s.withoutGuests(v, w)
+		w = s.withoutGuests(v, t.operator, w)
 	}
 	if len(t.places) == 1 && (2*w.room >= s.ShelfSize(v) || req.Alone && s.table.mayWaste(t.operator)) {
 		return s.placeAlone(ctx, v, t, w)
@@ -230,6 +230,11 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if hosts == nil {
 		return nil, s.TooFewHosts(v, w.room)
 	}
+	for _, h := range hosts { // Every try leaves a record, and no operator is charged for one that fails here.
+		if time.Since(s.hostChecks.refused.Get(h.Num)) < s.Deadline.Beat() {
+			return nil, s.busy("host " + s.HostName(h.Num) + " has just failed to make a shelf, and no other can take its seat")
+		}
+	}
 	rec := &group.Record{ID: g.id, Code: w.code, Owner: g.session, Checked: true}
 	for _, h := range hosts {
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
@@ -247,7 +252,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 		err = s.Unavailable()
 	} else if failed := s.openShelves(ctx, g, w, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
 		if rec, err = s.replaceHosts(ctx, g, w, failed, nil); err != nil {
-			s.drawLast(g.refused, w)
+			s.drawLast(g.refused)
 		}
 	}
 
@@ -257,16 +262,17 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if err == nil && !d.assignPlaces(t, g, s.Deadline.CallTimeout()) {
 		err = s.busy("hosts were slow to open a group")
 	}
+	if err == nil && !g.forAnyone() {
+		d.waste.take(g.operator, 1, g.lastUsed)
+	}
 	return rec, err
 }
 
 // drawLast puts some hosts last in later draws, after they have refused their shelves and could not be replaced. Otherwise
-// the same draw would fail again if they sat in invited seats, and only guests were spare. If many refused, the fault may be this keeper's.
-func (s *Service) drawLast(refused []group.HostNum, w constraints) {
-	if 3*len(refused) > w.code.N {
-		return
-	}
+// the same draw would fail again if they sat in invited seats, and only guests were spare.
+func (s *Service) drawLast(refused []group.HostNum) {
 	for _, num := range refused {
+		s.hostChecks.refused.Set(num)
 		s.hostChecks.failed.Set(num)
 	}
 }

@@ -46,6 +46,7 @@ type Service struct {
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
 	unanswered  recent.Times[identity.ID]  // when each keeper last left a reservation so
+	blamed      recent.Times[blame]
 
 	checkedRoots recent.Times[slot.Hash] // whose fingerprints have lately agreed
 }
@@ -78,6 +79,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Offer.Handle(server, s.offer)
 	api.Reserve.Handle(server, s.reserve)
 	api.Unreserve.Handle(server, s.unreserve)
+	committingCall.Handle(server, s.tellCommitting)
 	api.Renew.Handle(server, s.renew)
 	api.BeginCommit.Handle(server, s.beginCommit)
 	api.Replace.Handle(server, s.replace)

@@ -55,19 +55,19 @@ type operatorLoad struct {
 
 // ticket is one store under way.
 type ticket struct {
-	operator identity.ID
-	places   group.List
-	group    *openGroup // nil until it has a place
-	claimed  time.Time
-	placed   time.Time // zero until it has a place
-	expires  time.Time
-	admitted int64  // the span of its files, once they count against what the swarm can take
-	sentAs   uint64 // its number among those that have come to their commit
-	yields   bool   // it has one file, of which the swarm had no copy, so it ends if another store makes one
-	swapping bool   // it has asked for a host to be replaced
-	proving  bool   // its commit has begun
-	advance  advance
-	done     chan struct{}
+	operator  identity.ID
+	places    group.List
+	group     *openGroup // nil until it has a place
+	claimed   time.Time
+	placed    time.Time // zero until it has a place
+	expires   time.Time
+	admission admission
+	sentAs    uint64 // its number among those that have come to their commit
+	yields    bool   // it has one file, of which the swarm had no copy, so it ends if another store makes one
+	swapping  bool   // it has asked for a host to be replaced
+	proving   bool   // its commit has begun
+	advance   advance
+	done      chan struct{}
 
 	reservedBy *identity.ID // the keeper that has the real ticket, if this is a reservation
 	unreserve  func()       // ends a real one's reservations
@@ -158,9 +158,6 @@ func (tt *ticketTable) sparePlace(g *openGroup, entry slot.Entry) group.Place {
 func (tt *ticketTable) add(g *openGroup) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
-	if !g.forAnyone() {
-		tt.waste.take(g.operator, 1, g.opened)
-	}
 	for _, old := range tt.groups {
 		old.closed = old.closed || g.forAnyone() && old.forAnyone() && old.keyNum == g.keyNum
 	}

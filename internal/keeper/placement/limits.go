@@ -214,6 +214,25 @@ func (l Limits) WithRegionsOf(seats int) Limits {
 	return l
 }
 
+// LeastThatFill returns the limits, with those on machines and then on regions loosened no further than it takes for fills to
+// hold. No machine gets enough seats to take a file with it, unless it could have as many already.
+func (l Limits) LeastThatFill(code erasure.Code, fills func(Limits) bool) (Limits, bool) {
+	if fills(l) {
+		return l, true
+	}
+	loosest := l.WithRegionsOf(code.N)
+	if loosest.PerMachine = max(l.PerMachine, code.N-code.K); !fills(loosest) {
+		return l, false
+	}
+	for l.PerMachine < loosest.PerMachine && !fills(l.WithRegionsOf(code.N)) {
+		l.PerMachine++
+	}
+	for l.PerRegion < code.N && !fills(l) {
+		l = l.WithRegionsOf(l.PerRegion + 1)
+	}
+	return l, true
+}
+
 // Anywhere returns the limits without those on machines, regions and newcomers.
 func (l Limits) Anywhere(code erasure.Code) Limits {
 	l.PerMachine, l.PerRegion, l.Newcomers = code.N, code.N, code.N

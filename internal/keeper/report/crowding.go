@@ -16,7 +16,7 @@ func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
 	totals.surplusGuests.report(v, r)
-	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), v.Limits)
+	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), s.intake.Limits(v))
 	for _, count := range v.Codes {
 		if limits, earlier := v.EarlierLimits[count.Code]; earlier {
 			warnOfLooseLimits(r, fmt.Sprint("a file that was stored as ", count.Code), count.Code, limits)

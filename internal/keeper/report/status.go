@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
-	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -96,8 +95,10 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportRoom(v, &r)
 	s.reportWithheld(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), forecast.HealTime(s.Settings, v.Holdings).Seconds()
-	if r.ProofLag = v.ProofLag.Seconds(); s.load.Behind(v.ProofLag) {
-		r.Storing, r.Warnings = false, append(r.Warnings, intake.LagWarning(v.ProofLag))
+	r.ProofLag = v.ProofLag.Seconds()
+	refusal := s.intake.Refusal(v)
+	if refusal != nil {
+		r.Storing, r.Warnings = false, append(r.Warnings, refusal.Error())
 	} else if err := s.intake.Admit(v, slot.Align); err != nil && r.Storing {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts, room or faster links")
 	}
@@ -107,11 +108,8 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 			"it would take %.1f times the deadline", r.StormHeal/r.Deadline))
 	}
 
-	if v.RivalMayDeny() {
-		r.Storing, r.Warnings = false, append(r.Warnings, intake.ErrRival.Error())
-	}
 	r.Storing = r.Storing && s.CanWrite(v)
-	r.Full = !r.Storing && s.CanWrite(v) && !v.RivalMayDeny() && !s.load.Behind(v.ProofLag) && s.intake.EnoughHostsButForRoom(v)
+	r.Full = !r.Storing && s.CanWrite(v) && refusal == nil && s.intake.EnoughHostsButForRoom(v)
 	s.reportGrowth(v, &r)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)
