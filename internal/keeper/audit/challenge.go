@@ -34,7 +34,9 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Cha
 		a.lastSource = h.Now.Real
 	}
 	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
+	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag())}
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
+		history.SetLink(link)
 		for _, id := range history.Due(now, held) {
 			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
 				outcome := judge.Void
@@ -44,6 +46,15 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Cha
 		}
 	})
 	return due
+}
+
+// slotsIn returns how many slots each shelf of a group has.
+func (s *Service) slotsIn(id group.ID) int {
+	rec, ok := s.Catalog.Group(id)
+	if !ok {
+		return 0
+	}
+	return s.ContentsOf(rec).Files
 }
 
 // enqueueInTurn queues one challenge of each host, and then the next of each. If a host's all began

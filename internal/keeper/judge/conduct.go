@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -42,14 +43,18 @@ type conduct struct {
 func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	s := h.shelves[id]
 	s.open, s.owed, s.bare = false, o == Void, o == Excused
+	h.openSlots -= s.slots
 	if h.open--; o != Void {
 		s.next = s.asked + h.untilTurn(id, s.asked)
 	}
 	switch o {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
-		if h.lagging = now.Real-s.asked > h.deadline.Prompt(); h.lagging {
-			h.lagged = now.Real
+		took := now.Real - s.asked
+		if h.lagging = took > h.deadline.Prompt(); !h.lagging {
+			h.quickestLate = 0
+		} else if h.lagged = now.Real; s.unqueued {
+			h.quickestLate = min(cmp.Or(h.quickestLate, took), took)
 		}
 	case Stalled:
 		h.stallsInARow, h.lastStall = h.stallsInARow+1, now.Real

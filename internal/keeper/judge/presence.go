@@ -20,6 +20,7 @@ type Host struct {
 	downtime
 	doubt
 	schedule
+	backlog
 	conduct
 }
 

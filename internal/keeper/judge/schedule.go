@@ -32,14 +32,16 @@ type schedule struct {
 }
 
 type shelf struct {
-	asked  time.Duration // real
-	due    time.Duration // real; when the challenge last asked fell due
-	proved time.Duration // real; zero if this keeper has not seen it
-	sound  time.Duration // real; it passed a proof at this time or later
-	next   time.Duration // real; its first turn that no finished challenge covers
-	owed   bool          // it is to be challenged ahead of its turn
-	bare   bool          // it had nothing to prove, when last asked
-	open   bool
+	asked    time.Duration // real
+	due      time.Duration // real; when the challenge last asked fell due
+	proved   time.Duration // real; zero if this keeper has not seen it
+	sound    time.Duration // real; it passed a proof at this time or later
+	next     time.Duration // real; its first turn that no finished challenge covers
+	slots    int           // when it was last due
+	owed     bool          // it is to be challenged ahead of its turn
+	bare     bool          // it had nothing to prove, when last asked
+	open     bool
+	unqueued bool // few other challenges were open when it was asked
 	// inherited means that this keeper has yet to challenge the shelf, whose times come from
 	// [Host.Resume].
 	inherited bool
@@ -94,11 +96,12 @@ func (h *Host) Settled() bool {
 func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	h.update(now, held)
 	var due, owed, bare []group.ID
+	var oldest time.Duration
 	fresh := 0 // open, but not for so long that the host seems to be stalling
 	for _, id := range held {
 		switch s := h.shelves[id]; {
 		case s.open:
-			if now.Real-s.asked < h.deadline.Recheck() {
+			if oldest = max(oldest, now.Real-s.asked); now.Real-s.asked < h.deadline.Recheck() {
 				fresh++
 			}
 		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
@@ -117,23 +120,47 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
 	})
 	room := min(h.window(now, len(held))-fresh, h.mostOpen(len(held))-h.open)
-	due = slices.Concat(due, owed, bare)
-	due = due[:min(len(due), max(0, room))]
+	onlyLate := oldest > h.deadline.Prompt() && !h.queueGrows(oldest) && !h.Silent(now) && !h.link.Storm
+	due = h.admit(now, slices.Concat(due, owed, bare), room, onlyLate)
 	for _, id := range due {
-		s := h.shelves[id]
-		s.asked, s.open, s.inherited = now.Real, true, false
+		h.shelves[id].unqueued = fresh+len(due) <= narrowWindow(len(held))
 	}
-	h.open += len(due)
 	return due
 }
 
-// window returns how many challenges may be open on the host at once: a twelfth of a period's
-// work, which any link that can keep up clears in a third of the grace. Further challenges wait,
-// and that counts against nobody.
+// admit opens the first of some challenges, while there is room in the window and the link can answer all that are open in a third
+// of the grace. If the host is only late, one that has been put off needs no more than a free link.
+func (h *Host) admit(now Time, waiting []group.ID, room int, onlyLate bool) (opened []group.ID) {
+	for _, id := range waiting {
+		inWindow := len(opened) < room
+		if !inWindow && !(onlyLate && h.putOff(now, id)) {
+			continue
+		}
+		s := h.shelves[id]
+		h.weigh(id, s)
+		busy, takes := h.linkBusyFor(now), h.answerTime(s.slots)
+		if free := busy < h.deadline.Prompt(); !free && (!inWindow || busy+takes > h.deadline.ChallengeLate()) {
+			break
+		}
+		s.asked, s.open, s.inherited = now.Real, true, false
+		h.open, h.openSlots, h.clearAt = h.open+1, h.openSlots+s.slots, now.Real+busy+takes
+		opened = append(opened, id)
+	}
+	return opened
+}
+
+// putOff reports whether a shelf's turn came half a grace ago.
+func (h *Host) putOff(now Time, id group.ID) bool {
+	asked := h.shelves[id].asked
+	return now.Real-asked-h.untilTurn(id, asked) >= h.deadline.Recheck()
+}
+
+// window returns how many challenges may be open on the host at once, unless they have waited
+// for half a grace. That wait counts against nobody.
 func (h *Host) window(now Time, shelves int) int {
 	// A slow host's answers share its link, so each further challenge makes all of them later.
 	if now.Real-h.lagged < h.deadline.SlowFor() {
-		return max(2, shelves/48)
+		return narrowWindow(shelves)
 	}
 	// A few stalled shelves must not shield the rest. But a host whose pings or last
 	// answer have been late too is overloaded, and more would only make it worse.
@@ -144,6 +171,8 @@ func (h *Host) window(now Time, shelves int) int {
 	return max(4, shelves/12)
 }
 
+func narrowWindow(shelves int) int { return max(2, shelves/48) }
+
 // DueSince returns the real time at which an open challenge fell due.
 func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
 
@@ -151,15 +180,18 @@ func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
 // has just passed its first proof, and can wait for its turn.
 func (h *Host) update(now Time, held []group.ID) {
 	since, through := cmp.Or(h.listed, now.Real), now.Real
+	h.allSlots = 0
 	for _, id := range held {
 		s := h.shelves[id]
 		if s == nil {
 			s = &shelf{asked: since, sound: since, next: since + h.untilTurn(id, since)}
+			h.weigh(id, s)
 			if h.shelves[id] = s; h.listed == 0 && h.through != 0 {
 				h.inherit(id, s)
 			}
 		}
 		s.listed, s.owed, through = true, s.owed || h.hurry, min(through, s.next)
+		h.allSlots += s.slots
 	}
 	h.listed, h.through = now.Real, through
 	for id, s := range h.shelves {
