@@ -213,7 +213,7 @@ func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
 		if !refused.Load() {
 			t.Fatal("no other host tried to read from it")
 		}
-		knownbug.Shows(t, "B172", err)
+		s.must(err)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
-	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -24,7 +23,7 @@ type finding struct {
 	excusable bool
 }
 
-// judgeRead goes by what this keeper reads, and by no other host's word. Wrong bytes always
+// judgeRead goes by what [Service.read] finds. Wrong bytes always
 // count, and withheld ones only if the keeper was fit to judge.
 func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) finding {
 	loaded := s.readsAreLoaded(host.Num)
@@ -98,11 +97,11 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
 	// A host that was mostly silent already has not just gone down. If that excused it, it could void every check.
 	began, seldomUp := time.Now(), s.uptimeOf(host.Num).mostlySilent
-	result, away := s.readWhileUp(ctx, host.Num, req)
+	result, away := s.readWhileUp(ctx, host, req)
 	if began = began.Add(away); away > 0 {
 		found.unserved = time.Millisecond // The host chose when this read was made, so the complaint stays open for one at a random time.
 	}
-	for asked := began; ; result = probe.Read.Run(ctx, s.Node, req) {
+	for asked := began; ; result = s.read(ctx, host, req) {
 		switch found.served = result == api.Served || result == api.SharesLate; result {
 		case api.Served:
 			return end(judge.Passed)
@@ -141,10 +140,11 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 // answers, a few times, and away is the wait between those reads. Package members counts that, and it must not count twice.
 // The time for which a read is open always counts, or a host could hold each for its whole limit by ignoring a few pings.
 // A host that is mostly silent gets no further read, or it could serve only when it answered a ping.
-func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.ReadProbeRequest) (result api.Finding, away time.Duration) {
+func (s *Service) readWhileUp(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (result api.Finding, away time.Duration) {
+	num := host.Num
 	for began, reads := time.Now(), 1; ; reads++ {
 		before := s.uptimeOf(num)
-		if result = probe.Read.Run(ctx, s.Node, req); result == api.Served || result == api.Wrong {
+		if result = s.read(ctx, host, req); result == api.Served || result == api.Wrong {
 			return result, away
 		}
 		failed, up := time.Now(), s.uptimeOf(num)
