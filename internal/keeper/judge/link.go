@@ -60,5 +60,5 @@ func (h *Host) linkBusyFor(now Time) time.Duration {
 // queueGrows reports whether an answer is taking much longer than the host's quickest late one. Challenges then wait for each other, on
 // a link or a disk that is slower than the keeper knows.
 func (h *Host) queueGrows(oldest time.Duration) bool {
-	return h.quickestLate > 0 && oldest > h.quickestLate+h.deadline.Prompt()
+	return h.lagging && oldest > h.quickestLate+h.deadline.Prompt()
 }
