@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -86,6 +85,6 @@ func TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches(t *testing.T) {
 		s.cutLink(keeperIP, hostIP)
 		time.Sleep(s.deadline.Grace())
 		holders[0].stop()
-		knownbug.Shows(t, "B774", s.refilledInTime(f, time.Now(), holders[0]))
+		s.must(s.refilledInTime(f, time.Now(), holders[0]))
 	})
 }

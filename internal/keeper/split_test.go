@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -155,10 +153,24 @@ func TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf(t *testing.T) {
 		s.makeRest(k[1])
 		s.refuseCalls(k[:1], holders[:1])
 		time.Sleep(time.Duration(s.deadline))
-		var err error
 		if !slices.Contains(s.holders(f), holders[0]) {
-			err = errors.New("a sound host has lost its seat")
+			t.Error("a sound host has lost its seat")
 		}
-		knownbug.Shows(t, "B871", err)
+	})
+}
+
+func TestAHostThatOnlyARestingKeeperReachesIsStillChallenged(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(2)
+		f, holders := s.addFileOf(k[0], k[1])
+		time.Sleep(2 * s.deadline.Grace())
+		front := s.putFrontOn(holders[0])
+		s.makeRest(k[1])
+		front.refusePingsOf(func(id identity.ID) bool { return id == k[0].self.ID() })
+		s.must(s.keepsSeat(f, holders[0], trueDeadline))
+		deleted := front.stallAfterNextProof(s.shelfOf(f, 0))
+		s.must(inTime(time.Now(), func() bool { return deleted.Load() != nil }))
+		s.must(s.refilledInTime(f, *deleted.Load(), holders[0]))
 	})
 }

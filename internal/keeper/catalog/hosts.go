@@ -46,6 +46,8 @@ type Host struct {
 	// DownSinceMS is the date of Downtime, in Unix time. It dates losses, and judges nobody.
 	DownSinceMS int64 `cbor:"20,keyasint,omitempty"`
 	PassedMS    int64 `cbor:"24,keyasint,omitempty"` // when Keeper was set, in Unix time
+	// KeeperRested means that Keeper looks after the host even while it rests, as no working keeper reached it.
+	KeeperRested bool `cbor:"44,keyasint,omitempty"`
 	// Doubt is [judge.Host.DoubtAge], saved only now and then.
 	Doubt time.Duration `cbor:"43,keyasint,omitempty"`
 	// GivenUp was set by release 0f04413, if the host was away when the admin ended a wait. It is only read, at the upgrade.

@@ -136,7 +136,7 @@ func (s *Service) pingHosts(v *view.View) {
 	defer t.mu.Unlock()
 	now := t.clock.Now()
 	var reach, reachSoon judge.Reach
-	var nearlySilent, silent, gone []catalog.Host
+	var nearlySilent, silent, unreached, gone []catalog.Host
 	firstPings := min(maxFirstPings, max(load.MinPermits, s.load.Room()))
 	for _, w := range t.monitors {
 		h := t.hosts[w.num]
@@ -160,6 +160,9 @@ func (s *Service) pingHosts(v *view.View) {
 		}
 		if w.history.Silent(now) {
 			w.returning, w.interrupted = false, (w.returning || w.interrupted) && !w.history.GoneAgain(now)
+			if !retired && w.history.LongSilent(now) && !w.history.OnlySlow(now) && w.reachedBy == (identity.ID{}) {
+				unreached = append(unreached, h.record)
+			}
 			switch {
 			case retired:
 				w.history.StillGone(now)
@@ -185,6 +188,7 @@ func (s *Service) pingHosts(v *view.View) {
 		s.startPingProbes(earlyProbeTask, nearlySilent, false, now)
 	}
 	s.startPingProbes(pingProbeTask, silent, reach.Wide(), now)
+	s.startRestingProbes(v, unreached)
 	s.startGoneProbes(v, gone)
 }
 

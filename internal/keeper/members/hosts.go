@@ -227,7 +227,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 			delete(t.hosts, num) // the catalog has gone back to before it joined
 			continue
 		}
-		if reshare || h.keeper == (identity.ID{}) {
+		if reshare || h.record.KeeperRested || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
 		shelves := roll[num].Shelves

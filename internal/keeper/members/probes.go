@@ -89,6 +89,41 @@ func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Hos
 	})
 }
 
+var restingProbeTask = &task.Kind{Name: "ping probes by resting keepers", Limit: 1}
+
+// startRestingProbes passes the hosts that no working keeper reaches to a resting keeper that does.
+func (s *Service) startRestingProbes(v *view.View, unreached []catalog.Host) {
+	if len(unreached) == 0 || len(v.Working) == len(v.Keepers) {
+		return
+	}
+	s.Tasks.Start(restingProbeTask, nil, func(ctx context.Context) error {
+		s.passToReachers(ctx, probe.RestingKeepers(v, keeperProbers), unreached, 0, func(h *host) bool {
+			return !h.retired() && h.monitor.history.DoubtAge() < s.Deadline.LongDoubt()
+		})
+		pause.For(ctx, s.Deadline.Prompt())
+		return nil
+	})
+}
+
+// passToReachers passes each of some hosts to a prober that reaches it, if it stays silent here for a further wait and is still eligible.
+func (s *Service) passToReachers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host, wait time.Duration, eligible func(*host) bool) {
+	began, batches := time.Now(), slices.Collect(slices.Chunk(hosts, api.MaxPingProbe))
+	task.Each(len(batches), func(i int) {
+		_, reachedBy := s.askProbers(ctx, probers, batches[i])
+		if !pause.For(ctx, wait) {
+			return
+		}
+		for j, seen := range batches[i] {
+			s.MonitorOf(seen.Num).locked(func(h *host, _ judge.Time) {
+				unchanged := h.record.Peer == seen.Peer && h.monitor.heardAt.Before(began)
+				if unchanged && len(reachedBy[j]) > 0 && eligible(h) && s.mayPassOn(h.monitor, h.record) {
+					s.passToKeeper(h.record, reachedBy[j][0], h.monitor.history)
+				}
+			})
+		}
+	})
+}
+
 var goneProbeTask = &task.Kind{Name: "ping probes of gone hosts", Limit: 1}
 
 // startGoneProbes looks for gone hosts that have come back where this keeper cannot reach them. One that another keeper
@@ -98,25 +133,15 @@ func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 		_, dismissed := h.Offences.Dismissal(s.Deadline, time.Now())
 		return h.Standing != api.Gone || dismissed
 	})
-	if len(gone) == 0 || len(v.Working) < 2 {
+	if len(gone) == 0 || len(v.Keepers) < 2 {
 		return
 	}
 	s.Tasks.Start(goneProbeTask, nil, func(ctx context.Context) error {
-		began, batches := time.Now(), slices.Collect(slices.Chunk(gone, api.MaxPingProbe))
-		task.Each(len(batches), func(i int) {
-			_, reachedBy := s.askProbers(ctx, probe.Keepers(s.View(), keeperProbers), batches[i])
-			if !pause.For(ctx, s.Deadline.PassOnAfter()) {
-				return
-			}
-			for j, seen := range batches[i] {
-				s.MonitorOf(seen.Num).locked(func(h *host, _ judge.Time) {
-					unchanged := h.record.Peer == seen.Peer && h.record.Standing == api.Gone && h.monitor.heardAt.Before(began)
-					if unchanged && len(reachedBy[j]) > 0 && s.mayPassOn(h.monitor, h.record) {
-						s.passToKeeper(h.record, reachedBy[j][0], h.monitor.history)
-					}
-				})
-			}
-		})
+		probers := probe.Keepers(v, keeperProbers)
+		if resting := probe.RestingKeepers(v, keeperProbers); len(resting) > 0 && (len(probers) == 0 || node.Rand.IntN(2) == 0) {
+			probers = resting
+		}
+		s.passToReachers(ctx, probers, gone, s.Deadline.PassOnAfter(), func(h *host) bool { return h.record.Standing == api.Gone })
 		return nil
 	})
 }

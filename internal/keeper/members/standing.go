@@ -34,6 +34,10 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
 			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), w.history)
+		} else if v := s.View(); record.KeeperRested && !slices.Contains(v.Working, v.Self) && w.leavesUnproved(now) {
+			// This keeper rests, and may be unable to challenge it. With so long a doubt it is not passed here again.
+			w.history.SetDoubt(max(w.history.DoubtAge(), s.Deadline.LongDoubt()))
+			s.passToKeeper(record, identity.First(record.Peer.ID[:], v.Working), w.history)
 		} else {
 			s.saveDowntime(record, w.history, now)
 		}
@@ -62,6 +66,11 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			}
 		}
 	}
+}
+
+// leavesUnproved reports whether this keeper has had time to judge a shelf whose turn has come, and has not.
+func (m *Monitor) leavesUnproved(now judge.Time) bool {
+	return !m.history.NewToKeeper(now) && now.Real-m.history.ProvedThrough() > m.deadline.ProofLimit()
 }
 
 // owesRead reports whether a host that was gone has yet to serve a read. Its proofs do not show that readers can use its seats.
@@ -123,9 +132,9 @@ func (s *Service) mayPassOn(w *Monitor, h catalog.Host) bool {
 
 // passToKeeper gives a host to another keeper, with its downtime.
 func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
-	saveTimers := s.timersOf(history)
+	saveTimers, rests := s.timersOf(history), !slices.Contains(s.View().Working, to)
 	change := func(h *catalog.Host) {
-		h.Keeper, h.PassedMS = to, time.Now().UnixMilli()
+		h.Keeper, h.KeeperRested, h.PassedMS = to, rests, time.Now().UnixMilli()
 		saveTimers(h)
 	}
 	s.changeHost(h, change, "host handed to a keeper that can reach it", "keeper", to.Short())

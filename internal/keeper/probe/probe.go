@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -63,7 +64,20 @@ func (k Kind[Request, Result]) Ask(ctx context.Context, n *node.Node, probers []
 
 // Keepers draws up to count probers from the other keepers that are working.
 func Keepers(v *view.View, count int) []rpc.Peer {
-	keepers := slices.DeleteFunc(v.Others(), func(p rpc.Peer) bool { return !slices.Contains(v.Working, p.ID) })
+	return drawKeepers(v, count, func(k catalog.Keeper) bool { return slices.Contains(v.Working, k.Peer.ID) })
+}
+
+// RestingKeepers is [Keepers] for those that have given up their work. They may be cut off, so a miss of theirs says nothing.
+func RestingKeepers(v *view.View, count int) []rpc.Peer {
+	return drawKeepers(v, count, func(k catalog.Keeper) bool { return !k.Unsteady && !slices.Contains(v.Working, k.Peer.ID) })
+}
+
+func drawKeepers(v *view.View, count int, eligible func(catalog.Keeper) bool) (keepers []rpc.Peer) {
+	for _, k := range v.Keepers {
+		if k.Peer.ID != v.Self && eligible(k) {
+			keepers = append(keepers, k.Peer)
+		}
+	}
 	node.Rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	return keepers[:min(count, len(keepers))]
 }

@@ -298,7 +298,8 @@ func (v *View) SampleBySeats(rng *rand.Rand, n int, ok func(*Host) bool) []*Host
 
 // KeeperOfHost returns the keeper that is to look after a host.
 func (v *View) KeeperOfHost(h catalog.Host) identity.ID {
-	if slices.Contains(v.Working, h.Keeper) {
+	steady := func(k catalog.Keeper) bool { return k.Peer.ID == h.Keeper && !k.Unsteady }
+	if slices.Contains(v.Working, h.Keeper) || h.KeeperRested && slices.ContainsFunc(v.Keepers, steady) {
 		return h.Keeper
 	}
 	return identity.First(h.Peer.ID[:], v.Working)
