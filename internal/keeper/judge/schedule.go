@@ -120,8 +120,12 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
 	})
 	room := min(h.window(now, len(held))-fresh, h.mostOpen(len(held))-h.open)
-	onlyLate := oldest > h.deadline.Prompt() && !h.queueGrows(oldest) && !h.Silent(now) && !h.link.Storm
-	due = h.admit(now, slices.Concat(due, owed, bare), room, onlyLate)
+	pace := 0
+	if oldest > h.deadline.Prompt() && !h.queueGrows(oldest) && !h.Silent(now) && !h.link.Storm {
+		// The host is only late, which must not slow its challenges. They go a little faster than their turns come.
+		pace = 1 + int(float64(len(held))*float64(h.deadline.Beat())/float64(h.period)*3/2)
+	}
+	due = h.admit(now, slices.Concat(due, owed, bare), room, pace)
 	for _, id := range due {
 		h.shelves[id].unqueued = fresh+len(due) <= narrowWindow(len(held))
 	}
@@ -129,11 +133,11 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 }
 
 // admit opens the first of some challenges, while there is room in the window and the link can answer all that are open in a third
-// of the grace. If the host is only late, one that has been put off needs no more than a free link.
-func (h *Host) admit(now Time, waiting []group.ID, room int, onlyLate bool) (opened []group.ID) {
+// of the grace. Up to pace of those that have been put off need only a free link.
+func (h *Host) admit(now Time, waiting []group.ID, room, pace int) (opened []group.ID) {
 	for _, id := range waiting {
 		inWindow := len(opened) < room
-		if !inWindow && !(onlyLate && h.putOff(now, id)) {
+		if !inWindow && (len(opened) >= pace || !h.putOff(now, id)) {
 			continue
 		}
 		s := h.shelves[id]
