@@ -136,7 +136,16 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	case outcome == judge.Stalled && (!found.excusable || s.failedReadLately(host)):
 		// The stall stands. An excuse does not help a host that has lately failed another read.
 	case outcome == judge.Void || found.unserved > 0:
-		return errors.Join(errInconclusive, s.saveComplaint(ctx, host, open))
+		err := s.saveComplaint(ctx, host, open)
+		if err == nil && outcome == judge.Stalled && s.load.InStorm() && !s.loadedByRepair(host.Num) && s.uptimeOf(host.Num).absent == began.absent {
+			// Only the storm excuses it. Were its other shelves to wait for the next verdict, they could not be rebuilt in time.
+			err = s.editComplaints(ctx, host.Num, func(saved []catalog.Complaint) []catalog.Complaint {
+				record := host
+				record.Complaints = saved
+				return s.topUpComplaints(record)
+			})
+		}
+		return errors.Join(errInconclusive, err)
 	}
 	s.checked.Set(hostComplaint{host.Num, c.Subject()})
 	if outcome == judge.Stalled {

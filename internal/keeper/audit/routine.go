@@ -17,14 +17,11 @@ import (
 
 var routineProbeTask = &task.Kind{Name: "routine read probe", Limit: 64}
 
-// stormSpacing is how many times further apart routine probes are in a storm.
-const stormSpacing = 2
-
 // startRoutineProbe has another host read from this one, a few times in a deadline. Without
 // that, nobody would complain of a shelf that nobody reads until the day that it is needed.
 //
-// A storm needs the links, so it halves these probes. It must not stop them: rebuilders and
-// readers avoid a host that has once failed them, and would not complain again.
+// A storm needs the links, so it shortens these probes. It must not space them out: its checks take longer,
+// and rebuilders and readers avoid a host that has once failed them, so they would not complain again.
 func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 	now, record, period := h.Now, h.Record, s.Settings.ProbeInterval()
 	if a.lastProbe == 0 {
@@ -34,8 +31,6 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 	}
 	if h.Status.Reached { // Whether its silence is downtime depends on these reads.
 		period = s.Deadline.Unobserved()
-	} else if s.load.InStorm() {
-		period *= stormSpacing
 	}
 	due := now.Real-a.lastProbe >= period
 	if !due && !a.probeSoon || record.Standing != api.Good || s.Starting() {
@@ -97,8 +92,7 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 // A host that serves only short reads then passes them, but rebuilders ask it for long ones, and their complaints are checked in full.
 func (s *Service) probesDelayRepair() bool {
 	const probeBytes = 1500 << 10 // two files, each read as blocks, as shares and with proofs
-	between := stormSpacing * s.Settings.ProbeInterval()
-	return s.load.InStorm() && 100*probeBytes > float64(s.View().Swarm.Link)*between.Seconds()
+	return s.load.InStorm() && 100*probeBytes > float64(s.View().Swarm.Link)*s.Settings.ProbeInterval().Seconds()
 }
 
 // routineProbeTimeout is how long a routine probe may take before it counts as failed. A host

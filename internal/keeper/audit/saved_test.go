@@ -153,9 +153,9 @@ func countRoutineProbes(t *testing.T, deadline, uptime, during time.Duration, st
 	return len(probes)
 }
 
-func TestAStormDoesNotStopRoutineProbes(t *testing.T) {
+func TestAStormDoesNotSpaceOutRoutineProbes(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		if probes := countRoutineProbes(t, time.Minute, time.Hour, 45*time.Second, true); probes != 1 {
+		if probes := countRoutineProbes(t, time.Minute, time.Hour, 65*time.Second, true); probes < 3 {
 			t.Errorf("it had %d probes", probes)
 		}
 	})
@@ -164,7 +164,7 @@ func TestAStormDoesNotStopRoutineProbes(t *testing.T) {
 // The keeper may have known of a host that fails its readers, and been unable to write that down.
 func TestAKeeperThatHasJustStartedProbesItsHostsAtOnce(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		if probes := countRoutineProbes(t, 30*time.Minute, 0, 30*time.Second, true); probes != 1 {
+		if probes := countRoutineProbes(t, 30*time.Minute, 0, 30*time.Second, true); probes < 1 || probes > 2 { // Its regular turn may come too.
 			t.Errorf("it had %d probes", probes)
 		}
 	})
@@ -281,6 +281,22 @@ func TestALossThatTheCatalogRefusedKeepsItsDateWhenItsHostIsBanned(t *testing.T)
 		need := seats.Needs(rec, func(group.HostNum) seats.Holder { return view.HolderOf(host) })[held.Shelf.Index]
 		if host.Standing != api.Banned || need.SinceMS > found {
 			t.Errorf("the host is %s, and the loss is dated %d ms after it was found", host.Standing, need.SinceMS-found)
+		}
+	})
+}
+
+// B1422: its other shelves were looked at only after the first had failed twice.
+func TestAHostThatFailsAllItsReadersInAStormIsDismissedAfterTwoChecks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := complainedOfInAStorm(t, api.Good, func(k rig) {
+			for list := (group.List{oneSlot.Place}); k.Catalog.ShelfCount(k.Host.Num) < 8; {
+				k.CreateGroup(group.NewID(), shelftest.Index, list.Contents(), list)
+			}
+			k.withhold(func() {})
+		})
+		k.pass(3, true)
+		if h, _ := k.Catalog.Host(k.Host.Num); h.Standing != api.Gone {
+			t.Errorf("it is %s, with %d failed reads", h.Standing, h.Offences[judge.FailedRead].Count)
 		}
 	})
 }
