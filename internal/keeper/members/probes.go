@@ -97,7 +97,7 @@ func (s *Service) startRestingProbes(v *view.View, unreached []catalog.Host) {
 		return
 	}
 	s.Tasks.Start(restingProbeTask, nil, func(ctx context.Context) error {
-		s.passToReachers(ctx, probe.RestingKeepers(v, keeperProbers), unreached, 0, func(h *host) bool {
+		s.passToReachers(ctx, probe.RestingKeepers(s.View(), keeperProbers), unreached, 0, func(h *host) bool {
 			return !h.retired() && h.monitor.history.DoubtAge() < s.Deadline.LongDoubt()
 		})
 		pause.For(ctx, s.Deadline.Prompt())
@@ -137,8 +137,8 @@ func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 		return
 	}
 	s.Tasks.Start(goneProbeTask, nil, func(ctx context.Context) error {
-		probers := probe.Keepers(v, keeperProbers)
-		if resting := probe.RestingKeepers(v, keeperProbers); len(resting) > 0 && (len(probers) == 0 || node.Rand.IntN(2) == 0) {
+		probers := probe.Keepers(s.View(), keeperProbers)
+		if resting := probe.RestingKeepers(s.View(), keeperProbers); len(resting) > 0 && (len(probers) == 0 || node.Rand.IntN(2) == 0) {
 			probers = resting
 		}
 		s.passToReachers(ctx, probers, gone, s.Deadline.PassOnAfter(), func(h *host) bool { return h.record.Standing == api.Gone })
