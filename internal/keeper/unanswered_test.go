@@ -192,28 +192,52 @@ func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
 	}
 }
 
+// reportReads has a host say the same of every read that it is sent to make.
+func (s *swarm) reportReads(h *node, finding api.Finding) {
+	api.ReadProbe.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return finding, nil })
+}
+
 func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
+	t.Parallel()
+	for name, accomplice := range map[string]bool{"alone": false, "with an accomplice": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, holder, front := s.sealedFile()
+			holders := s.holders(f)
+			for i, h := range s.hostsBut(holder) {
+				h.stop()
+				h.source = netip.AddrFrom4([4]byte{127, 0, byte(i + 1), 1})
+				s.start(h)
+			}
+			if accomplice {
+				s.reportReads(holders[1], api.Served)
+			}
+			var refused atomic.Bool
+			front.onRead(func(_ context.Context, from rpc.Caller) error {
+				if from.IP == simtest.Loopback {
+					return nil
+				}
+				refused.Store(true)
+				return errors.New("no")
+			})
+			if err := s.refilledInTime(f, time.Now(), holder); accomplice {
+				knownbug.Shows(t, "B172", err)
+			} else if s.must(err); !refused.Load() {
+				t.Error("no other host tried to read from it")
+			}
+		})
+	}
+}
+
+func TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
-		f, holder, front := s.sealedFile()
-		for i, h := range s.hostsBut(holder) {
-			h.stop()
-			h.source = netip.AddrFrom4([4]byte{127, 0, byte(i + 1), 1})
-			s.start(h)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		for _, h := range s.hostsBut(holders[:2]...) {
+			s.reportReads(h, api.Withheld)
 		}
-		var refused atomic.Bool
-		front.onRead(func(_ context.Context, from rpc.Caller) error {
-			if from.IP == simtest.Loopback {
-				return nil
-			}
-			refused.Store(true)
-			return errors.New("no")
-		})
-		err := s.refilledInTime(f, time.Now(), holder)
-		if !refused.Load() {
-			t.Fatal("no other host tried to read from it")
-		}
-		s.must(err)
+		s.must(s.keepsSeat(f, holders[0], 3*trueDeadline))
 	})
 }
 

@@ -1,6 +1,6 @@
-# B171: a host that answers each challenge late puts off its other challenges
+# B171: a host that cannot keep up with its challenges, or feigns that, puts them off
 
-Status: open. Effect: repair.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 On fake time, a host with 600 shelves took two minutes over each challenge. Its shelves were then challenged every 104 minutes, not every 20. It was found by reading, while mending [B36](b36-stallers.md).
@@ -18,9 +18,15 @@ between challenges fell to 22½ minutes for the host above. But it stayed at 105
 A third attempt moved, without blame, the shelves that a host could not prove in a period, once it had been behind for an hour. The host above then kept 99 shelves, and the gap fell to under 25 minutes,
 but only after one of 76. It was taken out again because it broke P8: an honest host that passed every challenge after 40 s kept only 280 of its 600 shelves.
 
+## Fix
+Challenges that have waited for half a grace go outside the window, a little faster than their turns come, and [never faster than the link](b1423-a-restart-robbed-a-slow-host.md).
+That stops while an open challenge is two beats older than the quickest answer that had no queue before it, and in a storm. A host that is late by any steady time within the grace now has every shelf challenged within 25 minutes, and keeps them all.
+
+Without that brake, no late host could put off a challenge. But the slow link's test failed again, since a link or disk that is slower than the keeper knows then gets later until it stalls. A host that feigns such a queue looks the same, so that part is left.
+
 ## Tests
-`TestAHostThatAnswersLateCannotPutOffItsOtherChallenges` in `judge` is an expected failure.
+In `judge`, `TestAHostThatAnswersLateCannotPutOffItsOtherChallenges`. `TestAHostThatFeignsAFullLinkCannotPutOffItsOtherChallenges` is an expected failure.
 
 ## Known issue
-A host with dozens of shelves or more that takes minutes over every challenge falls behind on them, so a shelf that it has lost or deleted can go unnoticed for several deadlines.
+A host with dozens of shelves or more whose answers get later the more it is asked falls behind on its challenges, so a shelf that it has lost or deleted can go unnoticed for several deadlines.
 `status` warns that its proofs are overdue, and names it. Have its volunteer give less space, or revoke it. A file stays readable while at most n−k of its hosts fail.

@@ -1,24 +1,33 @@
-# B172: a host that serves only the keepers' addresses keeps its seats
+# B172: a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it
 
-Status: open. Effect: repair.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 On fake time, a host refused every read but those from its keeper's address, and had its seat a deadline later. This is what is left of [B36](b36-stallers.md)'s hosts that starve their readers.
+On real processes it took only a firewall: five holders of six were walled in one after another, `stat` said `whole`, and `get` failed.
 
 ## Cause
-Only the keeper's own read can cost a host a shelf. That read hides the keeper's key, and not its address.
+Only the keeper's own read could cost a host a shelf. That read hides the keeper's key, and not its address.
 
 ## What was tried
 After a failed routine probe, the keeper asked six more hosts to read, drawn by seats, and took the shelf away if all six failed. The expected failure then passed.
 But with 13 hosts at 2 of 12, of which n−k only *said* that their reads failed, an honest host lost its seat within one deadline, in three runs of three. Without the change it kept the seat for five deadlines, in three of three.
 Liars could so evict honest hosts until they held the group, which loses files. The old bug loses none while at most n−k hosts are hostile. So it was not kept.
 
-No other count of hosts' reports mends it. The keeper sees the same thing whether a host refuses its honest readers or the readers lie, so a verdict needs over n−k reports, to be sure of one honest one.
-A hostile host then needs only enough accomplices to stay under that count, or to serve the hosts' addresses too, which it learns from their calls. A fix needs reads from addresses that hosts do not know and keepers can trust.
+## Fix
+Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/witnesses.go`). It counts as withheld if over n−k of them fail.
+One of those is then honest, or liars could destroy the group anyway. The rest is as for any host that fails its readers: it has the grace, loses the shelf, and is dismissed at the third.
+
+## Cost
+A false report costs an honest host one more short read, and n if a second liar is drawn. A host that only keepers can reach for over a grace is dismissed for a day, though its firewall may be an honest mistake. `unban` ends that.
+
+## What is left
+If k−1 of the group's other hosts are away or say that they were served, no more than n−k fail. The keeper sees the same when n−k liars accuse an honest host. Readers could get round such a host through a keeper, which was not tried.
 
 ## Tests
-`TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat` in `internal/keeper` is an expected failure.
+In `internal/keeper`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
+On real processes the file behind the firewalls now stays readable.
 
 ## Known issue
-A hostile host that proves its slots, and serves reads only to the keepers' addresses, keeps its seats though no reader can use them. `status` warns once it has failed six other hosts in a row,
-which takes up to an hour, and the admin can then revoke it. A file stays readable while at most n−k of its hosts do so.
+A hostile host that proves its slots, and serves reads only to the keepers' addresses, keeps a seat if k−1 other hosts of that group cover for it. `status` warns once it has failed six other hosts in a row,
+and the admin can then revoke it. One that serves hosts too, and no other reader, is not found. A file stays readable while at most n−k of its hosts do so.

@@ -1,6 +1,6 @@
 # B774: a host that only resting keepers reach cannot be used, and repair can stop
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by a model that tested the core, on real processes. Two keepers of three rested, as they were cut off from four hosts of seven. The third was then cut off from the only free host, which the resting keepers, all hosts and the client reached.
@@ -18,9 +18,12 @@ A host that had once been passed to a keeper that then lost its links was `silen
 
 Relaying pings was not tried. They decide whether a keeper is fit, and a keeper that is cut off would no longer find that out ([B560](b560-one-broken-link-stopped-a-keepers-repairs.md)).
 
-## Tests
-`TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches` in `internal/keeper` is an expected failure.
+## Fix
+Resting keepers probe the hosts that no working keeper has reached for half a grace, and one that reaches a host is given it. The host's record says that its keeper was resting then, so a keeper that comes to rest later still gives up all its hosts.
+A resting keeper may be unable to challenge. So it gives a host back once a proof is overdue by a quarter of the deadline, with its [doubt](b730-hosts-that-answer-only-probers.md) too old for it to be passed there again.
 
-## Known issue
-A host that no working keeper can reach counts as silent and then gone, even if a keeper that has given up its work reaches it. Its slots are rebuilt elsewhere, and if it is the only free host, repair and stores stop.
-`status` names the keepers that have given up their work, and why. Mend that or the broken link, or add a host.
+## Cost
+A keeper that rests because it is overloaded still has those few hosts.
+
+## Tests
+`TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches` and `TestAHostThatOnlyARestingKeeperReachesIsStillChallenged` in `internal/keeper`. No test has a resting keeper that cannot challenge.

@@ -1,6 +1,6 @@
 # B871: a sound host loses its shelves if only keepers that have given up their work can reach it
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 On real processes, each of three keepers was cut off from a different third of the hosts for a little over a deadline. Two gave up their work.
@@ -8,8 +8,10 @@ Seven running hosts were then `silent`, and slots of running hosts moved, though
 It happened with the keepers split from each other and without, so the first guess, that a split keeps keepers from relaying, was wrong.
 
 ## Cause
-The keeper that still works has all the hosts, and takes those that answer only probers for stalled. Why it does not call them through a resting keeper was not traced.
-`TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf` is the expected failure.
+As for [B774](b774-a-host-that-only-resting-keepers-reach.md): only working keepers probed a host, or looked after one.
 
-## Known issue
-If the only keepers that can reach a host have given up their work, that host's shelves are moved, though it is sound. No file is at risk. Mend what `status` says of those keepers.
+## Fix
+The same: any keeper that reaches a host may look after it.
+
+## Tests
+`TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf` in `internal/keeper`.

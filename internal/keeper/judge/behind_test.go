@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
 // linkFor returns a link of which the proofs of some shelves take a part.
 func linkFor(shelves, slots int, part float64) Link {
-	return Link{Up: int64(float64(shelves*slots*proofBytes) / period.Seconds() / part), Slots: func(group.ID) int { return slots }}
+	return Link{Up: int64(float64(api.ProofBytes(shelves*slots)) / period.Seconds() / part), Slots: func(group.ID) int { return slots }}
 }
 
 // answerLate plays a host that could answer any number of challenges at once, and takes some time over the nth.
@@ -64,7 +65,7 @@ func TestAFewLargeShelvesAreChallengedNoFasterThanTheLinkCanAnswer(t *testing.T)
 	left, timers, answered := map[group.ID]float64{}, map[group.ID]Challenge{}, 0
 	for range period / 2 / beat { // A new history owes every proof, as after a restart.
 		for _, id := range s.host.Due(s.now(), held) {
-			left[id], timers[id] = slots*proofBytes, s.host.Open(s.now())
+			left[id], timers[id] = float64(api.ProofBytes(slots)), s.host.Open(s.now())
 		}
 		s.play(beat, calm, nil)
 		share := float64(link.Up) * beat.Seconds() / float64(len(left))

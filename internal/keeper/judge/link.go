@@ -3,12 +3,11 @@ package judge
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
 const (
-	// proofBytes is what the routine proof of one slot takes on the wire, a little above the usual.
-	proofBytes = 3 << 10
 	// modestLink is 1 Mbit/s. A host may overrate its link, so no more is counted on unless its proofs need more.
 	modestLink = 125_000
 	// leastLink keeps a host with a few slots from having them challenged minutes apart, by naming a tiny link.
@@ -45,11 +44,11 @@ func (h *Host) weigh(id group.ID, s *shelf) {
 
 // answerTime returns how long the link is left to carry some proofs. It leaves an eighth of a period for catching up.
 func (h *Host) answerTime(slots int) time.Duration {
-	rate := max(modestLink, float64(h.allSlots)*proofBytes/(h.period*7/8).Seconds())
+	rate := max(modestLink, float64(api.ProofBytes(h.allSlots))/(h.period*7/8).Seconds())
 	if h.link.Up > 0 {
 		rate = min(rate, float64(max(h.link.Up, leastLink)))
 	}
-	return time.Duration(float64(slots) * proofBytes / rate * float64(time.Second))
+	return time.Duration(float64(api.ProofBytes(slots)) / rate * float64(time.Second))
 }
 
 // linkBusyFor returns how long the link still needs. Answers that have come need none, however early.

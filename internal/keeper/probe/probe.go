@@ -6,7 +6,7 @@
 //
 // What another node reports is only its word. Package members uses it to confirm a
 // silence that the keeper has seen too, and package audit to choose what to read itself.
-// An offence rests on [Kind.Run] or on a challenge, and never on [Kind.Ask].
+// An offence rests on [Kind.Run] or on a challenge, or else on the word of over n−k hosts of one group.
 package probe
 
 import (
