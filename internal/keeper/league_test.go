@@ -105,9 +105,10 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
 }
 
 // withhold has the first k holders of a group refuse other hosts the file at an offset.
+// They vouch for each other, or they would lose their own seats.
 func (s *swarm) withhold(holders []*node, offset int64) {
 	for _, h := range holders[:s.code.K] {
-		f := s.putFrontOn(h)
+		f := s.reportReads(h, api.Served)
 		api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
 			for i, span := range req.Spans {

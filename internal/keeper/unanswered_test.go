@@ -193,8 +193,10 @@ func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
 }
 
 // reportReads has a host say the same of every read that it is sent to make.
-func (s *swarm) reportReads(h *node, finding api.Finding) {
-	api.ReadProbe.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return finding, nil })
+func (s *swarm) reportReads(h *node, finding api.Finding) front {
+	f := s.putFrontOn(h)
+	api.ReadProbe.Handle(f.Server, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return finding, nil })
+	return f
 }
 
 func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {

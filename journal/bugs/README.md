@@ -79,8 +79,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
-| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late puts off its other challenges | **open** |
-| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats | **open** |
+| [B171](b171-late-answers-put-off-challenges.md) | a host that cannot keep up with its challenges, or feigns that, puts them off | **partly fixed** |
+| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it | **partly fixed** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
@@ -293,7 +293,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
 | [B773](b773-keepers-split-one-way-into-unequal-parts.md) | four or more keepers that are split one way all keep their work, and repair can stop | fixed |
-| [B774](b774-a-host-that-only-resting-keepers-reach.md) | a host that only resting keepers reach cannot be used, and repair can stop | **open** |
+| [B774](b774-a-host-that-only-resting-keepers-reach.md) | a host that only resting keepers reach cannot be used, and repair can stop | fixed |
 | [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md) | a keeper that is split off from the others calls whole files unavailable | fixed |
 | [B776](b776-keepers-that-are-two-relays-apart.md) | keepers that are two relays apart all keep their work, and repair can stop | fixed |
 | [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | fixed |
@@ -337,7 +337,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B868](b868-an-old-folder-lists-stale-invitations.md) | an old copy of the network's folder called a closed network open | fixed |
 | [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | **open** |
 | [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | fixed |
-| [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | **open** |
+| [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | fixed |
 | [B885](b885-calls-keep-views-alive.md) | calls to frozen hosts kept whole views alive | fixed |
 | [B886](b886-trash-questions-cut-operators-off.md) | hosts' questions about their trash cut operators off | fixed |
 | [B887](b887-long-polls-fill-the-budget.md) | in a storm, moves' long polls ended the pings of slow hosts | fixed |
@@ -423,7 +423,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
 | [B1420](b1420-a-node-died-with-its-logs-reader.md) | a node died or hung with the reader of its log | fixed |
 | [B1421](b1421-a-slow-last-source-stopped-repair.md) | a file at k slots, with one of them on a slow host, was never rebuilt | fixed |
+| [B1422](b1422-a-trickling-host-was-caught-late-in-a-storm.md) | in a storm, a host that trickled to its readers was caught too late, with no warning | fixed |
+| [B1423](b1423-a-restart-robbed-a-slow-host.md) | a slow, honest host lost its shelves by restarting | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
+| [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can take an honest host's seat | **limit** |
+| [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md) | with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf | **open** |
 | [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
 | [B1431](b1431-ls-omits-names.md) | `ls` left names out after a brief rollback | fixed |
 | [B1432](b1432-a-restart-ends-a-name.md) | a plain restart ended a name that had needed no resume | fixed |
@@ -467,5 +471,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
+| [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
