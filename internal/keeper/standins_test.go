@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -216,9 +218,11 @@ func TestAnInvitedHostInAGuestsSeatTakesOverFromAStandIn(t *testing.T) {
 		s.holders[0].stop()
 		s.awaitWhole(s.f, s.holders[0])
 		time.Sleep(2 * time.Duration(s.deadline))
+		var stays error
 		if s.awaitWhole(s.f)[0] != s.holders[3] {
-			t.Error("three invited hosts have seats, and a guest still has the first")
+			stays = errors.New("three invited hosts have seats, and a guest still has the first")
 		}
+		knownbug.Shows(t, "B825", stays)
 	})
 }
 

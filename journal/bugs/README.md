@@ -327,7 +327,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B816](b816-slow-hosts-lost-shelves-in-a-storm.md) | in a storm, honest hosts on slow links fell behind on their proofs and lost shelves | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
-| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | fixed |
+| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
 | [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
 | [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **limit** |

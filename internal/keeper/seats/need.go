@@ -64,8 +64,6 @@ type Need struct {
 	Unanswered bool
 	// StandIn means that the shelf departs because the rules on invitations deny its holder the seat.
 	StandIn bool
-	// ToGuest means that it departs to a guest, so that its invited holder can take over from a stand-in.
-	ToGuest bool
 }
 
 // Needs returns the work that a group needs.

@@ -71,33 +71,7 @@ func (s Swarm) Replacements(rec *group.Record, others []seats.Need) (needs []sea
 			needs = append(needs, need)
 		}
 	}
-	if len(others) == 0 && len(needs) > 0 {
-		if i := s.seatToFree(rec, needs[0].Shelf.Index); i >= 0 {
-			need := needToMove(rec, i, seats.Departing)
-			need.StandIn, need.ToGuest = true, true
-			needs = append(needs, need)
-		}
-	}
 	return needs
-}
-
-// seatToFree returns a guest's seat whose invited holder is the only kind of host that could take over from a guest
-// that stands in, or -1. The group has one more guest until it has, so that must be one that its files can spare.
-func (s Swarm) seatToFree(rec *group.Record, standIn int) int {
-	guests, free := 0, -1
-	for i, seat := range rec.Seats {
-		if h := s.host(seat.Host); h.Guest {
-			guests++
-		} else if i >= placement.InvitedSeats(rec.Code) && h.answering() && h.Free >= rec.Contents.Span &&
-			s.LimitsOf(rec.Code).Anywhere(rec.Code).Admits(s.Seated(rec, i), h.Host) {
-			free = i
-		}
-	}
-	if free < 0 || guests >= rec.Code.N-rec.Code.K || !s.host(rec.Seats[standIn].Host).Guest ||
-		standIn >= placement.InvitedSeats(rec.Code) || s.HasSuccessor(rec, standIn) {
-		return -1
-	}
-	return free
 }
 
 // needToMove returns the need to move a good shelf to a better host. It goes last in the queue.
@@ -146,9 +120,7 @@ func (s *search) tiers() (tiers []tier) {
 	unlimited := limits
 	unlimited.PerInvitation = 0
 	guestSeat := need.Shelf.Index >= placement.InvitedSeats(code)
-	if need.ToGuest {
-		return []tier{{limits, true}}
-	} else if need.StandIn && guestSeat && s.host(need.Holder).Guest { // A surplus guest moves only if that makes the group safer.
+	if need.StandIn && guestSeat && s.host(need.Holder).Guest { // A surplus guest moves only if that makes the group safer.
 		return []tier{{limits: limits.SafestFirst()[0]}}
 	}
 
@@ -176,7 +148,7 @@ func lacksSlots(need seats.Need) bool {
 
 // onlyImproves reports whether the move's one purpose is to meet the placement limits, so that looser ones are no use to it.
 func (s *search) onlyImproves() bool {
-	return s.need.Reason == seats.Misplaced || s.need.StandIn && !s.need.ToGuest && s.host(s.need.Holder).MaySit(s.rec.Code, s.need.Shelf.Index)
+	return s.need.Reason == seats.Misplaced || s.need.StandIn && s.host(s.need.Holder).MaySit(s.rec.Code, s.need.Shelf.Index)
 }
 
 // overdue reports whether a repair can wait no longer for a better tier. It has had a step of its clock,
@@ -196,6 +168,4 @@ func (s *search) worthWaiting() bool {
 		s.exists(limits, func(h placement.Host) bool { return s.hasRoom(h) && !s.tried(h.Num) })
 }
 
-func (s *search) inTier(h placement.Host) bool {
-	return h.Guest && s.tier.guests || !h.Guest && !s.need.ToGuest
-}
+func (s *search) inTier(h placement.Host) bool { return !h.Guest || s.tier.guests }
