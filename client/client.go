@@ -217,6 +217,14 @@ func (c *Client) Close() error {
 // of them last knew: it is not Complete, and has a warning that says why. If none
 // answers at all, the error says how each of them failed.
 func (c *Client) Status(ctx context.Context) (SwarmReport, error) {
+	report, err := c.askStatus(ctx)
+	if err == nil {
+		report.Warnings = append(report.Warnings, c.directory.warnings()...)
+	}
+	return report, err
+}
+
+func (c *Client) askStatus(ctx context.Context) (SwarmReport, error) {
 	report, err := ask(ctx, c, api.Status, rpc.None{})
 	if CodeOf(err) != Unavailable || ctx.Err() != nil {
 		return report, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -16,8 +17,9 @@ import (
 type directory struct {
 	configPath string
 
-	mu    sync.Mutex
-	known config.Invitation // from the file, or else the config
+	mu         sync.Mutex
+	known      config.Invitation // from the file, or else the config
+	unsavedSet error             // why the newest set is in neither
 }
 
 // openDirectory also returns what the file has, if there is one.
@@ -47,8 +49,12 @@ func (d *directory) note(set identity.SignedSet, working []rpc.Peer) {
 	} else if set.Equal(d.known.Set) {
 		return
 	}
-	d.known.Set = set
-	d.save()
+	isNew := !set.Equal(d.known.Set) || d.unsavedSet != nil
+	if d.known.Set = set; isNew {
+		d.unsavedSet = d.save()
+	} else {
+		_ = d.save() // Keepers and hosts can be found again.
+	}
 }
 
 // noteHosts writes down the client's [seeds].
@@ -59,9 +65,21 @@ func (d *directory) noteHosts(hosts []rpc.Peer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.known.Hosts = hosts
-	d.save()
+	_ = d.save()
 }
 
-func (d *directory) save() {
-	_ = config.SaveLearned(d.configPath, d.known) // The config's folder may well be read-only.
+func (d *directory) save() error { return config.SaveLearned(d.configPath, d.known) }
+
+// warnings says if the next process will begin with an older set than this one has seen.
+func (d *directory) warnings() []string {
+	if d == nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.unsavedSet == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("this client cannot remember which keepers and invitations have been removed (%v). "+
+		"Let it write beside its config, or ask the admin for a new one", d.unsavedSet)}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -77,5 +78,20 @@ func TestADuplicateWithAGuestInAnInvitedSeatIsStoredAgainWithoutIt(t *testing.T)
 		if copies := s.stored[cid]; err != nil || len(copies) != 2 || slices.Contains(copyAt(copies[1]).Hosts, guest.Peer) {
 			t.Errorf("the copies are %v: %v", copies, err)
 		}
+	})
+}
+
+func TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN+2)
+		c := s.clientOfClosedNetwork()
+		for i, invitation := range append(slices.Repeat([]string{"good"}, testN), "second", "third") {
+			s.showVoucher(s.hosts[i], s.network.Voucher(invitation, s.hosts[i].Peer.ID))
+		}
+		var broken error
+		if _, err := put(t.Context(), c, randomFile(small)); err == nil {
+			broken = errors.New("the client took the keeper's word")
+		}
+		knownbug.Shows(t, "B1717", broken)
 	})
 }

@@ -74,7 +74,17 @@ type SlotReport struct {
 	Index     int         `json:"index" cbor:"1,keyasint"`
 	Host      identity.ID `json:"host" cbor:"2,keyasint"`
 	State     string      `json:"state" cbor:"3,keyasint"`      // held, suspect or lost
-	LastProof time.Time   `json:"last_proof" cbor:"4,keyasint"` // or the earliest that it can have been, if no running keeper saw it
+	LastProof time.Time   `json:"last_proof" cbor:"4,keyasint"` // zero if no keeper that answers saw it
 	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded.
 	WrittenOff bool `json:"written_off,omitempty" cbor:"5,keyasint"`
+	// ProvedAfter is the earliest that the last proof can have been, if LastProof is not known.
+	ProvedAfter time.Time `json:"proved_after,omitzero" cbor:"6,keyasint,omitzero"`
+}
+
+// ProvedSince returns a time at or after which the slot has passed a proof, or zero.
+func (r SlotReport) ProvedSince() time.Time {
+	if r.LastProof.IsZero() {
+		return r.ProvedAfter
+	}
+	return r.LastProof
 }

@@ -13,7 +13,7 @@ import (
 func TestAHostOverItsBudgetOffersNoRoomAndGoesOnServing(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(300_000)
-	r.cfg.Traffic = 10_000_000
+	r.cfg.Traffic = 100_000_000
 	r.restart()
 	if free := r.reply().Free; free <= 0 || free > r.cfg.Traffic/5 || !r.host.Status().FreeByBudget {
 		t.Errorf("it offers %d bytes", free)

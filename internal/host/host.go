@@ -93,6 +93,7 @@ type Host struct {
 	contact contact
 
 	monthMeter monthMeter
+	taken      taken
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
@@ -166,7 +167,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		fingerprints: make(limiter, fingerprintsAtOnce),
 	}
 	h.vouchers.set(cfg.Vouchers)
-	h.monthMeter.month = h.state.get().Month
+	h.monthMeter.month, h.taken.counted = h.state.get().Month, h.state.get().Slots
 	store, err := shelf.Open(fsys, shelf.Options{
 		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
 		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
@@ -184,7 +185,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.keepers = api.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
-	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log, Sealed: h.wantCommitNotes})
+	h.rebuilder = rebuild.New(rebuild.Config{Spend: h.spend, Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log, Sealed: h.wantCommitNotes})
 	h.checker = newChecker(h.diskInUse)
 	h.route()
 	return h, nil
@@ -265,8 +266,8 @@ func (h *Host) housekeep(ctx context.Context) {
 
 // save writes the host's state. A failure does little harm, since keepers will send again all that is theirs.
 func (h *Host) save() {
-	limit, month, reached := h.store.LastLimit(), h.month(), h.lastReached()
-	h.state.update(func(r *state) { r.Limit, r.Month, r.Reached = limit, month, reached })
+	limit, month, slots, reached := h.store.LastLimit(), h.month(), h.taken.slots(), h.lastReached()
+	h.state.update(func(r *state) { r.Limit, r.Month, r.Slots, r.Reached = limit, month, slots, reached })
 	if h.damageLoaded.Load() {
 		damaged := sample(h.store.Damaged(), maxDamagedSaved)
 		h.state.update(func(r *state) { r.Damaged = damaged })

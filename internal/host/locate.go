@@ -114,10 +114,12 @@ func (h *Host) locateFiles(ctx context.Context, from rpc.Caller, req api.LocateR
 // otherwise have to wait for that: over a minute, for 600 shelves on a hard disk.
 func (h *Host) indexShelves(ctx context.Context) {
 	for wait := h.firstRound(); pause.For(ctx, wait); wait = h.deadline().Grace() {
+		finish := h.taken.recount()
 		for _, id := range h.store.Unindexed() {
 			if h.locates.step(ctx, func() { h.store.Places(id) }) != nil {
 				return
 			}
 		}
+		finish(h.store.Slots())
 	}
 }

@@ -46,7 +46,8 @@ type state struct {
 
 	// For the host's owner.
 	Month   traffic.Month `cbor:"20,keyasint,omitzero"`
-	Reached time.Time     `cbor:"21,keyasint,omitzero"` // by a keeper, last
+	Slots   int64         `cbor:"25,keyasint,omitempty"` // about how many the host holds
+	Reached time.Time     `cbor:"21,keyasint,omitzero"`  // by a keeper, last
 	Moved   []Moved       `cbor:"22,keyasint,omitempty"`
 }
 

@@ -127,7 +127,10 @@ func (h *Host) askNeeds(ctx context.Context, shelves []group.ShelfID, patience t
 			needs[i] = max(needs[i], need)
 		}
 	}
-	if len(answered) < h.keepers.DenialsNeeded() {
+	// No thief can lower a host's limit, so the only member's word is enough for that. Its catalog is the only one.
+	set := h.cfg.Self.Trust().Set()
+	enough := h.store.OverLoweredLimit() && set.Members == 1 && answered[set.Keepers[0]]
+	if !enough && len(answered) < h.keepers.DenialsNeeded() {
 		return nil
 	}
 	return needs

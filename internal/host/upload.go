@@ -78,6 +78,15 @@ func (h *Host) receive(id group.ShelfID, places group.List, body io.Reader) erro
 		return err
 	}
 	defer sh.Close()
+	var bytes int64
+	for _, p := range places {
+		bytes += p.Entry.Layout().Span()
+	}
+	done, err := h.spend(len(places), bytes)
+	if err != nil {
+		return err
+	}
+	defer done()
 	return sh.Put(places, body)
 }
 

@@ -109,8 +109,12 @@ func TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal(t *testing.T) {
 			}
 			return begun
 		}
-		if first, second := beginAll(), beginAll(); first < 15 || second == 0 {
+		first, second := beginAll(), beginAll()
+		if first < 15 || second == 0 {
 			t.Errorf("one operator got %d tickets, and then another got %d", first, second)
+		}
+		for i := 1; i < min(first, second); i += 2 { // The two operators finish in turn.
+			stores[i], stores[first+i] = stores[first+i], stores[i]
 		}
 		for i, finish := range stores {
 			if !finish() && i < 20 {

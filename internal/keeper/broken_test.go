@@ -160,7 +160,8 @@ func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.
 	})
 }
 
-func TestStatHasALastProofThoughTheKeeperThatCheckedItHasRestarted(t *testing.T) {
+// B1446.
+func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		began := time.Now().Truncate(time.Second)
@@ -171,7 +172,7 @@ func TestStatHasALastProofThoughTheKeeperThatCheckedItHasRestarted(t *testing.T)
 		s.start(s.keeper)
 		var report client.FileReport
 		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), f.cid); return len(report.Slots) > 0 })
-		if slot := report.Slots[0]; slot.Host != silent.self.ID() || slot.LastProof.Before(began) || slot.LastProof.After(acknowledged) {
+		if slot := report.Slots[0]; slot.Host != silent.self.ID() || !slot.LastProof.IsZero() || slot.ProvedAfter.Before(began) || slot.ProvedAfter.After(acknowledged) {
 			t.Errorf("the file was stored between %v and %v, and its slot is %+v", began, acknowledged, slot)
 		}
 	})

@@ -138,7 +138,7 @@ func TestLastProofsDoNotStandStillOnTheHostsOfAKeeperThatCannotBeCalled(t *testi
 		report, err := api.Stat.Do(s.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), f.cid)
 		s.must(err)
 		for _, slot := range report.Slots {
-			if age := time.Since(slot.LastProof); age > 5*s.deadline.Grace() {
+			if age := time.Since(slot.ProvedSince()); age > 5*s.deadline.Grace() {
 				t.Errorf("slot %d was last proved %v ago, which is over a period and a grace", slot.Index, age)
 			}
 		}

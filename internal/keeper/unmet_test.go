@@ -148,8 +148,8 @@ func TestStatDatesNoProofOfASlotThatItsShelfLacks(t *testing.T) {
 			t.Fatalf("stat gives %+v", report)
 		}
 		for _, slot := range report.Slots {
-			if slot.LastProof.After(spoiled) {
-				t.Errorf("slot %d is %s, and was proved %v after it was spoiled", slot.Index, slot.State, slot.LastProof.Sub(spoiled))
+			if slot.ProvedSince().After(spoiled) {
+				t.Errorf("slot %d is %s, and was proved %v after it was spoiled", slot.Index, slot.State, slot.ProvedSince().Sub(spoiled))
 			}
 		}
 	})

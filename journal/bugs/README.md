@@ -421,6 +421,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1415](b1415-writes-confirmed-on-lost-data.md) | writes were confirmed on top of lost data | fixed |
 | [B1416](b1416-object-dated-too-late.md) | a sync never sent a file that was rewritten during its store | fixed |
 | [B1417](b1417-private-data-was-published.md) | keys, and objects that were put as private, were published | fixed |
+| [B1418](b1418-a-checker-missed-a-second-copy.md) | files seemed to be acknowledged with a slot missing | fixed |
 | [B1420](b1420-a-node-died-with-its-logs-reader.md) | a node died or hung with the reader of its log | fixed |
 | [B1421](b1421-a-slow-last-source-stopped-repair.md) | a file at k slots, with one of them on a slow host, was never rebuilt | fixed |
 | [B1422](b1422-a-trickling-host-was-caught-late-in-a-storm.md) | in a storm, a host that trickled to its readers was caught too late, with no warning | fixed |
@@ -440,12 +441,15 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1443](b1443-members-used-a-proxy.md) | members sent raft through `HTTPS_PROXY` | fixed |
 | [B1444](b1444-settings-that-could-not-be-read-again.md) | commands saved settings that they could not read again | fixed |
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front had no bound on its memory, and idle connections filled it | fixed |
+| [B1446](b1446-four-false-reports.md) | `stat`, `status` and `/readyz` said what they did not know | fixed |
+| [B1447](b1447-traffic-was-not-kept-to.md) | a host took far more than its `--traffic` could serve | fixed |
 | [B1448](b1448-a-lost-part-was-over-quota.md) | a lost part could not be stored again, though the quota had room for it | fixed |
 | [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
 | [B1450](b1450-nodes-passed-their-bounds-on-memory.md) | a gateway passed 512 MiB on an object of 10,000 parts | fixed |
 | [B1451](b1451-put-remove-outlasted-sigterm.md) | `put --remove` outlasted SIGTERM by minutes | fixed |
 | [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | an S3 front cannot serve a path whose URL has over 8 KiB | **partly fixed** |
 | [B1453](b1453-repeated-complete-denied.md) | a repeated Complete denied a stored upload | fixed |
+| [B1454](b1454-a-host-passed-its-space.md) | a host passed `--space` on XFS, and stayed over a lowered one | fixed |
 | [B1455](b1455-a-full-disk-deleted-a-download.md) | a full disk deleted a download that could be resumed | fixed |
 | [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
 | [B1500](b1500-a-long-page-got-500.md) | a page of an S3 listing with long keys got 500 | fixed |
@@ -469,8 +473,15 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
+| [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **open** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
+| [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
+| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
+| [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder can bring back a revoked invitation | **partly fixed** |
+| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
+| [B1812](b1812-a-client-forgot-a-set-in-silence.md) | a client that could not save a newer set did not say so | fixed |
+| [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |

@@ -13,6 +13,7 @@ A draw is the same each time, so every try failed in that way.
 Hosts that refused, and could not be replaced, go last in that keeper's draws for a deadline (`drawLast` in `keeper/intake/open.go`).
 At first that was left out if over a third of the group refused, in case the fault was the keeper's. A model that checked a record of requests then stopped stores on real processes with eight read-only disks.
 Now every refuser counts, so each failed try shrinks the next draw. If the fault is the keeper's, the hosts only go last, and are still used when there are no others.
+On Linux a host whose disk is read-only also offers no room, so `status` no longer counts on it.
 
 ## Cost
 An operator that can make hosts refuse can have them drawn last, but only where there was no other host for the seat.

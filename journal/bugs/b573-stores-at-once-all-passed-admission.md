@@ -15,7 +15,7 @@ Stores are admitted against one count for all keepers, after the upload and befo
 The first fix had each keeper count its own tickets, and take the others to have as many, apart from the largest. A swarm could still take one file too many for each keeper.
 
 ## Cost
-See that entry.
+In a nearly full swarm a store takes one more round trip, and its upload is wasted if it is then refused.
 
 ## Tests
 `keeper`: `TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits` and `TestClientsThatStoreAtOnceLeaveOnlyWhatFits` fail without the fix.

@@ -14,3 +14,8 @@ A keeper [checks](../fingerprints.md) that a file's n slots are the encoding of 
 
 A file with only k right slots, or with over half of its spare slots wrong in the same bytes, may be unreadable under a code of 12 slots or more, and is then
 written off whole. [B16](b16-two-wrong-slots.md) says why no search can be afforded. `status` warns of the write-off. Store the file again with `holdfast put`.
+
+## What was tried
+The keeper was made to read each file back before its commit, as it does for rival copies. It then refused the false file's commit. But hosts had proved the slots, so the file was listed after the seal all the same,
+and a second offer was told that it was stored. To read before any proof would not help, since an altered client can ask the hosts for proofs itself.
+A fix therefore needs hosts that keep nothing without a keeper's word, and keepers that download every stored byte. That was not built.

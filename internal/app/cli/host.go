@@ -50,7 +50,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	}
 	dir, settings := addDirFlag(cmd, "the host's `folder`"), config.Host{Listen: fmt.Sprint(":", config.HostPort)}
 	flags := cmd.Flags()
-	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it; give a private one as a file, since other users can see arguments")
+	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it; a private one must be in a file, since other users can see arguments")
 	addHostFlags(cmd, &settings)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -125,6 +125,9 @@ func takeInvitation(settings *config.Host, invitation string) (identity.Invitati
 	invited, secret, err := config.LoadInvitation(invitation)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := os.Stat(invitation); secret != nil && err != nil {
+		return nil, errors.New("this invitation is private, and other users of the machine can see a command's arguments: put it in a file, and give --join that file's name")
 	}
 	if len(settings.Keepers) > 0 && invited.Network != settings.Network {
 		return nil, fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())

@@ -153,3 +153,17 @@ func TestAKeeperLeavesEtcdNoProxy(t *testing.T) {
 		}
 	}
 }
+
+// B1818.
+func TestAPrivateInvitationIsRefusedAsAnArgument(t *testing.T) {
+	n := newTestNetwork(t)
+	text, err := os.ReadFile(n.InvitationFile())
+	n.check(err)
+	if _, err := takeInvitation(new(config.Host), string(text)); err == nil || !strings.Contains(err.Error(), "put it in a file") {
+		t.Errorf("its text got %v", err)
+	}
+	for _, allowed := range []string{n.InvitationFile(), n.Invitation().Encode()} {
+		_, err := takeInvitation(new(config.Host), allowed)
+		n.check(err)
+	}
+}

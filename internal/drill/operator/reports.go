@@ -118,7 +118,7 @@ func SeatsOf(report api.FileReport, when record.Span) record.Seats {
 		if s.Index != i {
 			break
 		}
-		seats.Proved = append(seats.Proved, record.TimeOf(s.LastProof))
+		seats.Proved = append(seats.Proved, record.TimeOf(s.ProvedSince()))
 	}
 	if len(seats.Proved) == report.N && len(report.Slots) == report.N {
 		seats.K, seats.Files, seats.Size = report.K, 1, report.Size

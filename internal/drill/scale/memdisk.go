@@ -218,6 +218,7 @@ func (f *openFile) Linked() error {
 
 func (f *openFile) Sync() error            { return nil }
 func (f *openFile) Prefetch(_, _ int64)    {}
+func (f *openFile) Extend(int64)           {}
 func (f *openFile) Scatter()               {}
 func (f *openFile) StartSync(int64, int64) {}
 func (f *openFile) Close() error           { return nil }

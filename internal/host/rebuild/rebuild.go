@@ -26,6 +26,9 @@ import (
 
 // Config is what a [Rebuilder] needs of its host.
 type Config struct {
+	// Spend refuses a new shelf that the host cannot afford to serve. It may be nil.
+	Spend func(slots int, bytes int64) (done func(), _ error)
+
 	Store    *shelf.Store
 	Gatherer *gather.Gatherer
 	Deadline func() settings.Deadline
@@ -139,7 +142,14 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 	if free := r.cfg.Store.Free() - r.Owed(); need > 0 && need > free {
 		return rpc.Errorf(rpc.Busy, "the shelf needs %d bytes, and the host has room for %d", need, max(free, 0))
 	}
-	return nil
+	if r.cfg.Spend == nil || need <= 0 || r.cfg.Store.Has(o.shelf) { // A host always mends what it holds.
+		return nil
+	}
+	done, err := r.cfg.Spend(len(o.places), need)
+	if err == nil {
+		done() // [Rebuilder.Owed] counts the bytes from here on.
+	}
+	return err
 }
 
 // Await returns when a rebuild has ended, or the wait is over. If it failed, the

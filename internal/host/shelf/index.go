@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -19,6 +20,7 @@ type index struct {
 	mu      sync.Mutex
 	byShelf map[group.ShelfID]*indexedShelf
 	slots   int
+	counts  map[group.ShelfID]int // of each shelf's slots when it was last read, even if it has changed since
 }
 
 type indexedShelf struct {
@@ -46,14 +48,14 @@ func (x *index) begin(id group.ShelfID) (finish func(group.List)) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.byShelf == nil {
-		x.byShelf = map[group.ShelfID]*indexedShelf{}
+		x.byShelf, x.counts = map[group.ShelfID]*indexedShelf{}, map[group.ShelfID]int{}
 	}
 	entry := cmp.Or(x.byShelf[id], new(indexedShelf))
 	x.byShelf[id] = entry
 	return func(places group.List) {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		if x.byShelf[id] != entry || entry.complete || x.slots+len(places) > maxIndexed {
+		if x.counts[id] = len(places); x.byShelf[id] != entry || entry.complete || x.slots+len(places) > maxIndexed {
 			return
 		}
 		entry.complete, entry.files = true, make([]slot.IDPrefix, len(places))
@@ -103,6 +105,19 @@ func intersect(a, b []slot.IDPrefix) bool {
 		_, found := slices.BinarySearch(b, prefix)
 		return found
 	})
+}
+
+// Slots returns how many slots the shelves had when [Store.Places] last read each, without the trash.
+func (s *Store) Slots() (total int) {
+	ids, x := s.space.shelves(), &s.index
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	held := make(map[group.ShelfID]bool, len(ids))
+	for _, id := range ids {
+		held[id], total = true, total+x.counts[id]
+	}
+	maps.DeleteFunc(x.counts, func(id group.ShelfID, _ int) bool { return !held[id] && x.byShelf[id] == nil })
+	return total
 }
 
 // Unindexed returns the shelves that [Store.Places] has not read since they last changed.

@@ -284,6 +284,9 @@ func (s *Shelf) fill(writers []*writer, need need, write func() error) error {
 	release, err := s.store.space.reserveAfresh(room, need)
 	if err == nil {
 		defer release()
+		if last := empty[len(empty)-1]; s.store.space.limit != noLimit {
+			s.file.Extend(SlotsAt + last.place.End())
+		}
 		err = write()
 	}
 	defer s.measure()

@@ -22,6 +22,8 @@ const (
 	// fullFor is how long the disk counts as full after a write found no room, whatever its figure for free
 	// space. That figure ignores quotas.
 	fullFor = 5 * time.Second
+
+	noLimit = math.MaxInt64 / 2
 )
 
 // Free returns how many more bytes of slots the store would take. The trash
@@ -202,7 +204,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, math.MaxInt64/2), untested: opts.Space > 0, trash: t, sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, sizes: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and

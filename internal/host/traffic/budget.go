@@ -31,7 +31,9 @@ const (
 	rebuildsAMonth = 3.1
 	// othersAMonth is what a host sends for each byte that it holds, besides repair: 1.25 for proofs, by
 	// `holdfast plan` at the target, and a guess for readers and for packets' headers.
-	othersAMonth = 2
+	othersAMonth, proofsAMonth = 2, 1.25
+	// slotAMonth is what proofs take for a slot of any size: 2,800 bytes in each default period of 20 minutes.
+	slotAMonth = 2800 * float64(longestMonth/(20*time.Minute))
 	// leastObserved keeps a month's first busy hour from being taken for its usual pace.
 	leastObserved = 3 * 24 * time.Hour
 )
@@ -41,6 +43,7 @@ const (
 type Budget struct {
 	Bytes      int64
 	RepairCost float64 // bytes that helpers send for each that is rebuilt, under the dearest code that a shelf may have
+	Slots      int64   // that the host holds
 }
 
 // Room returns how many more bytes of shelves fit, for a host that holds some already. A new shelf is
@@ -49,7 +52,8 @@ type Budget struct {
 func (b Budget) Room(now time.Time, spent Month, held int64) int64 {
 	perByte := rebuildsAMonth*b.RepairCost + othersAMonth
 	observed := float64(spent.Up) * float64(longestMonth) / float64(max(now.Sub(spent.Since), leastObserved))
-	monthly := max(perByte*float64(held), observed)
+	smallSlots := max(0, slotAMonth*float64(b.Slots)-proofsAMonth*float64(held))
+	monthly := max(perByte*float64(held)+smallSlots, observed)
 	left := float64(startOfMonth(now).AddDate(0, 1, 0).Sub(now)) / float64(longestMonth)
 
 	thisMonth := (float64(b.Bytes-spent.Up-spent.Down) - left*monthly) / (1 + left*perByte)

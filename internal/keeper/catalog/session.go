@@ -46,6 +46,11 @@ func (c *Catalog) KnownKeepers() []identity.ID {
 	return read(c, func(s *state) []identity.ID { return slices.Collect(maps.Keys(s.starts)) })
 }
 
+// LastStart returns a number that changes whenever a keeper begins a session.
+func (c *Catalog) LastStart(keeper identity.ID) int64 {
+	return read(c, func(s *state) int64 { return slices.Max(append([]int64{0}, s.starts[keeper]...)) })
+}
+
 // Session returns this keeper's session, and whether it is surely alive with
 // the mirror following etcd. That is judged by our own monotonic clock, so it
 // is false from the first instant after a long pause. A session that has once

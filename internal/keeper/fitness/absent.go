@@ -32,6 +32,7 @@ type absences struct {
 	mu    sync.Mutex
 	addrs map[identity.ID]string // of every keeper that has been seen
 	list  []absence              // in the order of their IDs
+	saved []longAbsence          // see [Service.rememberAbsences]
 }
 
 // absence is a keeper that has no session.
@@ -42,7 +43,7 @@ type absence struct {
 }
 
 // update takes in which keepers are expected and which are present, and returns the rest.
-func (a *absences) update(now time.Time, expected []rpc.Peer, present []catalog.Keeper) []absence {
+func (a *absences) update(now time.Time, expected []rpc.Peer, present []catalog.Keeper, lastStart func(identity.ID) int64) []absence {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.addrs == nil {
@@ -59,7 +60,7 @@ func (a *absences) update(now time.Time, expected []rpc.Peer, present []catalog.
 			list = append(list, a.list[at])
 		} else {
 			keeper.Addr = cmp.Or(a.addrs[keeper.ID], keeper.Addr)
-			list = append(list, absence{Keeper: keeper, since: now})
+			list = append(list, absence{Keeper: keeper, since: a.began(keeper.ID, lastStart(keeper.ID), now)})
 		}
 	}
 	a.list = list
@@ -109,8 +110,10 @@ func (s *Service) followAbsences(v *view.View) {
 	var expected []rpc.Peer
 	if v.Session != 0 {
 		expected = s.expectedKeepers()
+		s.recalled.Do(s.recallAbsences)
+		defer s.rememberAbsences()
 	}
-	for _, a := range s.absences.update(time.Now(), expected, v.Keepers) {
+	for _, a := range s.absences.update(time.Now(), expected, v.Keepers, s.Catalog.LastStart) {
 		if a.Keeper.Addr == "" {
 			continue
 		}

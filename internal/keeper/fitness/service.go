@@ -3,6 +3,8 @@
 package fitness
 
 import (
+	"sync"
+
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -21,6 +23,7 @@ type Service struct {
 	Member *quorum.Node
 
 	absences absences
+	recalled sync.Once
 }
 
 // New returns the service. It starts nothing.

@@ -96,19 +96,19 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	states := s.slotStates(ctx, v, c)
 	for i, peer := range s.PeersOf(c.record) {
-		state := states[i]
+		state, after := states[i], time.Time{}
 		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
 		if seats.Lacks(c.record, i, c.place.Offset) {
 			proved[i] = time.Time{} // The shelf's proofs leave this slot out.
 		} else if proved[i].IsZero() && state != view.Lost || proved[i].Before(since) && state == view.Held {
-			proved[i] = since // The keeper that checked the last proof has restarted, or cannot be called.
+			proved[i], after = time.Time{}, since // The keeper that checked the last proof has restarted, or cannot be called.
 		}
 		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
 			state = view.Suspect
 		}
 		counts[state]++
 		slots = append(slots, api.SlotReport{
-			Index: i, Host: peer.ID, State: state, LastProof: proved[i],
+			Index: i, Host: peer.ID, State: state, LastProof: proved[i], ProvedAfter: after,
 			WrittenOff: seats.WrittenOff(c.record, i, c.place.Offset),
 		})
 	}

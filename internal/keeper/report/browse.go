@@ -16,9 +16,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-func (s *Service) listHosts(_ context.Context, _ rpc.Caller, q api.HostQuery) (api.HostList, error) {
+func (s *Service) listHosts(ctx context.Context, _ rpc.Caller, q api.HostQuery) (api.HostList, error) {
 	v := s.View()
-	if v.Session == 0 {
+	if !s.hasQuorum(ctx, s.Deadline.Prompt()) {
 		return api.HostList{}, node.ErrNoQuorum
 	}
 	page, total := overview.PickHosts(v, q)
@@ -47,7 +47,7 @@ const forwardTimeout = 500 * time.Millisecond
 // passed proofs. A keeper's question goes no further, so none goes in circles.
 func (s *Service) statHost(ctx context.Context, from rpc.Caller, id identity.ID) (api.HostDetail, error) {
 	v := s.View()
-	if v.Session == 0 {
+	if !s.hasQuorum(ctx, s.Deadline.Prompt()) {
 		return api.HostDetail{}, node.ErrNoQuorum
 	}
 	record, _ := s.Catalog.HostByID(id)

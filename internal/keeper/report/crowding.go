@@ -9,14 +9,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// reportPlacement warns of unknown codes, of stand-ins, if the limits of any code are looser than the ideal, and of the groups that exceed
+// reportPlacement warns of stand-ins, if the limits of any code are looser than the ideal, and of the groups that exceed
 // even those limits: because the swarm was smaller when they were placed, or because repair found room nowhere else.
-func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
-	s.groups.ReportUnknownCodes(r)
+func (s *Service) reportPlacement(v *view.View, forNewFiles placement.Limits, r *api.SwarmReport) {
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
 	totals.surplusGuests.report(v, r)
-	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), s.intake.Limits(v))
+	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), forNewFiles)
 	for _, count := range v.Codes {
 		if limits, earlier := v.EarlierLimits[count.Code]; earlier {
 			warnOfLooseLimits(r, fmt.Sprint("a file that was stored as ", count.Code), count.Code, limits)

@@ -33,7 +33,7 @@ func TestOlderGroupsAreJudgedByTheLimitsOfTheirOwnCode(t *testing.T) {
 			t.Errorf("repair would go by %+v", limits)
 		}
 		var r api.SwarmReport
-		if s.reportPlacement(v, &r); !strings.Contains(fmt.Sprint(r.Warnings), "in one region, and would be lost with it") {
+		if s.reportPlacement(v, v.Limits, &r); !strings.Contains(fmt.Sprint(r.Warnings), "in one region, and would be lost with it") {
 			t.Errorf("the warnings are %q", r.Warnings)
 		}
 	})

@@ -67,9 +67,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// overview refuses without a session, so that the caller tries a keeper that knows more.
+// overview refuses without a quorum, so that the caller tries a keeper that knows more.
 func (s *Service) overview(ctx context.Context, from rpc.Caller, _ rpc.None) (api.SwarmOverview, error) {
-	if s.View().Session == 0 {
+	if !s.hasQuorum(ctx, s.Deadline.Prompt()) {
 		return api.SwarmOverview{}, node.ErrNoQuorum
 	}
 	return s.lastOverview(ctx, from, rpc.None{})

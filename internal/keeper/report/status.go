@@ -121,6 +121,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if len(r.Warnings) > aboutKeepers { // A guess at the cause is no warning by itself.
 		r.Warnings = slices.Insert(r.Warnings, aboutKeepers, suspectLinks(v)...)
 	}
-	s.reportPlacement(v, &r)
+	s.groups.ReportUnknownCodes(&r)
+	s.reportPlacement(v, s.intake.Limits(v), &r)
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -85,6 +86,10 @@ func (s *setStore) hear(signed identity.SignedSet) {
 // announceSet succeeds once enough hosts have saved the set for it to outlive
 // every keeper's disk.
 func (s *Service) announceSet(ctx context.Context, _ rpc.Caller, signed identity.SignedSet) (rpc.None, error) {
+	held := s.Self.Trust().Set()
+	if set, err := signed.Open(s.Self.Network()); err == nil && slices.ContainsFunc(held.RevokedInvitations, set.Honours) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the network's set %d has revoked an invitation that this one would bring back", held.Number)
+	}
 	if err := s.sets.adopt(signed); err != nil {
 		return rpc.None{}, err
 	}

@@ -147,6 +147,8 @@ func (f *file) NextData(off int64) (int64, error) {
 
 func (f *file) StartSync(off, n int64) { startSync(f.File, off, n) }
 
+func (f *file) Extend(size int64) { extend(f.File, size) }
+
 func (f *file) Scatter() { scatter(f.File) }
 
 func (f *file) Prefetch(off, n int64) { prefetch(f.File, off, n) }

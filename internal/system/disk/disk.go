@@ -38,6 +38,9 @@ type File interface {
 	// Sync has less to wait for. It makes nothing durable.
 	StartSync(off, n int64)
 	Truncate(size int64) error
+	// Extend advises that the file is about to be written up to a size. It may lengthen the file, and never shortens it.
+	// XFS otherwise allocates as much again ahead of a file that grows.
+	Extend(size int64)
 	// Punch makes a range read as zeros, and gives its space back.
 	Punch(off, n int64) error
 	// NextData skips a hole at off, if the system can tell that there is one.

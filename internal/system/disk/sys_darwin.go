@@ -24,3 +24,5 @@ func uncache(*os.File) {}
 
 // available returns the bytes that a file system has free.
 func available(s *unix.Statfs_t) int64 { return int64(s.Bavail) * int64(s.Bsize) }
+
+func extend(*os.File, int64) {}

@@ -21,6 +21,8 @@ func startSync(f *os.File, off, n int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE)
 }
 
+func extend(f *os.File, size int64) { _ = unix.Fallocate(int(f.Fd()), 0, size-1, 1) }
+
 func scatter(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
 func prefetch(f *os.File, off, n int64) { _ = unix.Fadvise(int(f.Fd()), off, n, unix.FADV_WILLNEED) }
@@ -28,5 +30,10 @@ func prefetch(f *os.File, off, n int64) { _ = unix.Fadvise(int(f.Fd()), off, n, 
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 // available returns the bytes that a file system has free. Linux counts them in units of Frsize. Bsize is
-// only the best size for a transfer, and is far larger on some network and FUSE mounts.
-func available(s *unix.Statfs_t) int64 { return int64(s.Bavail) * int64(cmp.Or(s.Frsize, s.Bsize)) }
+// only the best size for a transfer, and is far larger on some network and FUSE mounts. One that is read-only has none.
+func available(s *unix.Statfs_t) int64 {
+	if s.Flags&unix.ST_RDONLY != 0 {
+		return 0
+	}
+	return int64(s.Bavail) * int64(cmp.Or(s.Frsize, s.Bsize))
+}

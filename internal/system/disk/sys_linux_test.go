@@ -38,3 +38,10 @@ func TestADiskIsMissedWhereOneWasNotedOrListed(t *testing.T) {
 		}
 	}
 }
+
+// B1164.
+func TestAReadOnlyDiskHasNoRoom(t *testing.T) {
+	if free := available(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Flags: unix.ST_RDONLY}); free != 0 {
+		t.Errorf("%d bytes are free", free)
+	}
+}

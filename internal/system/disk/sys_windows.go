@@ -106,3 +106,5 @@ func uncache(*os.File) {}
 
 // sameDisk need not tell disks apart: on Windows the paths of a disk that has gone lead nowhere, and not to a disk beneath.
 func sameDisk(_, _ fs.FileInfo) bool { return true }
+
+func extend(*os.File, int64) {}

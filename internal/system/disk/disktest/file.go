@@ -183,6 +183,8 @@ func (f *file) NextData(off int64) (next int64, err error) {
 
 func (f *file) StartSync(_, _ int64) {}
 
+func (f *file) Extend(int64) {}
+
 func (f *file) Scatter() {}
 
 func (f *file) Prefetch(_, _ int64) {}

@@ -1,0 +1,18 @@
+# B1715: a keeper behind a proxy calls private addresses that a joining host names
+
+Status: open. Effect: requests.
+
+## How it showed
+A model that reviewed the known limits read it in the code (P68).
+
+## Cause
+A host may name an address as private as the one that it calls from. Behind a proxy, that is the proxy's.
+
+## Why it is open
+A keeper cannot tell a proxy from a host on its own network, so a fix needs a new setting. To go by whether the keeper's own address is public would shut such hosts out. No fix was built.
+
+## Tests
+`TestAGuestThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members` is expected to fail.
+
+## Known issue
+The keeper sends only a TLS greeting, and gives one error whatever it finds. Forward its port in a way that keeps callers' addresses.
