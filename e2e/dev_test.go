@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
@@ -82,7 +83,7 @@ func TestAFolderHasOneProcessWhateverBecomesOfItsData(t *testing.T) {
 
 func TestNodesEndWithDev(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux ends the children of a killed process")
+		skip.Because(t, "only Linux ends the children of a killed process")
 	}
 	t.Parallel()
 	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {

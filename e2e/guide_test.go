@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 )
 
 // guide runs the commands of a document, top to bottom, in one bash that stops
@@ -78,7 +80,7 @@ func needTools(t *testing.T, names ...string) {
 	t.Helper()
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("this test needs %s: install it, or run .ci/run", name)
+			skip.Because(t, "this test needs "+name+": install it, or run .ci/run")
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 )
 
@@ -115,7 +116,7 @@ var hedgingCases = []hedgingCase{
 // TestHedgingFigures is a benchmark. It has a test's name because a fake clock needs a [testing.T].
 func TestHedgingFigures(t *testing.T) {
 	if !*measureHedging {
-		t.Skip("a measurement: run it with -hedging")
+		skip.Because(t, "a measurement: run it with -hedging")
 	}
 	for _, c := range hedgingCases {
 		t.Run(c.name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -27,7 +28,7 @@ func findChromium(t *testing.T) string {
 			return path
 		}
 	}
-	t.Skip("this test needs Chromium on PATH: install it, or run .ci/run")
+	skip.Because(t, "this test needs Chromium on PATH: install it, or run .ci/run")
 	return ""
 }
 

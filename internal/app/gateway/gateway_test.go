@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -260,7 +261,7 @@ func TestUploadsAreBounded(t *testing.T) {
 
 func TestCurlStoresAndResumes(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
+		skip.Because(t, "curl is not installed")
 	}
 	s, dir := &shelf{reach: 300 << 10}, t.TempDir()
 	data, in, out := bytes.Repeat([]byte("history "), 200_000), filepath.Join(dir, "in"), filepath.Join(dir, "out")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host"
@@ -151,7 +152,7 @@ func TestEveryAlertNamesWhatExists(t *testing.T) {
 
 func TestPromtoolAcceptsItAll(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("this test needs promtool, which comes with Prometheus: install it, or run .ci/run")
+		skip.Because(t, "this test needs promtool, which comes with Prometheus: install it, or run .ci/run")
 	}
 	promtool := func(input string, args ...string) {
 		cmd := exec.CommandContext(t.Context(), "promtool", args...)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -24,7 +25,7 @@ func TestMain(m *testing.M) {
 
 func needNetwork(t *testing.T) {
 	if errNetwork != nil {
-		t.Skip(errNetwork)
+		skip.Because(t, errNetwork.Error())
 	}
 }
 

@@ -8,13 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // script stands in for holdfast.
 func script(t *testing.T, text string) string {
 	if runtime.GOOS == "windows" {
-		t.Skip("needs a shell")
+		skip.Because(t, "needs a shell")
 	}
 	path := filepath.Join(t.TempDir(), "holdfast")
 	if err := os.WriteFile(path, []byte("#!/bin/sh\n"+text), 0o755); err != nil {

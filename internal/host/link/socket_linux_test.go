@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 )
 
 // B1132: under BBR, an eighth of what hosts sent in a storm was dropped.
@@ -16,7 +18,7 @@ func TestAHostsSocketsDoNotUseBBR(t *testing.T) {
 	file := os.NewFile(uintptr(fd), "socket")
 	defer file.Close()
 	if err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
-		t.Skipf("this kernel offers no BBR: %v", err)
+		skip.Because(t, "this kernel offers no BBR: "+err.Error())
 	}
 	raw, _ := rawOf(file)
 	New(0, 0).tune(socket{raw, dialWindow}, false)

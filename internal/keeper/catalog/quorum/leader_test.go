@@ -15,6 +15,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 )
@@ -66,7 +67,7 @@ func (p *narrowPaths) relay(to, from net.Conn) {
 // Heartbeats still pass, so raft keeps such a leader, and such a follower seems to have one.
 func TestOneMemberWhoseLargePacketsAreDroppedStopsNoOtherMember(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("it needs a loopback address for each member")
+		skip.Because(t, "it needs a loopback address for each member")
 	}
 	t.Parallel()
 	// Both sizes let a heartbeat pass. The larger lets a TLS handshake and small writes pass too.
@@ -126,7 +127,7 @@ func dialEarly(t *testing.T, c *quorumtest.Cluster, index int) *clientv3.Client 
 
 func TestAWriteThatWasPassedOnToASilentLeaderEndsOnceThereIsANewOne(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("it needs a loopback address for each member")
+		skip.Because(t, "it needs a loopback address for each member")
 	}
 	t.Parallel()
 	var paths narrowPaths // which lets no packet pass
@@ -166,7 +167,7 @@ func TestAWriteThatWasPassedOnToASilentLeaderEndsOnceThereIsANewOne(t *testing.T
 // Heartbeats still pass, so raft's own timer would never end this leader's term.
 func TestALeaderThatLeavesAMajoritysPingsUnansweredIsReplaced(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("it needs a loopback address for each member")
+		skip.Because(t, "it needs a loopback address for each member")
 	}
 	t.Parallel()
 	var paths narrowPaths // which lets no packet pass
