@@ -466,6 +466,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1540](b1540-leave-trusted-an-unmounted-disk.md) | `host leave` called a folder safe to delete without seeing its shelves | fixed |
 | [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
 | [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |
+| [B1543](b1543-an-older-folder-revoked-a-keeper-unchecked.md) | an older copy of the network's folder revoked a keeper with no check | fixed |
+| [B1544](b1544-an-older-folder-handed-out-a-revoked-invitation.md) | an older copy of the network's folder handed out a revoked invitation | fixed |
+| [B1545](b1545-a-killed-operator-add-left-an-unrecorded-key.md) | a killed `operator add` could not be run again, and left a key with no record | fixed |
 | [B1560](b1560-a-shelf-being-built-was-no-source.md) | a group below k did not use the shelves that a stopped keeper had had rebuilt | fixed |
 | [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hides how long the hosts have been away | **open** |
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |

@@ -117,6 +117,7 @@ func (n *Network) FinishWrites() error {
 	if !n.record.Unwritten {
 		return nil
 	}
+	n.resumed = true
 	return n.rewrite(n.record)
 }
 

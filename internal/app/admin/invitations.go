@@ -79,7 +79,9 @@ func (n *Network) hasInvitation(name string) bool {
 // AddInvitation makes a private invitation, and writes its file. The keepers need not be told.
 // The name of a revoked invitation may be used again, and gives another key.
 func (n *Network) AddInvitation(name string) (PrivateInvitation, error) {
-	if n.hasInvitation(name) {
+	if all := n.record.Invitations; n.resumed && n.hasInvitation(name) && all[len(all)-1].Name == name {
+		return n.FindInvitation(name)
+	} else if n.hasInvitation(name) {
 		return PrivateInvitation{}, usagef("there is an invitation named %s already, in %s: choose another name", name, n.InvitationFileOf(name))
 	}
 	if _, unknown := n.FindInvitation(name); unknown != nil && name != FirstInvitation {

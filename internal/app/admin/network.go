@@ -24,6 +24,8 @@ type Network struct {
 	dir    string
 	self   *identity.Self
 	record record
+	// resumed means that [Network.FinishWrites] has found a command cut off.
+	resumed bool
 }
 
 // record is the folder's own account of the network.
@@ -39,6 +41,7 @@ type record struct {
 	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
 	Pending   *pending             `toml:"pending,omitempty"`
 	Operators []Operator           `toml:"operators,omitempty"` // that this folder has issued
+	Adding    string               `toml:"adding,omitempty"`    // the ID of one whose config is being written
 	Seeds     []rpc.Peer           `toml:"seeds,omitempty"`     // see [WriteSeeds]
 
 	// A record that has none of these is of an open network.

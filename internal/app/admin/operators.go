@@ -22,7 +22,10 @@ func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, e
 
 // AddSuccessor is [Network.AddOperator] for a key that takes over an owner's names, unless that is nil.
 func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identity.ID) (identity.ID, error) {
-	if _, err := os.Lstat(path); err == nil {
+	if id, cutOff := n.unrecordedKey(grant, path, owner); cutOff {
+		n.record.noteOperator(id, grant)
+		return id, n.saveRecord()
+	} else if _, err := os.Lstat(path); err == nil {
 		return identity.ID{}, usagef("%s exists already: choose another name", path)
 	} else if !utf8.ValidString(grant.Name) {
 		return identity.ID{}, usagef("the name %q is not UTF-8", grant.Name)
@@ -31,17 +34,31 @@ func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identit
 	if owner != nil {
 		cfg.Succession = new(identity.PassNames(n.self, *owner, cfg.Self.ID()))
 	}
-	if err := cfg.Save(path); err != nil {
+	n.record.Adding = cfg.Self.ID().String()
+	if err := n.saveRecord(); err != nil {
+		return identity.ID{}, err
+	} else if err := cfg.Save(path); err != nil {
 		return identity.ID{}, err
 	}
+	n.record.noteOperator(cfg.Self.ID(), grant)
 	return cfg.Self.ID(), n.saveRecord()
 }
 
-// issueOperator makes an operator's key, and notes it in the record. It writes no file.
+// unrecordedKey returns the key in a config, if the same call wrote that and was cut off before it had saved the record.
+func (n *Network) unrecordedKey(grant identity.Grant, path string, owner *identity.ID) (identity.ID, bool) {
+	cfg, err := config.LoadClient(path)
+	if err != nil || cfg.Self.ID().String() != n.record.Adding || cfg.Self.Grant() != grant {
+		return identity.ID{}, false
+	}
+	return cfg.Self.ID(), owner == nil && cfg.Succession == nil || owner != nil && cfg.Succession != nil && cfg.Succession.Owner == *owner
+}
+
+func (r *record) noteOperator(id identity.ID, grant identity.Grant) {
+	r.Adding, r.Operators = "", append(r.Operators, Operator{ID: id, Name: grant.Name, Quota: grant.Quota})
+}
+
 func (n *Network) issueOperator(grant identity.Grant) config.Client {
-	key := n.self.Issue(identity.Operator, grant)
-	n.record.Operators = append(n.record.Operators, Operator{ID: key.ID(), Name: grant.Name, Quota: grant.Quota})
-	return config.Client{Self: key, Invitation: n.Invitation()}
+	return config.Client{Self: n.self.Issue(identity.Operator, grant), Invitation: n.Invitation()}
 }
 
 // Revoke has the running network distrust some keys for good. It tries until
@@ -55,15 +72,14 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	}
 	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
 		// Another copy of the folder may have added a keeper.
-		if newest, answered := n.awaitSet(ctx); !answered {
+		newest, answered := n.awaitSet(ctx)
+		if !answered {
 			return api.ErrNoKeeper
 		} else if err := checkNoKeepers(ids, newest.Set()); err != nil && n.isForeign(newest) {
 			return err
 		}
-		for _, id := range ids {
-			if !n.wasKeeper(id) {
-				continue
-			} else if _, err := api.Ask(ctx, keepers, api.CheckRevocable, id); err != nil {
+		for _, id := range n.possibleKeepers(ctx, keepers, ids, n.isForeign(newest)) {
+			if _, err := api.Ask(ctx, keepers, api.CheckRevocable, id); err != nil {
 				return err
 			}
 		}
@@ -76,6 +92,26 @@ func checkNoKeepers(ids []identity.ID, set identity.Set) error {
 		return usagef("%v is one of the network's keepers, and revoking it would void all that it has signed: first run `holdfast keeper remove`, and see the runbook", ids[at])
 	}
 	return nil
+}
+
+// possibleKeepers returns those of some keys that may have been keepers'. If another copy of the folder
+// has signed sets, that is every key that is known neither as an operator's nor as a host's.
+func (n *Network) possibleKeepers(ctx context.Context, keepers *api.Keepers, ids []identity.ID, outdated bool) []identity.ID {
+	knowsAllSets, others := !outdated && n.record.Overruled == 0, map[identity.ID]bool{}
+	if !knowsAllSets {
+		for id := range n.issued() {
+			others[id] = true
+		}
+		operators, _ := api.Ask(ctx, keepers, api.ListOperators, rpc.None{}) // Without an answer, more keys are checked.
+		for _, o := range operators {
+			others[o.ID] = true
+		}
+		report, _ := api.Ask(ctx, keepers, api.Status, rpc.None{})
+		for _, h := range report.Hosts {
+			others[h.ID] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id identity.ID) bool { return !n.wasKeeper(id) && (knowsAllSets || others[id]) })
 }
 
 func (n *Network) wasKeeper(id identity.ID) bool {

@@ -44,6 +44,9 @@ store then needs k hosts (8 at 8 of 24) outside the largest invitation.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
+		if err := network.CheckCurrent(cmd.Context()); err != nil { // An old copy would make one that has been revoked.
+			return err
+		}
 		v, err := network.AddInvitation(args[0])
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -166,4 +167,70 @@ func TestAPrivateInvitationIsRefusedAsAnArgument(t *testing.T) {
 		_, err := takeInvitation(new(config.Host), allowed)
 		n.check(err)
 	}
+}
+
+func TestAnOlderCopyHandsOutNoInvitation(t *testing.T) {
+	n := newTestNetwork(t)
+	api.ListSeeds.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) ([]rpc.Peer, error) {
+		return []rpc.Peer{{ID: identity.ID{1}, Addr: "127.0.0.1:1"}}, nil
+	})
+	older := n.copy()
+	n.run(n.dir, "code msr")
+	for _, line := range []string{"invitation add partner", "invitation refresh"} {
+		if _, err := runIn(t, older, line); rpc.CodeOf(err) != rpc.Usage {
+			t.Errorf("%s gave %v", line, err)
+		}
+	}
+}
+
+func TestAnOlderCopyChecksBeforeItRevokesAKeyThatMayBeAKeepers(t *testing.T) {
+	n, host := newTestNetwork(t), identity.ID{1}
+	api.CheckRevocable.Handle(n.keeper, func(context.Context, rpc.Caller, identity.ID) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "not yet")
+	})
+	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) {
+		return api.SwarmReport{Hosts: []api.HostReport{{ID: host}}}, nil
+	})
+	api.Revoked.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (identity.Revoked, error) { return nil, nil })
+	api.Revoke.Handle(n.keeper, func(context.Context, rpc.Caller, identity.Signed[identity.Revocations]) (rpc.None, error) {
+		return rpc.None{}, nil
+	})
+	older := n.copy()
+	n.run(n.dir, "keeper add 127.0.0.1:1")
+	keeper := n.trust.Set().Keepers[1]
+	n.run(n.dir, "keeper remove keeper-2")
+	for range 2 {
+		if _, err := runIn(t, older, "operator revoke "+keeper.String()); rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("under set %d it gave %v", n.trust.Set().Number, err)
+		}
+		n.run(older, "operator revoke operator "+host.String())
+		n.run(older, "keeper announce --overrule")
+	}
+}
+
+func TestAddingAKeyOrInvitationCanBeRunAgainIfItWasCutOff(t *testing.T) {
+	n := newTestNetwork(t)
+	record, out := filepath.Join(n.dir, "network.toml"), filepath.Join(t.TempDir(), "e.toml")
+	before, err := os.ReadFile(record)
+	n.check(err)
+	n.run(n.dir, "operator add explorer -o "+out)
+	cfg, err := config.LoadClient(out)
+	n.check(err)
+	n.check(os.WriteFile(record, append([]byte("adding = '"+cfg.Self.ID().String()+"'\n"), before...), 0o600)) // As before its last write.
+	if _, err := runIn(t, n.dir, "operator add other -o "+out); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("another name gave %v", err)
+	}
+	n.run(n.dir, "operator add explorer -o "+out)
+	network, err := admin.Open(n.dir)
+	n.check(err)
+	if id, _ := network.OperatorNamed("explorer"); id != cfg.Self.ID() {
+		t.Error("the key is not on record")
+	}
+
+	n.check(errors.Join(os.Remove(n.GuestInvitationFile()), os.Mkdir(n.GuestInvitationFile(), 0o700)))
+	if _, err := runIn(t, n.dir, "invitation add partner"); err == nil {
+		t.Fatal("the files were written")
+	}
+	n.check(os.Remove(n.GuestInvitationFile()))
+	n.run(n.dir, "invitation add partner")
 }

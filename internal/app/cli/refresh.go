@@ -35,6 +35,9 @@ A client that is in use keeps its own list up to date. Older copies of the files
 }
 
 func refreshSeeds(ctx context.Context, cmd *cobra.Command, network *admin.Network) (named int, _ error) {
+	if err := network.CheckCurrent(ctx); err != nil {
+		return 0, err
+	}
 	seeds, err := network.AskForSeeds(ctx)
 	if err != nil {
 		return 0, err
