@@ -71,8 +71,8 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Status.Standing != "" && (h.Dated > since || h.Status.Standing != api.Good) {
 			p := h.Status
-			if !h.StatusAt.IsZero() {
-				p.Age = new(time.Since(h.StatusAt))
+			if p.Age = view.NeverAnswered; !h.StatusAt.IsZero() {
+				p.Age = time.Since(h.StatusAt)
 			}
 			g.Statuses = append(g.Statuses, p)
 		}
@@ -159,8 +159,8 @@ func (t *hostTable) hear(from identity.ID, statuses []view.Status, skew time.Dur
 			if h.status.Heard == generation {
 				p.Heard = generation
 			}
-			if h.status, h.statusAt = p, (time.Time{}); p.Age != nil {
-				h.status.Age, h.statusAt = nil, time.Now().Add(-*p.Age)
+			if h.status, h.statusAt = p, (time.Time{}); p.Age != view.NeverAnswered {
+				h.statusAt = time.Now().Add(-p.Age)
 			}
 		} else {
 			all = false

@@ -152,9 +152,9 @@ func (s *Service) hearAnswer(v *view.View, from identity.ID, p post) {
 		g.Proved, g.Unsaved, g.DownSinceMS, g.Ages = nil, nil, nil, nil
 	}
 	delay := s.SteadyTime() - r.At
-	for _, status := range g.Statuses {
-		if status.Age != nil {
-			*status.Age += delay
+	for i, status := range g.Statuses {
+		if status.Age != view.NeverAnswered {
+			g.Statuses[i].Age += delay
 		}
 	}
 	g.heard = r.At

@@ -36,7 +36,7 @@ func TestAnAnswerThatIsReadLateMakesNothingSeemFresh(t *testing.T) {
 		h := k.table.hosts[1]
 		h.keeper = other
 		answer := func(r request, free int64) {
-			status := view.Status{Num: 1, Standing: api.Good, Age: new(time.Duration(0)), Proved: time.Hour, Free: free}
+			status := view.Status{Num: 1, Standing: api.Good, Proved: time.Hour, Free: free}
 			k.hearAnswer(v, other, post{Answered: map[identity.ID]request{v.Self: r}, Gossip: &gossip{Now: time.Hour, Statuses: []view.Status{status}}})
 		}
 		asked, askedAt := k.SteadyTime(), time.Now()
@@ -64,7 +64,7 @@ func TestPostsAtTheTargetsSizeComeEveryBeatAndFitTheirBudget(t *testing.T) {
 			for i := range hosts / keepers {
 				p.Gossip.Statuses = append(p.Gossip.Statuses, view.Status{
 					Num: group.HostNum(1<<17 + i), Standing: api.Good, Scanned: 1 << 40, Heard: 1 << 40, Free: 50e9, Up: 12.5e6, Down: 12.5e6,
-					Disk: 100e6, Spare: 4, Trashed: 3, Replies: 1e5, Age: new(5 * time.Second), Proved: k.SteadyTime(),
+					Disk: 100e6, Spare: 4, Trashed: 3, Replies: 1e5, Age: 5 * time.Second, Proved: k.SteadyTime(),
 				})
 			}
 			p.Answered = p.Requests
