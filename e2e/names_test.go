@@ -8,8 +8,10 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -192,11 +194,17 @@ func TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser(t *testing.T) {
 	get("/slow", 200, "If-Unmodified-Since", written)
 
 	longest := strings.Repeat("é", client.MaxKey/2)
-	for _, key := range []string{"12:00", "a/12:00", "./a/b", "slash/", longest} {
+	for _, key := range []string{"12:00", "a/12:00", "c/12:00", "./a/b", "slash/", longest} {
 		content, err := c.Upload(t.Context(), strings.NewReader(key))
 		check(t, err)
 		_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: key, Content: content}})
 		check(t, err)
+	}
+	// rclone follows only the links that begin with the path that it asked for.
+	asked := &url.URL{Path: "/names/n/./c/"}
+	index, _ := get("/./c/", 200)
+	if link, err := asked.Parse(regexp.MustCompile(`href="(.*?)"`).FindStringSubmatch(index)[1]); err != nil || link.Path != asked.Path+"12:00" {
+		t.Errorf("the first link of %v leads to %v (%v)", asked, link, err)
 	}
 	// rclone asks for the first two so.
 	for path, key := range map[string]string{"/./12:00": "12:00", "/a/./12:00": "a/12:00", "/./a/b": "./a/b", "/slash%2F": "slash/", "/" + longest: longest} {

@@ -23,13 +23,14 @@ type listing interface {
 // serveIndex lists a folder of a name on one page, as `wget -r` and rclone expect. If the listing
 // fails midway it breaks the connection, so that the part cannot pass for the whole.
 func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request, version listing, folder string) error {
+	links := linkPrefix(r, folder)
 	page := &indexPage{w: w, headOnly: r.Method == http.MethodHead}
 	if !r.ProtoAtLeast(1, 1) && !page.headOnly { // HTTP/1.0, which proxies speak, has no chunks: only a length shows a break.
-		if err := writeIndex(r.Context(), &page.length, version, folder); err != nil {
+		if err := writeIndex(r.Context(), &page.length, version, folder, links); err != nil {
 			return err
 		}
 	}
-	err := writeIndex(r.Context(), page, version, folder)
+	err := writeIndex(r.Context(), page, version, folder, links)
 	if !page.begun {
 		return err
 	} else if err != nil && !page.headOnly {
@@ -38,12 +39,28 @@ func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request, version lis
 	return nil
 }
 
+// linkPrefix returns the start of a folder's links. rclone drops any that lacks a step of the path that it asked for, even one that leads
+// nowhere: see [withoutDotSteps]. So such a path is spelled out, with those steps escaped, or they would be tidied away.
+func linkPrefix(r *http.Request, folder string) string {
+	_, asked, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, namesPrefix), "/")
+	if asked == folder {
+		return "./"
+	}
+	steps := strings.Split(asked, "/")
+	for i, step := range steps {
+		if steps[i] = url.PathEscape(step); step == "." {
+			steps[i] = "%2E"
+		}
+	}
+	return "./" + strings.Repeat("../", strings.Count(folder, "/")) + strings.Join(steps, "/")
+}
+
 // writeIndex writes nothing until it knows that the folder exists.
-func writeIndex(ctx context.Context, w io.Writer, version listing, folder string) error {
+func writeIndex(ctx context.Context, w io.Writer, version listing, folder, links string) error {
 	start := fmt.Sprintf("<!DOCTYPE html>\n<title>/%s, version %d</title>\n<h1>/%[1]s, version %[2]d</h1>\n<table>\n", asText(folder), version.Version())
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: folder, Delimiter: "/"}) {
 		if err == nil {
-			_, err = io.WriteString(w, start+indexRow(object.Key[len(folder):], object))
+			_, err = io.WriteString(w, start+indexRow(links, object.Key[len(folder):], object))
 		}
 		if start = ""; err != nil {
 			return err
@@ -89,10 +106,10 @@ func (p *indexPage) Write(b []byte) (int, error) {
 }
 
 // indexRow returns the row of a file or folder. One that a browser would take for another path has no link.
-func indexRow(entry string, object client.Object) string {
+func indexRow(links, entry string, object client.Object) string {
 	step, cell, size := strings.TrimSuffix(entry, "/"), asText(entry), ""
 	if step != "" && step != "." && step != ".." {
-		cell = fmt.Sprintf(`<a href="./%s">%s</a>`, html.EscapeString(url.PathEscape(step)+entry[len(step):]), cell)
+		cell = fmt.Sprintf(`<a href="%s">%s</a>`, html.EscapeString(links+url.PathEscape(step)+entry[len(step):]), cell)
 	}
 	if !object.IsPrefix {
 		size = fmt.Sprint(object.Content.Size())
