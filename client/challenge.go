@@ -72,7 +72,7 @@ type claim struct {
 //
 // A missing answer may be our own fault: the others filled our link, a connection broke, or this
 // process was paused. So those hosts are asked again, until a round in which none of them answers.
-func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
+func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy, depth Depth) {
 	claims := map[rpc.Peer][]claim{}
 	for _, stored := range copies {
 		holders := map[identity.ID]bool{}
@@ -93,14 +93,14 @@ func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
 			return cmp.Or(slices.Compare(a.shelf.Group[:], b.shelf.Group[:]), cmp.Compare(a.shelf.Index, b.shelf.Index), cmp.Compare(a.place.Offset, b.place.Offset))
 		})
 	}
-	c.challengeRound(ctx, claims, answerBytes)
-	for c.challengeRound(ctx, claims, repeatBytes) {
+	c.challengeRound(ctx, claims, answerBytes, depth)
+	for c.challengeRound(ctx, claims, repeatBytes, depth) {
 	}
 }
 
 // challengeRound goes through each host's claims until that host fails to answer. It takes out those
 // that it has settled, and reports whether there were any.
-func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim, maxAnswer int64) (settled bool) {
+func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim, maxAnswer int64, depth Depth) (settled bool) {
 	var mu sync.Mutex
 	var hosts errgroup.Group
 	hosts.SetLimit(challengeWidth)
@@ -108,7 +108,7 @@ func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim
 		hosts.Go(func() error {
 			for len(left) > 0 {
 				n := oneChallenge(left, maxAnswer)
-				waiting, end := whileWorthWaiting(ctx, left)
+				waiting, end := c.whileWorthWaiting(ctx, left, depth)
 				answered := c.challenge(waiting, host, left[:n])
 				if givenUp := end(); !answered && givenUp {
 					n = len(left)
@@ -127,25 +127,28 @@ func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim
 	return settled
 }
 
-// whileWorthWaiting ends the wait for one answer after half of the time that is left, if other hosts have proved k slots of
-// each of those files by then. The files have yet to be read, and would otherwise pass for unreadable.
-func whileWorthWaiting(ctx context.Context, claims []claim) (_ context.Context, end func() (givenUp bool)) {
+// whileWorthWaiting ends the wait for one answer after half of the time that is left, once other hosts have proved k slots of
+// each of those files. The files have yet to be read, and would otherwise pass for unreadable.
+func (c *Client) whileWorthWaiting(ctx context.Context, claims []claim, depth Depth) (_ context.Context, end func() (givenUp bool)) {
 	deadline, bounded := ctx.Deadline()
-	if !bounded {
+	wait := time.Until(deadline) / 2
+	if depth == enoughToRead {
+		wait = 0
+	} else if !bounded {
 		return ctx, func() bool { return false }
 	}
 	waiting, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(deadline)/2, func() {
+	go func() {
+		defer cancel()
+		pause.For(waiting, wait)
 		for i := range claims {
-			if claims[i].proved.Load() < int64(claims[i].place.Entry.Code.K) {
-				return
+			for claims[i].proved.Load() < int64(claims[i].place.Entry.Code.K) && pause.For(waiting, c.timing().pause) {
 			}
 		}
-		cancel()
-	})
+	}()
 	return waiting, func() bool {
 		defer cancel()
-		return !timer.Stop() && waiting.Err() != nil
+		return waiting.Err() != nil
 	}
 }
 

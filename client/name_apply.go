@@ -155,7 +155,7 @@ func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
 			}
 		}
 	}
-	for verdict := range c.Verify(ctx, slices.Collect(maps.Keys(borrowed)), ProofsOnly) {
+	for verdict := range c.Verify(ctx, slices.Collect(maps.Keys(borrowed)), enoughToRead) {
 		if verdict.Err != nil && (verdict.Proved == 0 || !isReadable(verdict)) {
 			return interrupted(ctx, rpc.Errorf(Unavailable, "the content to be written is in %v, which cannot be read: %v", verdict.CID, verdict.Err))
 		}

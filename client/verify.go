@@ -66,6 +66,8 @@ const (
 	ProofsAndSample Depth = iota
 	// ProofsOnly reads no stripe.
 	ProofsOnly
+	// enoughToRead also waits for no more proofs than k.
+	enoughToRead
 )
 
 // Verify has every slot of some files proved now, and yields a verdict for each
@@ -126,7 +128,7 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 		if len(copies) == 0 {
 			return verdicts
 		}
-		c.challengeAll(ctx, copies)
+		c.challengeAll(ctx, copies, depth)
 		c.judgeAll(ctx, copies, depth, verdicts, readable)
 	}
 }

@@ -93,7 +93,7 @@ func TestVerifyWaitsForASilentHostOnlyUpToItsLimit(t *testing.T) {
 		api.Verify.Handle(s.hosts[0].Server, hang[api.Challenge, api.Answer])
 		ctx, cancel := context.WithTimeout(t.Context(), patient/2)
 		defer cancel()
-		if c.challengeAll(ctx, []*storedCopy{stored}); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
+		if c.challengeAll(ctx, []*storedCopy{stored}, ProofsOnly); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
 			t.Errorf("%v, %+v", ctx.Err(), stored.slots[0])
 		}
 	})

@@ -69,3 +69,22 @@ func TestOneSilentHolderLeavesTimeToVerifyAFile(t *testing.T) {
 		}
 	})
 }
+
+// B1505
+func TestACopyDoesNotWaitForASilentHolder(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(200_000)
+		s.write(s.name("n"), contents{"a": string(f.data)})
+		object, err := s.snapshotOf("n").Stat(t.Context(), "a")
+		s.must(err)
+		silent := s.holders(f)[0]
+		silent.stop()
+		defer s.listen(silent).Close()
+		began := time.Now()
+		_, err = s.name("n").Apply(t.Context(), client.Change{Object: object, If: client.IfAbsent}) // The proofs come before the condition.
+		if took := time.Since(began); err != client.ErrKeyExists || took > time.Second {
+			t.Errorf("it ended with %v after %v", err, took)
+		}
+	})
+}
