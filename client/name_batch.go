@@ -41,10 +41,12 @@ type versionBatch struct {
 
 // commit returns nil once each write is either acknowledged or has its condition's error. It builds on the last
 // head that it knows, without asking: the commit is conditional on that, so a lone write costs one store.
+// A batch that has lost a race, or would pay for its nodes again if it did, first waits for a turn.
 func (b *versionBatch) commit(ctx context.Context) (err error) {
 	n := b.name
 	_, bounded := ctx.Deadline()
-	base := n.known()
+	base, raced := n.known(), false
+	var turn context.Context
 	for tries := 0; bounded || tries < maxOvertaken; base, tries = nil, tries+1 {
 		fresh := base == nil
 		if fresh {
@@ -56,11 +58,20 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 		switch {
 		case !accepted && fresh:
 			return nil
-		case accepted:
-			if err := b.store(ctx, base, changes); !errors.Is(err, api.ErrOvertaken) {
-				return err
-			}
+		case !accepted:
+			continue
 		}
+		next, err := b.draft(ctx, base, changes)
+		if err != nil {
+			return err
+		} else if (turn == nil || turn.Err() != nil) && (raced || next.hasNodes()) {
+			var end func()
+			turn, end = n.takeTurn(ctx)
+			defer end()
+		} else if err := b.store(ctx, next); !errors.Is(err, api.ErrOvertaken) {
+			return err
+		}
+		raced = fresh
 	}
 	return rpc.Errorf(Busy, "other writers kept changing %q; try again", n.id.Label)
 }
@@ -199,16 +210,21 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 	return &object, err
 }
 
-// store makes the version that follows base, and has it acknowledged.
-func (b *versionBatch) store(ctx context.Context, base *Snapshot, changes map[string]*Change) error {
+// draft makes the version that follows base, and stores its packs.
+func (b *versionBatch) draft(ctx context.Context, base *Snapshot, changes map[string]*Change) (draft, error) {
 	next := draft{number: base.Version() + 1, base: base}
 	sorted := slices.SortedFunc(maps.Values(changes), func(a, b *Change) int { return strings.Compare(a.Key, b.Key) })
 	if err := b.storePacks(ctx, sorted); err != nil {
-		return err
+		return next, err
 	}
 	for _, c := range sorted {
 		next.add(c)
 	}
+	return next, nil
+}
+
+// store has a version acknowledged.
+func (b *versionBatch) store(ctx context.Context, next draft) error {
 	began := time.Now()
 	contended, err := b.name.publish(ctx, next)
 	if b.version = next.number; contended {
@@ -228,6 +244,9 @@ type draft struct {
 	inline []listing.Row // that have some in packed
 	packed []byte
 }
+
+// hasNodes reports whether nodes of the tree must be stored before the version.
+func (d *draft) hasNodes() bool { return !d.base.record.With(d.rows).IsSettled(listing.DefaultShape) }
 
 // add must be called in the order of the keys.
 func (d *draft) add(c *Change) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -108,9 +107,28 @@ func TestASlowWriterGetsItsTurnBesideASteadyOne(t *testing.T) {
 		steady, slow := s.name("n"), s.change("slow", "")
 		slow.If = func(*client.Object) error { s.apply(steady, s.change("steady", "")); return nil } // One write comes during each try.
 		_, err := s.name("n").Apply(t.Context(), slow)
-		if err != nil && client.CodeOf(err) != client.Busy {
-			t.Fatal(err)
+		s.must(err)
+	})
+}
+
+// B1442. Each try of a large batch stores the nodes of its tree anew.
+func TestALargeBatchPaysForNoLostRace(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		steady, changes, tries := s.name("n"), make([]client.Change, 1000), 0
+		for i := range changes {
+			changes[i].Key = fmt.Sprint("a path that is long enough ", i)
 		}
-		knownbug.Shows(t, "B1442", err)
+		var others sync.WaitGroup
+		changes[0].If = func(*client.Object) error {
+			tries++
+			others.Go(func() { s.write(steady, contents{"steady": ""}) })
+			time.Sleep(time.Second)
+			return nil
+		}
+		_, err := s.name("n").Apply(t.Context(), changes...)
+		if others.Wait(); err != nil || tries > 2 { // The first only finds that it needs a turn.
+			t.Errorf("it took %d tries: %v", tries, err)
+		}
 	})
 }

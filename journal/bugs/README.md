@@ -437,7 +437,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1436](b1436-a-flipped-bit-stopped-etcd.md) | one flipped bit kept a lone keeper from starting etcd | fixed |
 | [B1440](b1440-one-full-host-stopped-all-stores.md) | one full host stopped all stores in a network of few machines | fixed |
 | [B1441](b1441-a-hosts-restart-locked-an-operator-out.md) | one host's restart locked an operator out | fixed |
-| [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starves beside a steady one | **open** |
+| [B1442](b1442-slow-writer-starves.md) | a slow writer of a name starved beside a steady one | fixed |
 | [B1443](b1443-members-used-a-proxy.md) | members sent raft through `HTTPS_PROXY` | fixed |
 | [B1444](b1444-settings-that-could-not-be-read-again.md) | commands saved settings that they could not read again | fixed |
 | [B1445](b1445-front-has-no-bounds.md) | an S3 front had no bound on its memory, and idle connections filled it | fixed |
@@ -457,12 +457,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1502](b1502-a-keys-date-went-back.md) | `wget -N` stayed stale, and the gateway spliced, after a slow upload replaced a quick one | fixed |
 | [B1503](b1503-a-complete-wrote-twice.md) | a Complete that was repeated after a 503 undid a later write | fixed |
 | [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete confirmed an upload whose part had been lost | fixed |
+| [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
 | [B1522](b1522-unchanged-files-were-charged-again.md) | with one host down, `put --name` sent and charged unchanged files again | fixed |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored its own `.removing` files | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
+| [B1526](b1526-rclone-emptied-a-folder-with-a-colon.md) | `rclone sync` from the gateway emptied a folder with a colon in its name | fixed |
 | [B1540](b1540-leave-trusted-an-unmounted-disk.md) | `host leave` called a folder safe to delete without seeing its shelves | fixed |
 | [B1541](b1541-revoke-left-a-later-invitation.md) | `invitation revoke` left a later invitation of the same name working | fixed |
 | [B1542](b1542-a-killed-init-could-not-be-repeated.md) | a killed `init` could not be run again | fixed |
@@ -475,6 +477,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
+| [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **open** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |

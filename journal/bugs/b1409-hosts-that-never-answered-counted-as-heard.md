@@ -11,7 +11,7 @@ Gossip gives the age of each host's last answer. For a host that had never answe
 The listener turned it into a date in the 1700s, and every rule that asks whether a host has ever answered tests for the zero time. So each keeper counted all the silent hosts of the others.
 
 ## Fix
-The age is left out if there has been no answer, in calls and in posts alike. That also mends the other readers of the date: the room for repairs, the forecast of growth, and the dates of silences.
+The largest age means that there has been no answer (to leave it out was [B1602](b1602-old-keepers-read-no-age-as-just-now.md)), in calls and in posts alike. That also mends the other readers of the date: the room for repairs, the forecast of growth, and the dates of silences.
 It costs nothing, and needs no new protocol. Until the last keeper has been upgraded the bug can still show.
 
 The other times in messages and records were read for the same mistake. Dates are sent as dates, whose zero survives, and the other ages (`node.Ages`, a post's `Failing`, an overview's `Age`) are made only from times that are set.

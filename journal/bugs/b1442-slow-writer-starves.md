@@ -1,15 +1,22 @@
-# B1442: a slow writer of a name starves beside a steady one
+# B1442: a slow writer of a name starved beside a steady one
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 `put --name` of 8,000 files beside one write a second stored nothing, and used up the quota. Found by a model that tested S3, on real processes.
 
 ## Cause
-Writers race, and nobody holds a turn. Each lost race stores new nodes, as the bounds of the leaves move. No fix has been tried.
+Writers raced, and nobody held a turn. Each lost race stored new nodes, as the bounds of the leaves moved.
 
-## Known issue
-A large `put --name` can fail beside a steady writer of that name, and each try costs quota. Pause the other writer, or use another name.
+## Fix
+A batch that has nodes to store, or has lost a race, joins a queue at every keeper (`client/name_turn.go`, `names/queue.go`). Keepers take versions only from the first in it. Packs are stored before the turn, and only once.
+A place lapses three seconds after its writer has gone. The order is by the writers' own clocks, so keepers agree on it without a write to the catalog.
+
+Leaves with fixed bounds would make a second try cheaper, but it would still lose to a quicker writer.
+
+## Cost
+Two calls to each keeper and one more read of the head, for such a batch. Other writers wait while its nodes are stored, and one with no timeout gets `busy` after 30 seconds of that.
+A commit that was already under way can still overtake the first in the queue, once. Keepers of protocol 2 have no queue.
 
 ## Tests
-`TestASlowWriterGetsItsTurnBesideASteadyOne` is an expected failure. It shows the starving, and not the quota.
+`TestASlowWriterGetsItsTurnBesideASteadyOne` and `TestALargeBatchPaysForNoLostRace` in `internal/keeper`.

@@ -25,10 +25,13 @@ func (r Record) With(rows []Row) Record {
 	return Record{Tree: r.Tree, Changes: overlay(r.Changes, rows)}
 }
 
+// IsSettled reports whether a record has no more changes than a shape allows.
+func (r Record) IsSettled(shape Shape) bool { return weightOf(r.Changes) <= shape.RecordBytes }
+
 // Settle moves a record's changes into its tree, if they are more than the shape allows. It returns the same listing, and the
 // new nodes, which must be stored before any version that has it. Every extent must name its file or version.
 func (r Record) Settle(src Source, shape Shape) (_ Record, nodes [][]byte, err error) {
-	if weightOf(r.Changes) <= shape.RecordBytes {
+	if r.IsSettled(shape) {
 		return r, nil, nil
 	}
 	w, top := &writer{src: src, shape: shape}, new(Node)

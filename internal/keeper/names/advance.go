@@ -37,6 +37,8 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 			s.overtaken.note(swap.Name, req.Writer)
 		}
 		return nil, api.ErrOvertaken
+	case !s.queues.mayWrite(operator, swap.Name, req.Writer):
+		return nil, errNotFirst
 	case s.isOneNameTooMany(swap):
 		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
 	}

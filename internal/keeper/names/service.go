@@ -30,6 +30,7 @@ type Service struct {
 	statements statements
 	skipped    skippedNames
 	overtaken  overtakenWriters
+	queues     queues
 }
 
 // New returns the service. It starts nothing.
@@ -41,6 +42,7 @@ func New(n *node.Node, groups *groups.Service) *Service {
 func (s *Service) Register(server *rpc.Server) {
 	api.ReadName.Handle(server, s.readName)
 	api.ListNames.Handle(server, s.listNames)
+	api.QueueForName.Handle(server, s.queueForName)
 }
 
 func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameRequest) (api.NameState, error) {
