@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errDamaged is what a failing device gives, besides EIO.
+const errDamaged = unix.EDEVERR
+
 func punch(f *os.File, off, n int64) error {
 	// fpunchhole_t is laid out like the start of fstore_t.
 	return os.NewSyscallError("fcntl", unix.FcntlFstore(f.Fd(), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: off, Length: n}))

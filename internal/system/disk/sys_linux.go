@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errDamaged is what ext4, XFS and Btrfs give for a file whose own structures are corrupt.
+const errDamaged = unix.EUCLEAN
+
 func punch(f *os.File, off, n int64) error {
 	for {
 		err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, n)

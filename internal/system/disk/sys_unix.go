@@ -14,7 +14,7 @@ import (
 
 var (
 	fullErrors     = []error{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}
-	brokenErrors   = []error{unix.EIO, unix.EBADMSG, unix.EISDIR}
+	brokenErrors   = []error{unix.EIO, unix.EBADMSG, unix.EISDIR, errDamaged}
 	passingErrors  = []error{unix.ENOMEM, unix.ENOBUFS, unix.EBUSY}
 	readOnlyErrors = []error{unix.EROFS}
 )
