@@ -77,6 +77,9 @@ type HostReport struct {
 	// Invitation and InvitationID say which invitation the host is invited by. A guest has neither.
 	Invitation   string                `json:"invitation,omitempty" cbor:"40,keyasint,omitempty"`
 	InvitationID identity.InvitationID `json:"invitation_id,omitempty" cbor:"41,keyasint,omitempty"`
+
+	// Room is how many more shelves of the mean size it could take. It is nil if the keeper cannot tell.
+	Room *int64 `json:"-" cbor:"42,keyasint,omitempty"`
 }
 
 // Standing is what the keepers make of a host.

@@ -21,7 +21,7 @@ func (n *Network) Hosts(ctx context.Context) (hosts []api.HostReport, _ error) {
 	return hosts, err
 }
 
-// Census counts the hosts that can take a seat, and says what they are too few for. It does not know their free space.
+// Census counts the hosts that can take a seat, and says what they are too few or too full for.
 type Census struct {
 	Invited      int `json:"hosts_invited"`
 	Guests       int `json:"guests"`
@@ -36,7 +36,7 @@ func censusOf(set identity.Set, hosts []api.HostReport) Census {
 	c := Census{InvitedSeats: set.InvitedSeats(set.Code), Seats: set.Code.N}
 	var invited []placement.Host
 	for _, h := range hosts {
-		if h.Standing != api.Good && h.Standing != api.Slow {
+		if !takesSeats(h) || h.Room != nil && *h.Room == 0 {
 			continue
 		} else if set.Honours(h.InvitationID) {
 			invited = append(invited, placement.Host{Invitation: h.InvitationID})
@@ -58,8 +58,27 @@ func censusOf(set identity.Set, hosts []api.HostReport) Census {
 			c.Stops = []string{fmt.Sprintf("Stores would be refused: with three or more invitations in use none may hold over %d seats of a group, and the others have too few hosts.", most)}
 		}
 	}
+	if short := c.shelvesWithoutRoom(set, hosts); short > 0 {
+		c.Stops = append(c.Stops, fmt.Sprintf("Stores would be refused: the invited hosts lack the room for about %d of the shelves that they would have to hold.", short))
+	}
 	return c
 }
+
+// shelvesWithoutRoom returns by how many shelves the invited seats would outnumber what invited hosts can hold. It is zero if that is unknown.
+func (c Census) shelvesWithoutRoom(set identity.Set, hosts []api.HostReport) int64 {
+	var all, capacity int64
+	for _, h := range hosts {
+		if all += int64(h.Shelves); !takesSeats(h) || !set.Honours(h.InvitationID) {
+			continue
+		} else if h.Room == nil {
+			return 0
+		}
+		capacity += int64(h.Shelves) + *h.Room
+	}
+	return all*int64(c.InvitedSeats)/int64(c.Seats) - capacity
+}
+
+func takesSeats(h api.HostReport) bool { return h.Standing == api.Good || h.Standing == api.Slow }
 
 // Revocation is what would follow from revoking an invitation.
 type Revocation struct {

@@ -60,6 +60,9 @@ func TestACensusSaysWhenStoresWouldStop(t *testing.T) {
 	of := func(id identity.InvitationID, count int, standing api.Standing) []api.HostReport {
 		return slices.Repeat([]api.HostReport{{InvitationID: id, Standing: standing}}, count)
 	}
+	holding := func(id identity.InvitationID, count int, room *int64) []api.HostReport {
+		return slices.Repeat([]api.HostReport{{InvitationID: id, Standing: api.Good, Shelves: 30, Room: room}}, count)
+	}
 	set := identity.Set{Code: must(config.DefaultSettings.Network()).Code, RevokedInvitations: []identity.InvitationID{9}}
 	for name, c := range map[string]struct {
 		hosts []api.HostReport
@@ -68,6 +71,10 @@ func TestACensusSaysWhenStoresWouldStop(t *testing.T) {
 		"just enough":                 {slices.Concat(of(1, 16, api.Good), of(0, 8, api.Good)), false},
 		"one is gone":                 {slices.Concat(of(1, 15, api.Good), of(1, 1, api.Gone), of(0, 9, api.Good)), true},
 		"one's invitation is revoked": {slices.Concat(of(1, 15, api.Good), of(9, 9, api.Good)), true},
+		"the rest are too full":       {slices.Concat(holding(1, 16, new(int64(9))), holding(9, 16, new(int64(100)))), true},
+		"they have just enough room":  {slices.Concat(holding(1, 16, new(int64(10))), holding(9, 16, nil)), false},
+		"one of just enough is full":  {slices.Concat(holding(1, 15, new(int64(100))), holding(1, 1, new(int64(0))), holding(9, 8, nil)), true},
+		"their room is unknown":       {slices.Concat(holding(1, 16, nil), holding(9, 16, nil)), false},
 		"one of two has most":         {slices.Concat(of(1, 30, api.Good), of(2, 1, api.Good)), false},
 		"one of three has most":       {slices.Concat(of(1, 30, api.Good), of(2, 4, api.Good), of(3, 3, api.Good)), true},
 		"k hosts are outside it":      {slices.Concat(of(1, 30, api.Good), of(2, 4, api.Good), of(3, 4, api.Slow)), false},

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ func (s *Service) hostReport(h *view.Host) api.HostReport {
 	r := api.HostReport{
 		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.ApparentStanding(), Shelves: s.Catalog.ShelfCount(h.Num),
 		BanWaits: h.Record.BanWaits(), Version: h.Status.Version,
+	}
+	if shelf := s.View().Room.Shelf; shelf > 0 && !h.StatusAt.IsZero() {
+		r.Room = new(min(max(0, h.Status.Free)/shelf, math.MaxInt32))
 	}
 	if voucher := h.Record.Voucher; s.Self.Trust().Invited(r.ID, voucher) {
 		r.Invitation, r.InvitationID = voucher.Peek().Name, voucher.Peek().ID()
