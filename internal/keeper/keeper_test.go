@@ -144,6 +144,12 @@ func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
 	s := newSwarm(t)
 	before := s.put(100_000)
 	first := s.awaitWhole(before)
+	// A store that took two tries leaves a second group, and keepers rightly wait for a dead host that had k seats.
+	seats := map[identity.ID]int{}
+	for _, h := range s.awaitStatus("a list of the hosts", func(r api.SwarmReport) bool { return len(r.Hosts) > 0 }).Hosts {
+		seats[h.ID] = h.Shelves
+	}
+	slices.SortStableFunc(first, func(a, b *node) int { return seats[a.self.ID()] - seats[b.self.ID()] })
 	s.keeper.stop()
 	restore := s.backup(s.keeper)
 	s.start(s.keeper)
