@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -190,5 +191,15 @@ func TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss(t *testing.T) 
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
 			t.Errorf("%v after the loss, the oldest is %.0f s old", time.Since(lost), r.OldestLoss)
 		}
+	})
+}
+
+func TestAHostThatIsAlwaysBackWithinTheGraceKeepsItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		for range 6 {
+			s.goAndCome(s.holders[0])
+		}
+		knownbug.Shows(t, "B1670", s.keepsSeat(s.f, s.holders[0], trueDeadline))
 	})
 }

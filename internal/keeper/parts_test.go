@@ -19,6 +19,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -399,6 +400,18 @@ func TestAFileThatWasStoredWholeIsNotSentAgainFromAStream(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(8*testPart)
+		s.storeAsIs(s.packAs(slot.Entry{}, f.data))
+		_, _, err := s.client.PutStream(t.Context(), bytes.NewReader(f.data))
+		if s.must(err); s.anyStatus().Files > 1 {
+			err = errors.New("the swarm has the file both whole and in parts")
+		}
+		knownbug.Shows(t, "B1663", err)
 	})
 }
 

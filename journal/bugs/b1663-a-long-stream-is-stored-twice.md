@@ -1,0 +1,15 @@
+# B1663: a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe
+
+Status: open. Effect: requests.
+
+## How it showed
+A model that compared the documents with the promises found it. The operators' guide admits it, against P26.
+
+## Cause
+Such a file lies whole, and is found only by the ID of the whole, which a stream gives at its end. A client holds back only seven parts. [The options](../files-in-parts.md) are more temporary space, or an index by first part. Neither is built.
+
+## Tests
+Expected failure: `TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream` in `internal/keeper`.
+
+## Known issue
+Give `put` the file's path. The second copy costs room and quota, and harms nothing.
