@@ -478,6 +478,19 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
+| [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
+| [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
+| [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
+| [B1663](b1663-a-long-stream-is-stored-twice.md) | a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe | **open** |
+| [B1664](b1664-the-drill-failed-on-an-overloaded-machine.md) | on an overloaded machine, repairs were late, and replaced shelves went to the trash while another holder was silent | **open** |
+| [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | **open** |
+| [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | **limit** |
+| [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
+| [B1669](b1669-replacing-a-member-stops-stores.md) | replacing a member stops stores and repairs until the other members have been restarted | **open** |
+| [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
+| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
+| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **open** |
+| [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **open** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
@@ -490,4 +503,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
 | [B1812](b1812-a-client-forgot-a-set-in-silence.md) | a client that could not save a newer set did not say so | fixed |
+| [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk is missing can start as a new host in an empty folder | **open** |
+| [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |

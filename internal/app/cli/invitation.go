@@ -37,7 +37,7 @@ func newInvitationAdd() *cobra.Command {
 		Short: "Make one more private invitation",
 		Long: `Make one more private invitation, and print its ID and its file. The keepers need not be told.
 
-Whoever has the file can add any number of invited hosts, so give each operator its own.
+Whoever has the file can add any number of invited hosts, so give each organisation its own.
 With three or more in use, no one of them can hold enough seats to take a file. Each
 store then needs k hosts (8 at 8 of 24) outside the largest invitation.`,
 		Example: "  holdfast invitation add --dir network university",

@@ -42,6 +42,7 @@ paths:
         "411": {$ref: "#/components/responses/Usage"}
         "413": {$ref: "#/components/responses/Usage"}
         "415": {$ref: "#/components/responses/Usage"}
+        "500": {$ref: "#/components/responses/Failed"}
         "503": {$ref: "#/components/responses/TryLater"}
   /ipfs/{cid}:
     parameters:
@@ -66,6 +67,7 @@ paths:
         "406": {$ref: "#/components/responses/Usage"}
         "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
+        "500": {$ref: "#/components/responses/Failed"}
         "503": {$ref: "#/components/responses/TryLater"}
     head:
       operationId: findFile
@@ -93,6 +95,7 @@ paths:
         "404": {description: "The swarm is sure that there is no such name, or that its latest version has no such path."}
         "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
+        "500": {$ref: "#/components/responses/Failed"}
         "503": {$ref: "#/components/responses/TryLater"}
     head:
       operationId: findByName
@@ -147,6 +150,9 @@ components:
       content: *error
     NotFound:
       description: The swarm is sure that it never acknowledged this content ID.
+      content: *error
+    Failed:
+      description: Any other failure (failed).
       content: *error
     TryLater:
       description: Too few good slots or no keeper could be reached (unavailable), or a store was refused (busy).
