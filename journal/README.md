@@ -180,6 +180,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [Checking parts, names, reads without keepers and the lane code together](checking-parts-names-and-lanes.md) | What faults on real processes showed in the new features. |
 | [A quicker gate](a-quicker-gate.md) | Stages side by side, and seeds that keep their faults. |
 | [Checking that the gate is as strict as that of 0f04413](checking-the-gate.md) | Whether the quicker CI is as strict. |
+| [Taking back excuses](taking-back-excuses.md) | Which loosened judges were restored, and a second check of each change. |
+| [Settling the documents' caveats](settling-the-documents.md) | What became of each contradiction, and of each warning that stood in for a default. |
 
 ## For people
 | entry | in short |

@@ -46,6 +46,8 @@ A verdict comes from reading, unless it says *ran*. The changes that are not nam
 
 | seeds | result |
 |---|---|
-| 1060, 22049, 50693 | They pass with no excuse |
+| 1060, 20411, 22049, 50693 | They pass with no excuse |
 | 40667, 51688, 24152 | They break `remembered` or `names` after every machine has gone back to a backup: [B55](bugs/b55-the-admins-word.md) |
-| 24120, 50588 | They break `readable` while a lost catalog is full |
+| 24120, 50588 | They break `readable` while a lost catalog is full: [B1660](bugs/b1660-a-lost-catalog-that-is-full.md) |
+
+The seven saved plans that had been deleted by then each passed under schedules 0, 1 and 2.

@@ -52,8 +52,12 @@ Outside `keeper`, most of the newest tests also ran about 180 times each, with n
 Seed 4 of `make promises` ran eight times with the flood apart, before the product's fixes, on two cores that other work was also using. Six kept every promise. Two broke `not-robbed`,
 and one of those `kept` too, with the drill's own timers 1.1 and 1.7 s late. Both took seats from the slow host, and neither was traced. It passed at 3778bfe.
 
-Not traced: `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` once waited in vain for the wait for hosts to end, on a starved machine. It passed the 24 runs above, and 30 on fake time with random pauses.
-`TestEachHostGetsOneNumber` was also seen to fail once under load, and did not fail here.
+`TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` once waited in vain for the wait for hosts to end, on a starved machine. It passed the 24 runs above, and 30 on fake time with random pauses.
+The likely cause is a first store that took two tries, which can give the host that the test kills two seats. Keepers rightly wait for a host with k seats. On fake time the test then failed in that way eight times of eight, and never with one seat.
+It now kills the holder with the fewest seats. The first failure's log was not kept.
+
+`TestEachHostGetsOneNumber` was also seen to fail once under load, and did not fail here, nor in 151 later runs.
+A copy that was frozen for 11 s in mid-call passed the catalog's limit of 10 s six times of six, which would fail the test. Once those calls were repeated, each host had one number. Whether that was the first failure is not known.
 
 ## Known issue
 The tests that use real etcd or real processes can still time out on a machine that is starved of processor time, above all under the race detector. Run CI on an

@@ -39,7 +39,7 @@ as far as its reads reach the disk and not the system's cache. A host that delet
 | 1 TB or more | a week |
 
 ## What was tried
-Finding one sector within a period means reading every byte in each period. A host at the target holds 150 GB, which is 125 MB a second: all that a hard disk gives.
+Finding one sector within a period means reading every byte in each period. A host at the target holds 150 GB under `msr` and 193 GB under `lanes`, which is 125 to 160 MB a second: all that a hard disk gives.
 To catch a liar too, somebody would have to receive those bytes, which is ten times the host's link: a hash of them can be checked only by one who has them, and a proof that needs no copy
 still has the host read them all. More cells do not get far either. A host proves 30 slots a second, and a large one now takes about
 three seeks, so 90 a second at worst. A third cell would take all of a hard disk's time, to find a third of a slot in place of a half.

@@ -7,7 +7,7 @@ Status: limit.
 P4 promises 30 minutes for any loss that leaves k slots.
 
 ## Cause
-A new host must receive at least as many bytes as the slot has. The default code moves 1.78 for each, and about 2.1 on the wire.
+A new host must receive at least as many bytes as the slot has. The code `msr`, which was then the default, moves 1.78 for each, and about 2.1 on the wire.
 
 ## What was tried
 No code or planner can keep P4 at the target. 2 PB is 6 PB of slots, and 40,000 links of 100 Mbit/s carry 0.9 PB in 30 minutes. If a share *s* of the hosts
@@ -16,7 +16,8 @@ is lost, 6*s* PB must arrive over links that carry 0.9(1 − *s*).
 | with | P4 cannot hold once *s* is over |
 |---|---|
 | one byte moved for each byte lost, which no code beats | 13% |
-| the default code's 1.78 | 8% |
+| `msr`'s 1.78 | 8% |
+| `lanes`, today's default: about one byte, but 7.7 PB of slots | 10% |
 
 Yet nearly every file still has k slots after a loss of 30%, and a single file can lose two thirds. So only storing less would keep the promise for every loss that it covers:
 for two thirds of the hosts at once, and at 1.78, the swarm could hold 0.08 PB, a 24th of the target. Admission instead allows what heals in time after the

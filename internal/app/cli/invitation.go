@@ -39,7 +39,8 @@ func newInvitationAdd() *cobra.Command {
 
 Whoever has the file can add any number of invited hosts, so give each organisation its own.
 With three or more in use, no one of them can hold enough seats to take a file. Each
-store then needs k hosts (8 at 8 of 24) outside the largest invitation.`,
+store then needs k hosts (8 at 8 of 24) outside the largest invitation. Together with guests,
+one still can while the others have few hosts, and status warns of that.`,
 		Example: "  holdfast invitation add --dir network university",
 		Args:    cobra.ExactArgs(1),
 	}
