@@ -60,6 +60,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [When a keeper may say `not_found` after losing its catalog](waiting-for-hosts-by-seats.md) | Keepers first hear from the hosts of nine tenths of the seats. |
 | [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | Bans, offences and the schedule of challenges, and the bugs that came of forgetting them. |
 | [Only a catalog that was never lost says `not_found`](not-found-only-if-never-lost.md) | After a loss nobody can prove that a file is absent, so one rule replaced many conditions. |
+| [Witnesses of each write](witnesses-of-each-write.md) | A few hosts save a mark before a store is acknowledged, and the catalog is believed only while enough of them answer. |
 | [Writing a lost catalog's seats together](writing-seats-together.md) | One write for each seat would take over half an hour at the target. |
 | [Names: which version is the latest](names-after-a-loss.md) | After a loss a name is unavailable until its operator resumes it. |
 | [Names: how hosts can say that a version was committed](commit-notes.md) | The writer signs a note, hosts save it before the acknowledgement, and rebuilds copy it. |

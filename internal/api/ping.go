@@ -20,6 +20,8 @@ type PingRequest struct {
 	Generation uint64 `cbor:"5,keyasint,omitempty"`
 	// Keep is the free bytes that uploads must leave for repairs. Only the host's own keeper gives it.
 	Keep *int64 `cbor:"6,keyasint,omitempty"`
+	// SaveMark makes the ping fail unless the host has that mark, or a later one, on its disk.
+	SaveMark *identity.Signed[group.Mark] `cbor:"20,keyasint,omitempty"`
 }
 
 // PaddedPing fills a packet each way. A path that drops only large packets

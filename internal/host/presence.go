@@ -26,6 +26,11 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 	if req.Keep != nil {
 		h.store.KeepForRepairs(*req.Keep)
 	}
+	if req.SaveMark != nil {
+		if err := h.state.saveMark(ctx, req.SaveMark); err != nil {
+			return api.PingReply{}, refusal(err)
+		}
+	}
 	h.notePing(req.News)
 	reply := h.pingReply()
 	reply.Padding = req.Padding

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -57,7 +58,7 @@ type savedState struct {
 	trust  *identity.Trust
 	urgent chan struct{} // signals a change that should be saved now
 
-	saving sync.Mutex
+	saving chan struct{} // a lock that a caller can give up on, if the disk hangs
 	saved  []byte
 
 	mu      sync.Mutex
@@ -67,7 +68,7 @@ type savedState struct {
 
 // loadState reads the state from a disk, and starts afresh if it cannot.
 func loadState(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *savedState {
-	m := &savedState{fs: fsys, trust: trust, urgent: make(chan struct{}, 1)}
+	m := &savedState{fs: fsys, trust: trust, urgent: make(chan struct{}, 1), saving: make(chan struct{}, 1)}
 	data, err := disk.ReadFile(fsys, stateFile, maxStateSize)
 	if err == nil {
 		m.current, err = decodeState(data)
@@ -102,9 +103,15 @@ func decodeState(data []byte) (r state, err error) {
 	return r, nil
 }
 
-func (m *savedState) save() error {
-	m.saving.Lock()
-	defer m.saving.Unlock()
+func (m *savedState) save() error { return m.saveWithin(context.Background()) }
+
+func (m *savedState) saveWithin(ctx context.Context) error {
+	select {
+	case m.saving <- struct{}{}:
+		defer func() { <-m.saving }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	body := codec.MustMarshal(m.get())
 	sum := merkle.Sum(body)
 	data := append(sum[:], body...)
@@ -215,6 +222,16 @@ func (m *savedState) replaceMark(mark group.Mark, signed api.SignedMark) {
 		}
 	})
 	m.noteMark(mark, signed)
+}
+
+// saveMark returns nil once the disk has a working keeper's mark, or a later one.
+func (m *savedState) saveMark(ctx context.Context, signed *identity.Signed[group.Mark]) error {
+	mark, err := signed.Open(m.trust)
+	if err != nil {
+		return err
+	}
+	m.replaceMark(mark, api.SignedMark{Mark: signed})
+	return m.saveWithin(ctx)
 }
 
 // reopenMark forgets a mark whose signer has been revoked. No keeper would believe that mark, and it would

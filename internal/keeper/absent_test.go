@@ -247,6 +247,7 @@ func TestCopiesThatMakeUpAFileTogetherAreNotStruckOut(t *testing.T) {
 		time.Sleep(s.deadline.Grace())
 		s.endWait()
 		s.awaitCatalogLost()
+		s.awaitSure()
 		plan, err := s.listAbsent()
 		s.must(err)
 		for _, item := range plan.Items {

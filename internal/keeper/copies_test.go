@@ -58,6 +58,7 @@ func splitCopies(t *testing.T) (s *swarm, f file, stopped []*node) {
 	// The second copy goes to the other four hosts.
 	stop(first...)
 	s.awaitStatus("the first copy to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 4 })
+	s.endWait()
 	s.put(2000) // so that the copies have different offsets
 	s.putAgain(f)
 	second := s.awaitWhole(f)

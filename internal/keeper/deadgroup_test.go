@@ -31,7 +31,7 @@ func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 			s.keeper.stop()
 			s.keeper.memory.index = disktest.New()
 			s.start(s.keeper)
-			s.awaitSure()
+			s.awaitEndOfWait()
 			s.must(s.denial(s.f))
 		}
 		loseIndex()

@@ -14,6 +14,7 @@
 //	repair     replaces lost shelves
 //	handover   gets rid of strays, which are shelves that have no seat
 //	recovery   makes the catalog agree with the shelves
+//	witness    has hosts remember each write, so that an old catalog is not believed
 //	report     status, the dashboard and monitoring
 //	trash      the admin's untrash and purge
 //	probe      has others ping a host, or read from it

@@ -200,6 +200,7 @@ func TestAHostNeedsNoIPv4IfTheKeepersHaveNone(t *testing.T) {
 		}
 		s.client = s.clientOf(s.operator)
 		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
 		for _, h := range s.awaitWhole(s.put(1000)) {
 			if standing := s.standing(h); standing != api.Good {
 				t.Errorf("the host at %s is %s", h.addr, standing)

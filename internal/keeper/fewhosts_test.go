@@ -22,7 +22,7 @@ func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
 		// New keys, until every host is the first keeper's.
 		for _, h := range s.hosts {
 			for id := h.self.ID(); identity.First(id[:], keepers) != keepers[0]; id = h.self.ID() {
-				h.stop()
+				s.stopInTurn(h)
 				h.self = s.network.Anyone()
 				h.addr = net.JoinHostPort(simtest.Loopback.String(), "0")
 				s.erase(h)

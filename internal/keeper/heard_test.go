@@ -184,9 +184,11 @@ func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.awaitTallies(0)
-		early := s.hosts[:s.code.K]
+		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
 		stop(early...)
+		s.addHosts(3)
 		s.await("them to be gone", func() bool { return s.standing(early[1]) == api.Gone })
+		s.endWait()
 		f := s.put(ownGroup)
 		holders := s.awaitWhole(f)
 		s.awaitTallies(int64(s.code.N), early...)
@@ -212,6 +214,7 @@ func TestAWaitBeginsAgainForALateTallyThoughTheSwarmHasGrownSince(t *testing.T) 
 		s.addHost()
 		s.addHost()
 		s.await("them to be gone", func() bool { return s.standing(early[s.code.N-1]) == api.Gone })
+		s.endWait()
 		f := s.put(ownGroup)
 		holders := s.awaitWhole(f)
 		s.awaitTallies(int64(s.code.N), early...)
@@ -281,8 +284,8 @@ func TestAFileThatIsStoredDuringAWaitIsNotDeniedAfterASecondLoss(t *testing.T) {
 		s.addHost() // so that one has no seat, and is there to bring the news
 		stop(s.most...)
 		s.loseCatalog()
-		s.awaitWarning("2 of 4 seats") // With fewer, no store is taken.
-		stop(s.holders...)
+		s.awaitWarning("2 of 4 seats")
+		s.stopInTurn(s.holders...)
 		time.Sleep(s.deadline.Day()) // The hosts that are left have no shelf to show their age.
 		second := s.put(ownGroup)
 		away := s.awaitWhole(second)

@@ -36,6 +36,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/trash"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -66,6 +67,7 @@ type Keeper struct {
 	load       *load.Service
 	trust      *trust.Service
 	generation *generation.Service
+	witness    *witness.Service
 	groups     *groups.Service
 	members    *members.Service
 	fitness    *fitness.Service
@@ -102,13 +104,14 @@ func New(cfg Config) (_ *Keeper, err error) {
 		n.Client.Close()
 		return nil, err
 	}
+	k.witness = witness.New(n, k.generation)
 	k.groups = groups.New(n, k.generation)
 	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups})
 	k.fitness = fitness.New(n, k.load, k.members)
 	k.relay = relay.New(n, k.fitness)
 	k.audit = audit.New(n, k.load, k.groups, k.members)
-	k.names = names.New(n, k.groups)
-	k.intake = intake.New(n, intake.Deps{Names: k.names, Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
+	k.names = names.New(n, k.groups, k.witness)
+	k.intake = intake.New(n, intake.Deps{Witness: k.witness, Names: k.names, Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
 	k.handover = handover.New(n, k.groups, k.audit, k.intake)
 	k.repair = repair.New(n, repair.Deps{
 		Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Handover: k.handover,
@@ -118,7 +121,8 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.roster = roster.New(n)
 	k.report = report.New(n, report.Deps{
-		Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
+		Witness: k.witness,
+		Names:   k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
 	})
 
 	k.handover.RecordShelves = k.recovery.RecordShelves
@@ -247,6 +251,7 @@ func (k *Keeper) tick() *view.View {
 	guard.Run(k.trust.SyncRevocations)
 	guard.Run(func() { k.relay.Tick(v) })
 	guard.Run(func() { k.generation.Tick(v) })
+	guard.Run(func() { k.witness.Tick(v) })
 	guard.Run(func() { k.members.Tick(v) })
 	guard.Run(func() { k.fitness.Tick(v) })
 	guard.Run(func() { k.intake.Tick(v) })

@@ -230,8 +230,10 @@ func TestGuestsThatAnswerBothSidesOfAPartitionHaveNoFileDenied(t *testing.T) {
 				t.Fatal("the backup takes an offer while the first keeper denies files")
 			}
 		}
-		s.moveTo(s.hosts[1], netip.MustParseAddr(far))
-		s.tell(s.hosts[1], api.News{Keepers: []rpc.Peer{s.keeper.peer()}})
+		for _, h := range s.hosts[1:3] { // two of the three witnesses that the first keeper has by now
+			s.moveTo(h, netip.MustParseAddr(far))
+			s.tell(h, api.News{Keepers: []rpc.Peer{s.keeper.peer()}})
+		}
 		op.offer(req)
 		first.wantNoDenial()
 	})

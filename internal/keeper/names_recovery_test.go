@@ -12,10 +12,13 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // These tests are of what the keepers remember of a loss, and of how an owner goes on after one.
@@ -49,11 +52,22 @@ func (s *swarm) catalogAnswers() string {
 	return fmt.Sprintf("latest %d, %v\nnames %v, %v\nunknown ID: %v\nsure %v, lost %v", version, nameErr, names, listErr, missErr, r.Complete, r.CatalogLost)
 }
 
-// rollBackBriefly has the keeper's disk go back to before some writes, of which no host has been given a mark.
+// rollBackBriefly has the keeper's disk go back to before some writes, of which no host has saved a mark. Those of release 0.1.0 do not.
 func (s *swarm) rollBackBriefly(writes func()) {
 	restore := s.backup(s.keeper)
+	var memories [][]byte
+	for _, h := range s.hosts {
+		memory, err := disk.ReadFile(h.files(), "memory", 1<<20)
+		s.must(err)
+		memories = append(memories, memory)
+	}
 	writes()
 	s.keeper.stop()
+	for i, h := range s.hosts {
+		h.stop()
+		s.must(disk.WriteFile(h.files(), "memory", memories[i]))
+		s.start(h)
+	}
 	restore()
 }
 
@@ -195,7 +209,7 @@ func TestAListOfNamesIsAnErrorWhileHostsMayHaveOthers(t *testing.T) {
 		s.write(s.name("n"), contents{"a": ""})
 		time.Sleep(s.deadline.Grace())
 		stop(s.keeper)
-		stop(s.hostsBut(s.hostsOfVersions()...)...)
+		stop(s.hostsBut(s.hostsOfVersions()...)[:s.code.K]...)
 		s.keeper.restored = true
 		s.start(s.keeper)
 		s.awaitNeedsResume("highest version found is 1")
@@ -216,7 +230,10 @@ func TestANameWhoseLatestVersionIsLostCanBeResumed(t *testing.T) {
 		s := newPatientSwarm(t)
 		s.write(s.name("n"), contents{"a": "1"})
 		s.addHosts(2)
-		stop(s.hostsOfVersions()[1:]...)
+		holders := s.hostsOfVersions()
+		s.refuseRebuilds(s.hostsBut(holders...)...)
+		s.stopInTurn(holders[2:]...)
+		stop(holders[1])
 		ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace()/2)
 		defer cancel()
 		if r, err := s.name("n").Resume(ctx); client.CodeOf(err) != client.Unavailable {
@@ -263,5 +280,40 @@ func TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed(t *testing.T) {
 		_, err := open("n@1").Resume(t.Context())
 		s.must(err)
 		s.wantContents(open("n").String(), contents{"a": "the owner's"})
+	})
+}
+
+// The version's hosts stand for the thief's, who take it whatever they have heard of its key.
+func TestAVersionThatAKeySignedAfterItsRevocationIsNotRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		name, stolen := s.name("n").String(), s.operator
+		s.revoke(stolen.ID())
+		v := s.signVersion(stolen, 2, slot.VersionRef{Number: 1}, "forged")
+		s.operator = s.network.Operator()
+		s.client = s.clientOf(s.operator)
+		f := s.put(1000)
+		holders, id := s.awaitWhole(f), s.shelfOf(f, 0).Group
+		s.stopKeeperOnceHostsHaveTheRoster()
+
+		op, place := s.byHand(s.operator), group.Place{Offset: 1 << 20, Entry: v.head.Entry}
+		offer := api.OfferReply{Ticket: identity.Sign(s.keeper.self, api.Ticket{Group: id, Places: group.List{place}, Operator: s.operator.ID()})}
+		for i, h := range holders {
+			offer.Hosts = append(offer.Hosts, h.peer())
+			op.send(offer, v.slots, i)
+			shelf := group.ShelfID{Group: id, Index: i}
+			_, err := api.Confirm.Do(t.Context(), op.c, h.peer(), api.Confirmation{Shelf: shelf, Places: group.List{place}})
+			s.must(err)
+			_, err = api.SaveCommitNote.Do(t.Context(), op.c, h.peer(), api.NoteToSave{Shelf: shelf, Offset: place.Offset, Note: slot.SignCommit(stolen, v.head.Root)})
+			s.must(err)
+		}
+		n, err := s.newReader(s.hosts...).OpenName(name)
+		s.must(err)
+		highest, err := n.Highest(t.Context())
+		if s.must(err); highest.Version() != 1 {
+			err = fmt.Errorf("the highest version is the thief's %d", highest.Version())
+		}
+		knownbug.Shows(t, "B902", err)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -209,8 +208,8 @@ func TestTheBackupOfAKeeperWithNoFilesStoresNothingUntilHalfOfTheHostsHaveAnswer
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.addHosts(6)
-		cut := s.moveApart(s.hosts[s.code.N:]...)
-		time.Sleep(s.deadline.Grace()) // for every host to be a witness
+		cut := s.moveApart(s.hosts[:len(s.hosts)-s.code.N]...)
+		time.Sleep(s.deadline.Grace())
 		cut()
 		first := s.startBackup("127.0.2.1")
 		first.awaitNotFound()
@@ -282,31 +281,32 @@ func TestAKeeperThatIsCutOffDeniesNoFileOnceItHasRepairedItsSide(t *testing.T) {
 	})
 }
 
-// replaceKeeperOfMostSeats leaves the first keeper with all of a file's hosts.
+// replaceKeeperOfMostSeats leaves the first keeper with all of a file's hosts, and a quorum of its witnesses.
 func replaceKeeperOfMostSeats(t *testing.T) (s, first *swarm) {
 	stored := newStored(t)
 	stored.addHost()
-	first = stored.replaceKeeper(stored.holders...)
+	first = stored.replaceKeeper(slices.Concat(stored.holders, stored.spare)...)
+	stored.addHosts(stored.code.N)
 	stored.awaitWarning("end-wait")
 	return stored.swarm, first
 }
 
-func TestABackupStoresNothingUntilHalfOfTheSeatsHaveAnswered(t *testing.T) {
+func TestABackupStoresNothingUntilHalfOfTheWitnessesHaveAnswered(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		s.addHost()
-		stop(s.holders[1:]...)
+		stop(s.holders...)
 		s.keeper.stop()
 		s.keeper.restored = true
 		s.start(s.keeper)
-		s.awaitWarning("1 of 4 seats")
+		s.awaitWarning("0 of 4 seats")
 		s.wantNoStore()
 		s.start(s.holders[1])
 		s.put(10)
 	})
 }
 
-// No other keeper runs, and n hosts do. But this one cannot tell that from a partition.
+// Half of the witnesses answer, so no other keeper can be believed.
 func TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
@@ -315,14 +315,6 @@ func TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway(t *testing.T) {
 		stop(s.holders[1:]...)
 		s.loseCatalog()
 		s.awaitWarning("1 of 4 seats")
-		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
-		defer cancel()
-		_, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10)
-		if err != nil && !strings.Contains(err.Error(), "old keepers") {
-			t.Fatalf("the store failed for another reason: %v", err)
-		}
-		knownbug.Shows(t, "B21", err)
-		s.endWait()
 		s.put(10)
 	})
 }
@@ -357,14 +349,14 @@ func TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile(t *testing.T
 	})
 }
 
-// The old keeper has no seat on its side, and goes on taking files there.
-func TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile(t *testing.T) {
+// The old keeper has no seat on its side, and n hosts on which it could go on taking files.
+func TestAReplacedKeeperAcknowledgesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		s.addHost()
 		first := s.replaceKeeper(s.hostsBut(s.holders...)...)
 		s.endWait()
-		s.must(s.denial(first.put(1000)))
+		first.wantNoAcknowledgement()
 	})
 }
 
@@ -374,22 +366,23 @@ func TestEndWaitSaysSoWhenItDropsWitnesses(t *testing.T) {
 		s := newPatientSwarm(t)
 		holders := s.awaitWhole(s.put(ownGroup))
 		time.Sleep(s.deadline.NewsInterval())
-		stop(holders[:2]...)
+		stop(holders[:3]...)
 		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
 		s.wantNoDenial()
-		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 2 {
+		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 3 {
 			t.Errorf("end-wait says %+v", ended)
 		}
 		s.awaitCatalogLost()
 	})
 }
 
-func TestAMissIsNotFoundAgainOnlyIfAThirdOfTheSeatsComeBack(t *testing.T) {
+func TestAMissIsNotFoundAgainOnlyIfEnoughWitnessesComeBack(t *testing.T) {
 	t.Parallel()
 	for name, back := range map[string]bool{"once they are back": true, "on the admin's word": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
 			stop(s.most...)
+			stop(s.spare[0])
 			s.awaitWhole(s.f, s.most...)
 			s.wantNoDenial()
 			if back {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -171,6 +172,7 @@ func TestJunkInALostSlotsPlaceIsSparedAfterALostCatalog(t *testing.T) {
 		if time.Sleep(time.Duration(s.deadline)); s.isPurgeable(junk.cid) {
 			t.Error("a purge would take it")
 		}
+		knownbug.Shows(t, "B89", s.stillLost())
 		s.addHost()
 		s.awaitWhole(s.f, s.holders[0])
 	})

@@ -139,7 +139,7 @@ func TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted(t *testing.T) {
 		s.makeLarge()
 		stop(s.holders...)
 		s.loseCatalog()
-		s.awaitSure()
+		s.awaitEndOfWait()
 		s.storeFalseCopy(s.f)
 		if report, err := s.client.Stat(t.Context(), s.f.cid); client.CodeOf(err) != client.Unavailable {
 			t.Fatalf("stat says %q, %v", report.State, err)

@@ -77,7 +77,7 @@ func TestAHostThatHasJustJoinedIsOnTheRoster(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		first := s.hosts[0]
-		stop(s.hosts[1:]...)
+		s.stopInTurn(s.hosts[1:]...)
 		for range s.code.N {
 			s.addHost()
 		}

@@ -93,6 +93,7 @@ func TestASeatDoesNotWaitForTheBestPlacedHost(t *testing.T) {
 				addOn(machine + 1)
 			}
 			time.Sleep(2 * s.deadline.Grace())
+			s.endWait()
 			f := s.put(1000)
 			s.awaitWhole(f)
 			addOn(2)

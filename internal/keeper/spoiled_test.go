@@ -187,6 +187,7 @@ func (s *swarm) wantOneCopyInTheEnd() {
 func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, data := newSpreadSwarm(t, 30), random(1000)
+		time.Sleep(s.deadline.Grace()) // since the keeper's restart
 		for i, h := range s.hosts[:12] {
 			h.stop()
 			h.region = fmt.Sprint("region-", i%3)
@@ -196,6 +197,7 @@ func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.
 			h.stop()
 		}
 		time.Sleep(time.Minute)
+		s.endWait()
 		s.spoilStores(s.hosts[12:13])
 		s.putData(data)
 		s.awaitWarning("some files have 4 slots in one region (")

@@ -56,9 +56,9 @@ func TestAFileOnTheLastTenthOfTheSeatsIsNotDeniedAfterALostCatalog(t *testing.T)
 		stop(s.holders...)
 		s.loseCatalog()
 		for range 2 { // A restart forgets neither that the word is wanted, nor who is unheard.
-			s.awaitSure()
+			s.awaitEndOfWait()
 			s.must(s.denial(s.f))
-			r := s.awaitSure()
+			r := s.awaitEndOfWait()
 			if !warns(r, "end-wait") || !warns(r, "seats have been heard") || r.SeatsAwaited-r.SeatsHeard != 4 || r.HostsUnheard != 4 {
 				t.Fatalf("%d of %d seats are heard and %d hosts are not, and status warns %q", r.SeatsHeard, r.SeatsAwaited, r.HostsUnheard, r.Warnings)
 			}
@@ -100,6 +100,7 @@ func TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile(t *testing.T) {
 		stop(older...)
 		s.addHosts(s.code.N)
 		s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
+		s.endWait()
 		f := s.put(1000)
 		stop(s.hostsBut(older...)...)
 		s.loseCatalog()
@@ -188,11 +189,8 @@ func rollBackAll(t *testing.T) (s *swarm, f file, newer []*node) {
 	for _, n := range append([]*node{s.keeper}, older...) {
 		restores = append(restores, s.backup(n))
 	}
-	stop(older...)
-	for range s.code.N {
-		s.addHost()
-	}
-	s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
+	s.addHosts(s.code.N)
+	s.stopInTurn(older...)
 	f = s.put(1000)
 	stop(append(slices.Clone(s.hosts), s.keeper)...)
 	for _, restore := range restores {

@@ -1,6 +1,6 @@
 # B1313: if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved
 
-Status: limit.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 40223 at 9345cde, with B1310 fixed, broke `progress` (P28). The keepers went back to old disks while most hosts were away, and their seats had moved to the few that were left.
@@ -8,6 +8,11 @@ Five hosts with over half of the seats in the tally then left for good, and thei
 
 A restart forgets the same. In seed 50106 at 2e387c5, five hosts with 41 of the tally's 72 seats died or were expelled during the wait. The restarted keeper had never heard them, and refused stores.
 
-## Why it stays
-A tally keeps the seats of the last complete catalog until a wait ends, since the keepers that were replaced first may still be running with those hosts.
-The second catalog had heard enough of them to rule that out, and the third cannot. To pass that on, the signed tally would need a new field, for a case that takes two losses and that one command ends.
+## Cause
+Stores went by the seats of the last complete catalog, which a tally keeps until a wait ends.
+
+## Fix
+They go by the [witnesses](../witnesses-of-each-write.md), who are replaced during a wait too. The tally passes them on to the next catalog.
+
+## Tests
+`TestARestartInARecoveryDoesNotMakeStoresWaitForHostsThatWereReplaced` in `internal/keeper`.

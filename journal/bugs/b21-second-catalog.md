@@ -1,6 +1,6 @@
-# B21: keepers that are replaced while they still run with two thirds of the seats deny the files of the new ones
+# B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -21,40 +21,33 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
 - Where there are several keepers, `get`, `stat`, `verify`, the gateway and the dashboard say `not_found` only on the word of two. A keeper that is known at two addresses counts once.
 - A keeper's own backup, started elsewhere, is a second catalog under the same set. So a keeper that may deny files puts its generation in every ping,
   and a host that has seen a later one returns its mark. That withdraws the admin's word. Before, a keeper asked for marks only once a period.
-- Keepers on either side of a partition cannot both have the seats that they need (`view/witnesses.go`). To deny a file, hosts with over two thirds of the seats must have answered
-  within four beats. Those hosts, the *witnesses*, are listed in the catalog. The list follows the seats only while two thirds of both the old list and the new one answer,
-  so neither repairs nor restarts give a keeper that is cut off its share back. A catalog that has gone back, or starts under another set, takes no new file
-  until hosts with half of the tally's seats have answered it. If it has no tally, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
-- The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more. If the tally names no host, as in a swarm with no file, they wait for half of the witnesses.
+- Keepers on either side of a partition cannot both have the [witnesses](../witnesses-of-each-write.md) that they need. A catalog that has gone back, or starts under another set, takes no new file
+  until half of them have answered it. If no tally names them, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
+- The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more.
 - Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
 
-## Why the rest is a limit
-The admin may run `end-wait` at the new keepers while the old ones run with over two thirds of the seats. And new keepers that have an empty catalog, and that
+## What is left
+The admin may run `end-wait` at the new keepers while the old ones run with a quorum of their witnesses. And new keepers that have an empty catalog, and that
 meet no host of the old ones in their first scan, know of no rival, so they take stores. A client that reaches only the old keepers is then told `not_found` of the new files.
 
 No rule can mend that. Let the new keepers store only on hosts that the old ones never knew. Then the old keepers and all their hosts see exactly what they would if nothing had happened,
 and must say `not_found`, or never say it. So only the new side can hold back. But it sees exactly what it would if those hosts were dead, and it must store again
 some day, or a network could not outlive them. Only the admin can tell the two apart, as in [B55](b55-the-admins-word.md).
 
-Old keepers that still reach n hosts also go on storing, whatever their share, and the new ones call those files `unavailable`. We tried refusing stores unless hosts with a third of the
-witnesses' seats had answered lately. That stopped the old keeper in the test. But it also failed seven other tests by refusing their stores, among them those of a file whose hosts were lost,
-which P27 promises to take. And it does nothing where the old keepers have a third. So it was not kept.
+Old keepers that still reached n hosts used to go on storing, whatever their share. They now need half of the witnesses (`TestAReplacedKeeperAcknowledgesNoFile`).
 
 ## Cost
 The set has a new field and the ping two, and a network that was made before has no members in its set, so its keepers will not start.
 Stores and repairs now wait from the command that changes the members, and not only from the restart. A miss takes a second round of look-ups.
 It is `unavailable` while only one keeper of several runs, or no host answers.
 
-It is also `unavailable` while hosts with a third of the seats are silent, and for good if they never return. Hosts that leave
-a few at a time cost nothing, nor does a storm of 5%. In a swarm with no file, hosts count once each, so free keys can bring that about. After a restore or a change of members, stores wait while over half of the
-seats are unheard. After a catalog is lost together with its keepers' keys, they wait for `end-wait`. The generation's record grows by up to 20 KiB, and is written when seats move.
+The witnesses have costs of their own. After a catalog is lost together with its keepers' keys, stores wait for `end-wait`.
 Even with every host in reach, stores are refused for the first 35 s after a restore, a change of members, or the news that the catalog has gone back, unless the admin runs `end-wait`.
 The same wait follows a catalog that is lost under the same keys. The check's `catalog-twice` 82009 broke P28 by it, with 39 of 60 seats on paused hosts.
 
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
-`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failures: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`,
-and for the wait that broke P28, `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway`.
+`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failure: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`.
 
 ## Attacked
 A second model changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
@@ -67,7 +60,7 @@ A fifth went from three members to one on real processes, while the other two we
 No file was denied. After the network healed all 643 were read and verified. The word was not given in those runs.
 
 ## Known issue
-If you replace keepers that are only cut off, with over two thirds of the seats on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
-run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals. Nothing is deleted.
+If you replace keepers that are only cut off, with most hosts on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
+run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
-The guard against this has a price: after a lost catalog, stores are refused while hosts with over half of the seats are away, until they return or you run `end-wait`.
+The guard against this has a price: after a lost catalog, stores are refused while over half of the witnesses are away, until they return or you run `end-wait`.

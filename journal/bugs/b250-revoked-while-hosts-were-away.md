@@ -1,12 +1,12 @@
 # B250: in an open network, files that only a revoked keeper signed for are not repaired
 
-Status: limit.
+Status: partly fixed. Effect: repair.
 
 ## Where it stands
 A revoked keeper's label on an [invited host](../placing-invited-hosts.md) now counts as a removed keeper's does (`groups/describe.go`). An honest host refuses a revoked key, so it had the label before.
 Files that k such hosts prove are listed and repaired (`TestAFileThatOnlyARevokedKeySignedForIsRepairedIfItsHostsAreInvited`).
 
-It remains a limit for guests, and so for an open network of them. A guest may be the thief's own host, and to believe its label would let a revoked key fill the swarm with junk: see "What was tried".
+It remains for guests, and so for an open network of them. A guest may be the thief's own host, and to believe its label would let a revoked key fill the swarm with junk: see "What was tried".
 
 The sections below tell what came before that change.
 

@@ -1,10 +1,10 @@
-# B55: a restore that nobody declares, and that no host in reach can reveal, makes newer files `not_found`
+# B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found`
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
-These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is the limit.
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is partly fixed.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
@@ -25,10 +25,12 @@ In case 4 the word rested on inventories from before the store.
 ## Fix
 P16 and P17 cannot both hold after a loss, and P16 wins: [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md). No word of the admin's brings that answer back, which ends cases 1 and 4.
 
-## Why the rest is a limit
-In case 2 the keepers do not know that there was a loss. Hosts with nine tenths of the old catalog's seats answer, none has a later mark, and all of the file's hosts are away.
-No running machine then differs from one in a healthy network after a restart, so the only cure is never to say `not_found`. Hosts are given a mark every few beats,
-so they too must have been restored or off since the backup, or the backup was made seconds before the keepers stopped.
+For case 2, a store is acknowledged only once [witnesses](../witnesses-of-each-write.md) have saved a mark of it. So it is no longer enough that the hosts were off since the backup, or that the backup is seconds old
+(`TestNothingIsAcknowledgedWithoutTheWitnesses`, `TestWitnessesShowThatADiskLacksOnlyTheLastWrite`).
+
+## What is left
+The witnesses' disks may go back together with the keepers', while every host that knows better is away.
+No running machine then differs from one in a healthy network after a restart, so the only cure is the admin's word at each start. Nobody but its author has tried to break this argument.
 
 Founding has the same limit. If the keepers start from the folders that `init` made, without `--restored`, and meet only new hosts, the admin's folder alone knows of the earlier catalog.
 It does not if it is a copy from before the first `end-wait`, or that was never run.
@@ -42,7 +44,7 @@ After a loss, an ID that was never stored is `unavailable` for good.
 
 ## Tests
 In `internal/keeper`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
-`TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows the limit, and is expected to fail.
+`TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows what is left, and is expected to fail.
 
 ## Attacked
 This was before the fix above, when `end-wait` took one more inventory of every host and then let keepers say `not_found`.
@@ -53,5 +55,5 @@ With 24,000 small files, a removed keeper and a lost catalog, none of 200 files 
 had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 
 ## Known issue
-If keepers are restored from a backup without `--restored`, while every host that knows of anything later is off, a newer file is `not_found` until one of those hosts is back.
+If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
 Nothing is deleted. Always start restored keepers with `--restored`.

@@ -1,6 +1,6 @@
 # B732: one host can make an ID that was never stored `unavailable`
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -13,7 +13,7 @@ What a host keeps beyond the lists is recorded on its word, and no keeper denies
 ## What was tried
 Nothing. To ask for a proof would not do, since a host can prove any slot that it has made itself.
 
-## Why it is a limit
+## Why it is open
 The answer is an explicit error about a file that never existed, and no stored file is harmed. To ignore the claim would risk a false `not_found`: a slot that no list names may be the last of a file that
 a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a shelf shows that an operator ever offered the file. An operator's signature there would, and needs a change of the shelves' format.
 

@@ -1,6 +1,6 @@
 # B89: after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins
 
-Status: limit.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 An attack on the guards against a stolen key found these. None destroys a byte, and `status` warns of each, but each breaks P4 or P28, and a file that is not repaired is lost in time.
@@ -24,7 +24,7 @@ A signed list counted whether or not any shelf had proved it, and nothing took a
 - **`purge` takes junk that blocks a repair,** though the group is not whole (`trash/blocking.go`). That is an unlisted slot of a stray shelf which lies in a listed file's place, while that shelf's seat needs repair.
   The slot goes to the trash, and the shelf stays. No keeper may do this by itself. The same slot on many hosts counts once, or the key could make its junk look like a file that k hosts keep.
 
-## Why the rest is a limit
+## What is left
 After a lost catalog, junk whose label is from the lost history looks exactly like a slot of a file that was acknowledged then, and whose other hosts are away. To free it could lose that file, so `purge` spares it.
 The repair then waits for one new host, and at the target three join each minute.
 Junk that k of the key's hosts prove, and that ends within the largest shelf, 512 MiB by default, also stays listed. It is just what an operator could have stored, and holds up a repair only while no free host has room for such a shelf.

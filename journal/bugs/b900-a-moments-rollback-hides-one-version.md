@@ -1,6 +1,6 @@
 # B900: if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away
 
-Status: limit.
+Status: fixed.
 
 ## How it showed
 By argument, while designing [the head of a name](../names-after-a-loss.md). Hosts hear how far the catalog has come only now and then. If etcd
@@ -12,6 +12,5 @@ If two or more versions were committed since the copy, the second proved that th
 Once etcd has restarted, a keeper asks the hosts of any version after the head for its [commit note](../commit-notes.md). If one has it, the name asks for a resume
 (`TestAKeeperWhoseDiskLacksOnlyTheLatestVersionDoesNotGiveTheOneBefore`).
 
-## Why the rest stays
-That needs a host of the version to be in reach. With all of them away, the keeper sees just what it would after a plain restart. To doubt every head until every host has answered would make names
-unavailable after each restart of a large network. So still start keepers with `--restored` after any restore.
+That needed a host of the version to be in reach. Now a version is acknowledged only once [witnesses](../witnesses-of-each-write.md) have saved a mark of it, and one of them shows the loss
+(`TestWitnessesShowThatADiskLacksOnlyTheLastWrite`). If their disks go back too, that is [B55](b55-the-admins-word.md).

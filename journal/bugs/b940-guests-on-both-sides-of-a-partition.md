@@ -12,14 +12,9 @@ Keepers deny a file only while hosts with over two thirds of the seats answer, a
 That allows for liars with a sixth of the seats. But a closed network gives guests a third, and promises not to depend on them.
 
 ## Fix
-The hosts that have answered the new keepers must also have a third of the tally's seats without the guests (`view/witnesses.go`). The old keepers cannot then have over two thirds,
-whatever the guests do, under any code. An open network has no guests, and is as it was.
+Guests are no [witnesses](../witnesses-of-each-write.md), unless the network has no other host.
 
-## Cost
-After a restore or a change of members, stores also wait while the invited hosts that have answered hold under a third of the seats. That ends when more answer, or nearly all hosts have, or the admin runs `end-wait`.
-
-## What is left
-If every guest lies, nothing is to spare for an invited host that lies too. In a swarm that has no file yet, hosts count once each, guests among them.
+The first fix made stores wait until invited hosts with a third of the seats had answered. That let guests make stores wait longer than P28 allows.
 
 ## Tests
 `TestGuestsThatAnswerBothSidesOfAPartitionHaveNoFileDenied` in `internal/keeper`.

@@ -21,7 +21,7 @@ day after init it needs --new, since the folder could be an early copy.
 
 Later it has the keepers go on without the hosts that they are waiting for: after their
 catalog was lost or restored, after all have restarted while hosts with over a tenth of
-the seats were away, or after hosts with a third of the seats have gone at once. Stores
+the seats were away, or after a third of the hosts have gone at once. Stores
 and purge then stop waiting. Nothing is deleted. Look at ` + "`holdfast status`" + ` first, and start
 every host that can be started. If these keepers replace others, make sure that those
 are stopped: they would deny the files that these acknowledge.

@@ -25,19 +25,24 @@ type Tally struct {
 	// Later has the hosts that have held seats since, while the catalog was waiting. Files
 	// are stored then too, and a second loss must not deny them.
 	Later Holders `cbor:"5,keyasint"`
+	// Witnesses are those of the catalog that signed. One that takes its place begins with the same.
+	Witnesses Holders `cbor:"6,keyasint,omitempty"`
 }
 
 // Purpose implements [identity.Statement].
 func (Tally) Purpose() string { return "holdfast tally v1" }
 
 // MaxSize implements [identity.BoundedStatement]. It has room for two full lists of
-// holders, and leaves some in an answer to a ping.
+// holders and one of witnesses, and leaves some in an answer to a ping.
 func (Tally) MaxSize() int { return 48 << 10 }
 
 // Validate implements [identity.CheckedStatement]. A keeper signs the holders again during a
 // wait, beside a list of its own, and more of them would make that tally too long to open.
 func (t Tally) Validate() error {
-	for _, list := range []Holders{t.Holders, t.Later} {
+	if len(t.Witnesses) > MaxWitnesses {
+		return fmt.Errorf("a tally lists at most %d witnesses", MaxWitnesses)
+	}
+	for _, list := range []Holders{t.Holders, t.Later, t.Witnesses} {
 		if len(list) > MaxHolders || slices.ContainsFunc(list, func(h Holder) bool { return h.Seats <= 0 }) {
 			return fmt.Errorf("a tally lists at most %d hosts, and only those with seats", MaxHolders)
 		}
@@ -53,6 +58,17 @@ func (t Tally) Compare(other Tally) int {
 
 // IsZero reports whether there is no tally, as opposed to one that names no host.
 func (t Tally) IsZero() bool { return t.Complete == Mark{} }
+
+// MaxWitnesses keeps their list to 5 KiB.
+const MaxWitnesses = 127
+
+// WitnessesOrHolders allows for the tallies of release 0.1.0, whose witnesses were the holders of seats.
+func (t Tally) WitnessesOrHolders() Holders {
+	if len(t.Witnesses) > 0 {
+		return t.Witnesses
+	}
+	return t.Holders
+}
 
 // Holder is a host, and the seats that it stands for.
 type Holder struct {

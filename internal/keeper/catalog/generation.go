@@ -38,7 +38,7 @@ type Generation struct {
 	LossMS      int64 `cbor:"10,keyasint"`
 	FirstLossMS int64 `cbor:"11,keyasint"`
 	BehindMS    int64 `cbor:"12,keyasint"` // when the catalog last found that it had gone back, and so may have forgotten the dates of losses
-	// Witnesses are the hosts, by seats, of which two thirds must answer a keeper that denies a file.
+	// Witnesses are the hosts that remember how far the catalog has come: see package witness. Each counts once, whatever its seats.
 	Witnesses group.Holders `cbor:"13,keyasint"`
 	// Forgotten has the hosts that the newest tally of lost history names, until each has shown its shelves. It outlasts
 	// the wait, whose tally the next restart or removal of a keeper replaces.
@@ -64,6 +64,8 @@ type Memory struct {
 	Mark          group.Mark
 	SignerRemoved bool // of the mark
 	Tally         group.Tally
+	// Recent means that the host had shown this catalog its shelves before it came by the mark.
+	Recent bool
 }
 
 // maxPast keeps the record under 240 KiB, with its lists of hosts. Hosts hear the present mark every few
@@ -72,6 +74,9 @@ type Memory struct {
 const maxPast = 4096
 
 func (g Generation) now() group.Mark { return group.Mark{Generation: g.Number, Revision: g.Revision} }
+
+// Origin returns the number of the last generation that began with a recovery scan. That may be this one.
+func (g Generation) Origin() uint64 { return cmp.Or(g.Continues, g.Number) }
 
 // Complete reports whether the catalog waits for no host: its wait is over, or the network is new.
 func (g Generation) Complete() bool { return g.Wait.Over || !g.WentBack && g.Wait.Tally.IsZero() }
@@ -151,6 +156,9 @@ func (g Generation) next(signed identity.SignedSet, set uint64, m Memory) Genera
 	}
 	if g.lacks(m.Tally) {
 		next.Wait.Tally, next.Forgotten = m.Tally, m.Tally.Hosts()
+		if list := m.Tally.WitnessesOrHolders(); len(list) > 0 {
+			next.Witnesses = list
+		}
 	}
 	return next
 }
@@ -289,7 +297,7 @@ func (c *Catalog) Outdated(g Generation) bool {
 func (c *Catalog) FollowSet(ctx context.Context) error {
 	return c.succeed(ctx, func(g Generation) (Generation, bool) {
 		next := c.next(g, Memory{})
-		if next.Continues = cmp.Or(g.Continues, g.Number); g.Word.State == Given && c.mayHaveRemoved(g.Set, next.Set) {
+		if next.Continues = g.Origin(); g.Word.State == Given && c.mayHaveRemoved(g.Set, next.Set) {
 			next.Word, next.Wait.Tally = g.Word.afterLoss(false, g.Revision), c.Tally()
 		}
 		return next, c.Outdated(g)

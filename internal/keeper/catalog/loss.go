@@ -21,9 +21,11 @@ func (g *Generation) countLoss(how History) {
 
 // showsNewLoss reports whether a host's memory, which is news to the catalog, may be of writes since the last loss
 // that was counted. Those can be missing only if etcd has started from disks since then, and only if the memory is later.
+// Or else another catalog has been running beside this one.
 func (g Generation) showsNewLoss(m Memory) bool {
 	later := func(mark group.Mark) bool { return !g.Knows(mark) && mark.Compare(g.LastLoss.At) > 0 }
-	return g.LastLoss == Loss{} || !g.History.Lost() || !g.UnbrokenSince(g.LastLoss.At) && (later(m.Mark) || later(m.Tally.Signed))
+	ofRival := m.Recent && m.Mark.Generation > g.Number
+	return ofRival || g.LastLoss == Loss{} || !g.History.Lost() || !g.UnbrokenSince(g.LastLoss.At) && (later(m.Mark) || later(m.Tally.Signed))
 }
 
 // precedesLost reports whether a mark is of a generation that this catalog never had, and that came before one which it knows to be lost.

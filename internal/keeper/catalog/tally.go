@@ -22,6 +22,9 @@ func (c *Catalog) Tally() group.Tally {
 		}
 		tally.Later = group.DrawHolders(seats)
 	}
+	if len(g.Witnesses) <= group.MaxWitnesses { // Release 0.1.0 chose more.
+		tally.Witnesses = g.Witnesses
+	}
 	// The wait may go by a stolen key's tally. Signed again with a mark that is yet to come, it would
 	// outrank every later one, and no removal would void it.
 	if tally.Signed = now; tally.Complete.Compare(now) > 0 {

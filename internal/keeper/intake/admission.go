@@ -18,13 +18,11 @@ func (s *Service) Refusal(v *view.View) error {
 	switch full, failing := s.Catalog.WriteError(), s.Catalog.DiskError(); {
 	case errors.Is(full, catalog.ErrFull):
 		return full // Hosts would keep the slots of every try.
-	case v.RivalMayDeny():
-		return ErrRival
 	case failing != nil:
 		// etcd may still take the commit, but it would not start again, and no saved copy would have the file.
 		return rpc.Errorf(rpc.Unavailable, "this keeper's disk is full or failing: %v", failing)
 	}
-	return nil
+	return s.CheckStore(v)
 }
 
 // Admit refuses a file that would leave the swarm holding more than it could

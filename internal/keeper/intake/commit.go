@@ -22,7 +22,7 @@ func (s *Service) renew(_ context.Context, from rpc.Caller, id api.TicketID) (rp
 }
 
 // commit draws cells, and the factors of the fingerprints, only now that the client says that it has sent everything,
-// and reports as stored only what the catalog has taken.
+// and reports as stored only what the catalog has taken, and its witnesses know of.
 func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) (api.CommitReply, error) {
 	t, err := s.table.renew(from.ID, id, s.Deadline.CommitLease())
 	if err != nil {
@@ -63,6 +63,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	})
 	if err = cmp.Or(errs...); err == nil {
 		s.table.committed(t, proved.ChosenBy == nil)
+		err = s.witnesses.Record(ctx)
 	}
 	contended := err == nil && t.advance.swap != nil && s.names.Contended(t.advance.swap.Name, t.advance.writer)
 	return api.CommitReply{Stored: err == nil, Contended: contended}, err

@@ -47,6 +47,12 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 			return api.OfferReply{}, err
 		}
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
+		// The store that made a copy may have failed before the witnesses heard of it. And those that seem away may just have come back.
+		if len(reply.Copies) > 0 || s.CheckStore(v) == node.ErrNoWitnesses {
+			if err := s.witnesses.Record(ctx); err != nil {
+				return api.OfferReply{}, err
+			}
+		}
 		s.askToRecode(from.ID, req, files, &reply)
 		unreserve := s.reserveElsewhere(ctx, v, from.ID, files)
 		t, otherSender, err := s.claim(v, from, files, req.Following, unreserve)
@@ -93,10 +99,6 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 	return nil
 }
 
-// ErrRival is why no new file is stored while [view.View.RivalMayDeny].
-var ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that hosts with half of the seats have answered them, and with a third if guests are not counted. "+
-	"The old keepers may be running with the rest, so stores wait until shortly after those answer, or until the admin makes sure that the old keepers are stopped and runs `holdfast end-wait`")
-
 var errRevoked = rpc.Errorf(rpc.Denied, "this key has been revoked; ask the network's admin for another")
 
 // offeredFile is one file of an offer, and the answer for it so far.
@@ -127,7 +129,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 	for _, f := range files {
 		if f.outcome != api.OfferAgain || f.refused || !s.mayShare(v, t, f.entry) {
 			continue
-		} else if refusal != nil {
+		} else if refusal != nil && refusal != node.ErrNoWitnesses { // They have answered since the view.
 			err = refusal
 		} else if other := d.senders.ahead(f.entry, from.ID, s.sendingTime(f.entry), s.Deadline.CallTimeout()); other != nil {
 			otherSender = other.done

@@ -27,6 +27,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
+	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -39,6 +40,8 @@ type Service struct {
 	audit   *audit.Service
 	fitness *fitness.Service
 	names   *names.Service
+
+	witnesses *witness.Service
 
 	table       ticketTable
 	hostChecks  hostChecks
@@ -59,12 +62,13 @@ type Deps struct {
 	Audit   *audit.Service
 	Fitness *fitness.Service
 	Names   *names.Service
+	Witness *witness.Service
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
 	s := &Service{
-		Node: n,
+		Node: n, witnesses: deps.Witness,
 		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit, fitness: deps.Fitness, names: deps.Names,
 	}
 	s.table.init(n.Deadline)

@@ -13,6 +13,7 @@ import (
 
 // listNames has every name for which [Service.readName] would give a version, so it asks the shelves whenever that would.
 func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID) ([]api.NameState, error) {
+	s.witness.Confirm(ctx)
 	caughtUp, knowsAll := s.CatchUpAndKnowsAll(ctx)
 	if !caughtUp {
 		return nil, s.Unavailable()

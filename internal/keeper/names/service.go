@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -24,6 +25,7 @@ import (
 type Service struct {
 	*node.Node
 	groups   *groups.Service
+	witness  *witness.Service
 	gatherer *gather.Gatherer
 
 	survey     survey
@@ -34,8 +36,8 @@ type Service struct {
 }
 
 // New returns the service. It starts nothing.
-func New(n *node.Node, groups *groups.Service) *Service {
-	return &Service{Node: n, groups: groups, gatherer: gather.New(n.Client, gather.Options{})}
+func New(n *node.Node, groups *groups.Service, witness *witness.Service) *Service {
+	return &Service{Node: n, groups: groups, witness: witness, gatherer: gather.New(n.Client, gather.Options{})}
 }
 
 // Register has a server answer this service's calls.

@@ -14,6 +14,7 @@ import (
 
 // stateOf returns a name's head or its loss, and what that was judged from. The caller has caught up with the catalog.
 func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, catalog.HeadSwap, error) {
+	s.witness.Confirm(ctx)
 	head := s.Catalog.NameHead(name)
 	g := s.Catalog.Generation() // after the head, so that it has come at least as far
 	state, seen := api.NameState{Label: name.Label}, catalog.HeadSwap{Name: name, Old: head, Generation: g.Number, Loss: g.LastLoss}
@@ -66,7 +67,7 @@ func (s *Service) isOneNameTooMany(seen catalog.HeadSwap) bool {
 // lossOf returns the versions from which a name could be resumed, and the number at which.
 func (s *Service) lossOf(ctx context.Context, seen catalog.HeadSwap) (api.NameLoss, error) {
 	name, head := seen.Name, seen.Old
-	sure := s.KnowsAll(ctx) && !s.Catalog.Damaged()
+	sure := s.KnowsAll(ctx) && s.IsBelieved(s.Catalog.Generation())
 	s.survey.refresh(s.Catalog)
 	loss := api.NameLoss{Found: s.highestVersions(ctx, name, head.Version.Number, head.Shown)}
 	if ctx.Err() != nil || !sure {

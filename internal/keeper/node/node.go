@@ -69,9 +69,10 @@ type Node struct {
 	News      task.Signal // brings the next tick forward
 	RepairDue task.Signal // has the repairs that are waiting looked at again
 
-	view   atomic.Pointer[view.View]
-	budget callBudget
-	dates  knownDates
+	view      atomic.Pointer[view.View]
+	confirmed atomic.Pointer[confirmation]
+	budget    callBudget
+	dates     knownDates
 }
 
 // New returns a node with an empty view. Its owner must close its client.

@@ -55,9 +55,11 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 // much for them to end the wait by themselves, even with a catalog that was never lost.
 func (s *Service) countMissing(ctx context.Context, v *view.View) (missing api.WaitEnded, incomplete bool) {
 	hosts := map[identity.ID]bool{}
-	for _, h := range v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately())) {
+	for _, h := range v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately()), s.CodeForNewFiles()) {
 		hosts[h.Host], incomplete = true, true
-		missing.SeatsUnheard += h.Seats
+		if record, known := s.Catalog.HostByID(h.Host); known {
+			missing.SeatsUnheard += int64(s.Catalog.ShelfCount(record.Num))
+		}
 	}
 	if v.Generation.Word.State != catalog.Given {
 		for _, h := range v.Unheard() {
@@ -93,7 +95,7 @@ func (s *Service) found(ctx context.Context, v *view.View) error {
 
 // goOnWithout records the loss first, so that no keeper denies a file if the rest is cut off.
 func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
-	if isNewLoss(v) {
+	if s.isNewLoss(v) {
 		if err := s.Catalog.RecordLoss(ctx, v.Generation.Number, catalog.WaitEnded); err != nil {
 			return err
 		}
@@ -110,8 +112,9 @@ func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
 
 // isNewLoss reports whether to end the wait now is a loss that has not been counted. In a catalog that was lost before,
 // that is so if the keepers have restarted since, and too few hosts are back to show that their disks are not old.
-func isNewLoss(v *view.View) bool {
-	return !v.Generation.History.Lost() || v.Phase != view.Complete && !v.Generation.WentBack
+func (s *Service) isNewLoss(v *view.View) bool {
+	g := v.Generation
+	return !g.History.Lost() || !g.WentBack && (v.Phase != view.Complete || !s.IsWitnessed(v) && !g.UnbrokenSince(g.LastLoss.At))
 }
 
 // wouldLoseCatalog tells the admin what there is to accept.
@@ -129,8 +132,8 @@ func wouldLoseCatalog(g catalog.Generation, missing api.WaitEnded) error {
 // dropSilentWitnesses acts on the admin's word that the hosts which do not answer are with no other keepers.
 func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
 	lately, old := time.Now().Add(-s.Deadline.HeardLately()), s.Catalog.Generation().Witnesses
-	if v.WitnessedSince(old).After(lately) {
+	if v.WitnessedSince(old).OfQuorum(s.CodeForNewFiles()).After(lately) {
 		return nil
 	}
-	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.Witnesses(s.Catalog.SeatsByHost(), lately))
+	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool { return h.StatusAt.After(lately) }))
 }

@@ -36,6 +36,9 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	case !enrolled:
 		return api.Account{}, rpc.Errorf(rpc.NotFound, "this host has not joined")
 	}
+	if h.Standing == api.Leaving && s.Catalog.Generation().Witnesses.Has(from.ID) { // It is needed until another has taken its place.
+		complete = false
+	}
 	a := api.Account{
 		Standing: h.Standing, Conduct: s.members.ConductOf(h), Seats: s.Catalog.ShelfCount(h.Num), Complete: complete, Grace: s.Deadline.Grace(),
 	}

@@ -122,7 +122,7 @@ func (s *Service) makeOverview(v *view.View, now time.Time) api.SwarmOverview {
 	o := api.SwarmOverview{Report: s.reportOn(v), Settings: s.CurrentSettings(), Keepers: s.keeperReports(v)}
 	s.report.offer(o.Report, now)
 	r, totals := &o.Report, s.Catalog.Totals()
-	r.Hosts, r.Complete, r.Files, r.Bytes, r.Groups = nil, v.Phase == view.Complete && v.Session != 0, totals.Files, totals.Bytes, totals.Groups
+	r.Hosts, r.Complete, r.Files, r.Bytes, r.Groups = nil, s.IsSure(v) && v.Session != 0, totals.Files, totals.Bytes, totals.Groups
 
 	backlog := overview.CountFiles(v, now, s.Catalog.Groups(), s.ContentsOf, &o)
 	o.Now.Lost, o.Now.Oldest = max(o.Now.Lost, r.SlotsLost), max(o.Now.Oldest, time.Duration(r.OldestLoss*float64(time.Second)))

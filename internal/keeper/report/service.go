@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/names"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -33,6 +34,7 @@ type Service struct {
 	repair   *repair.Service
 	recovery Recovery
 	names    *names.Service
+	witness  *witness.Service
 
 	overviews overviewCache
 	report    reportCache
@@ -56,6 +58,7 @@ type Deps struct {
 	Repair   *repair.Service
 	Recovery Recovery
 	Names    *names.Service
+	Witness  *witness.Service
 }
 
 // New returns the service. It starts nothing.
@@ -63,7 +66,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
 		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair, recovery: deps.Recovery,
-		names: deps.Names,
+		names: deps.Names, witness: deps.Witness,
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 // status refuses without a quorum, so that the caller tries a keeper that knows more.
 func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
+	s.witness.Confirm(ctx)
 	hasQuorum, complete := s.catchUpForStatus(ctx)
 	if !hasQuorum || s.CheckSet() != nil {
 		return api.SwarmReport{}, node.ErrNoQuorum
@@ -58,7 +59,7 @@ func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
 		return r, err
 	}
 	totals := s.Catalog.Totals()
-	r.Complete, r.Files, r.Bytes, r.Groups = complete, totals.Files, totals.Bytes, totals.Groups
+	r.Complete, r.Files, r.Bytes, r.Groups = complete && s.IsSure(v), totals.Files, totals.Bytes, totals.Groups
 	return r, nil
 }
 

@@ -1,11 +1,11 @@
 package view
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
@@ -73,7 +73,7 @@ func (s *Scan) Age(now time.Duration) time.Duration { return now - s.began }
 
 func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()
-	if first := cmp.Or(g.Continues, g.Number); s.generation != first {
+	if first := g.Origin(); s.generation != first {
 		began := now
 		if s.wentBack && s.session == v.Session && now-s.began < 2*maxScanGraces*grace {
 			// Two catalogs that run at once keep finding that they are behind each other.
@@ -99,7 +99,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 			heard++
 		case h.Record.Standing == api.Good || h.Record.Standing == api.Leaving:
 			unheard++
-		case h.Record.Standing == api.Gone && h.Record.Revision > g.Wait.Began:
+		case h.Record.Standing == api.Gone && h.Record.Revision > g.Wait.Began && !v.mayStayAway(h):
 			gone++ // giving a host up tells us nothing of what it holds
 		}
 	}
@@ -151,7 +151,33 @@ func (v *View) Progress() (worst Progress) {
 }
 
 func (v *View) heardOf(holders group.Holders) Progress {
-	return v.shareOf(holders, func(h *Host) bool { return h.Status.Heard == v.Generation.Number })
+	return v.shareOf(holders, func(h *Host) bool { return h.Status.Heard == v.Generation.Number || v.mayStayAway(h) })
+}
+
+// mayStayAway reports whether a host need not be heard after a restart. Anyone can be a guest, so those that have been given up
+// must not hold the keepers back. If the keepers' disks were old, the witnesses would show it.
+func (v *View) mayStayAway(h *Host) bool {
+	return h.Guest && h.Retired() && v.Generation.Word.State == catalog.Suspended
+}
+
+// shareOf counts a list's seats, and as heard those of the hosts that are ok.
+func (v *View) shareOf(list group.Holders, ok func(*Host) bool) Progress {
+	seats, total := seatsOf(list)
+	p := Progress{Awaited: total}
+	for h := range v.All() {
+		if ok(h) {
+			p.Heard += seats[h.Record.Peer.ID]
+		}
+	}
+	return p
+}
+
+func seatsOf(list group.Holders) (seats map[identity.ID]int64, total int64) {
+	seats = make(map[identity.ID]int64, len(list))
+	for _, h := range list {
+		seats[h.Host], total = h.Seats, total+h.Seats
+	}
+	return seats, total
 }
 
 // CatchingUp reports whether the catalog has gone back in time, and hosts may yet

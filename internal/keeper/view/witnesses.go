@@ -1,147 +1,143 @@
 package view
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
-// Keepers that are cut off may be replaced, and cannot learn of it. So that they deny no file that the new
-// ones have acknowledged, each side needs a share of the same seats, and the two shares overlap:
-//
-//   - to deny a file, hosts with over two thirds of the witnesses' seats must have answered lately;
-//   - to acknowledge one, a catalog that may have a rival must have been answered for half of the tally's,
-//     and so long ago that the rival's last answers from those hosts no longer count.
-//
-// A host that the new keepers reach refuses the old ones, or tells them. The sixth that is to spare is for
-// hosts that lie, and for the two lists being drawn at different times.
-//
-// Guests may hold more than that sixth, and may all lie by answering both sides. So the hosts that have
-// answered the new keepers must also have a third of the seats without them.
+// Package witness has the rule that these counts serve.
 
-// WitnessedSince returns the latest time since which hosts with over two thirds of a list's seats have
-// answered a ping. It is zero if there is none.
-func (v *View) WitnessedSince(list group.Holders) time.Time {
-	seats, total := seatsOf(list)
-	var answered []*Host
-	for h := range v.All() {
-		if seats[h.Record.Peer.ID] > 0 {
-			answered = append(answered, h)
-		}
-	}
-	slices.SortFunc(answered, func(a, b *Host) int { return b.StatusAt.Compare(a.StatusAt) })
-	var sum int64
-	for _, h := range answered {
-		if sum += seats[h.Record.Peer.ID]; 3*sum > 2*total {
-			return h.StatusAt
-		}
-	}
-	return time.Time{}
+// WriteQuorum returns how many of some witnesses must have saved a mark before a write is acknowledged.
+func WriteQuorum(witnesses int) int { return (witnesses + 1) / 2 }
+
+// ReadQuorum returns how many of some witnesses must answer for the catalog to be believed. It overlaps any [WriteQuorum], and
+// any other of its own. Up to two thirds, it is as high as still allows for n-k hosts that are gone.
+func ReadQuorum(witnesses int, code erasure.Code) int {
+	return min(witnesses, max(witnesses/2+1, min(witnesses-(code.N-code.K), 2*witnesses/3+1)))
 }
 
-// MissedWitnesses returns those that have not answered since a time, if they have a third of the seats or more.
-func (v *View) MissedWitnesses(since time.Time) group.Holders {
+// AnswerTimes has a time for each witness, the latest first. It is zero for one that has not answered.
+type AnswerTimes []time.Time
+
+// OfQuorum returns the latest time since which a [ReadQuorum] has answered. It is zero if there is none.
+func (a AnswerTimes) OfQuorum(code erasure.Code) time.Time {
+	if len(a) == 0 {
+		return time.Time{}
+	}
+	return a[ReadQuorum(len(a), code)-1]
+}
+
+// WitnessedSince returns when the hosts of a list last answered a ping.
+func (v *View) WitnessedSince(list group.Holders) AnswerTimes {
+	listed, _ := seatsOf(list)
+	times := make(AnswerTimes, 0, len(list))
+	for h := range v.All() {
+		if listed[h.Record.Peer.ID] > 0 && v.CanTestify(h) {
+			times = append(times, h.StatusAt)
+		}
+	}
+	slices.SortFunc(times, func(a, b time.Time) int { return b.Compare(a) })
+	return times[:len(list)]
+}
+
+// CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and had kept its disk.
+func (v *View) CanTestify(h *Host) bool { return h.Status.Heard >= v.Generation.Origin() }
+
+// MissedWitnesses returns those that have not answered since a time, if the rest are no [ReadQuorum].
+func (v *View) MissedWitnesses(since time.Time, code erasure.Code) group.Holders {
 	list, answered := v.Generation.Witnesses, map[identity.ID]bool{}
-	if v.WitnessedSince(list).After(since) {
+	if v.Witnessed.OfQuorum(code).After(since) {
 		return nil
 	}
 	for h := range v.All() {
-		answered[h.Record.Peer.ID] = h.StatusAt.After(since)
+		answered[h.Record.Peer.ID] = h.StatusAt.After(since) && v.CanTestify(h)
 	}
 	return slices.DeleteFunc(slices.Clone(list), func(h group.Holder) bool { return answered[h.Host] })
 }
 
-// LostWitnesses reports whether hosts with a third of the witnesses' seats have been given up.
-func (v *View) LostWitnesses() bool {
-	p := v.shareOf(v.Generation.Witnesses, func(h *Host) bool { return !h.Retired() })
-	return p.Awaited > 0 && 3*p.Heard <= 2*p.Awaited
+// LostWitnesses reports whether so many have been given up that the rest are no [ReadQuorum].
+func (v *View) LostWitnesses(code erasure.Code) bool {
+	return v.countWitnesses(func(h *Host) bool { return !h.Retired() }) < ReadQuorum(len(v.Generation.Witnesses), code)
 }
 
-// Witnesses draws a list of them from the seats that each host holds. If none has a seat, each counts once.
-// It has only hosts that have answered since a time, which may be zero.
-func (v *View) Witnesses(seats map[identity.ID]int64, since time.Time) group.Holders {
-	holders, hosts := map[identity.ID]int64{}, map[identity.ID]int64{}
+// LacksWriteQuorum reports whether so many witnesses are known to be away that no store could be acknowledged.
+func (v *View) LacksWriteQuorum() bool {
+	return !v.hasWriteQuorum(func(h *Host) bool { return h.MayAnswer() && !h.Status.Missed })
+}
+
+// MayAnswer is false for a host that has been given up, and has not been heard from since.
+func (h *Host) MayAnswer() bool { return !h.Retired() || h.Reachable() && !h.Stale }
+
+func (v *View) hasWriteQuorum(ok func(*Host) bool) bool {
+	return v.countWitnesses(ok) >= WriteQuorum(len(v.Generation.Witnesses))
+}
+
+func (v *View) countWitnesses(ok func(*Host) bool) (count int) {
+	listed, _ := seatsOf(v.Generation.Witnesses)
 	for h := range v.All() {
-		if id := h.Record.Peer.ID; !h.StatusAt.Before(since) && h.Record.Standing != api.Banned {
-			if holders[id] = seats[id]; !h.Retired() {
-				hosts[id] = 1
-			}
+		if listed[h.Record.Peer.ID] > 0 && ok(h) {
+			count++
 		}
 	}
-	if list := group.DrawHolders(holders); len(list) > 0 {
-		return list
-	}
-	return group.DrawHolders(hosts)
+	return count
 }
 
-// RivalMayDeny reports whether other keepers may be running with enough hosts to deny a file that these acknowledge.
-// So they may if there is no tally to count by, as when a removed keeper signed it.
-func (v *View) RivalMayDeny() bool {
-	return v.rivalMayHaveSeats() || v.Counted < v.rival.until && v.Generation.Word.State != catalog.Given
-}
-
-// rivalTimer is for the time in which other keepers have lost their hosts to these, and still go by earlier answers.
-type rivalTimer struct {
-	possible bool          // at the last count
-	until    time.Duration // a steady time
-}
-
-// TimeRival must follow each count of the hosts. restoring means that this keeper is from a backup, which the catalog has yet to record.
-func (v *View) TimeRival(d settings.Deadline, restoring bool) {
-	// A host is given our mark with the ping after the first that it answers, or after the next if a generation has begun.
-	const beatsToTell = 3
-	possible := v.mayHaveRival()
-	if restoring || possible && !v.rival.possible || v.rivalMayHaveSeats() {
-		v.rival.until = v.Counted + beatsToTell*d.Beat() + d.HeardLately()
-	}
-	v.rival.possible = possible
-}
-
-func (v *View) mayHaveRival() bool { return v.Generation.Wait.MayHaveRival && !v.Generation.Wait.Over }
-
-func (v *View) rivalMayHaveSeats() bool {
-	holders := v.Generation.Wait.Tally.Holders
-	return v.mayHaveRival() && (len(holders) == 0 || v.missesHalfOf(holders) || v.reliesOnGuestsIn(holders))
-}
-
-// reliesOnGuestsIn reports whether guests and the hosts that have never answered together have over two thirds of a list's seats.
-func (v *View) reliesOnGuestsIn(list group.Holders) bool {
-	p := v.shareOf(list, func(h *Host) bool { return !h.Guest && !h.StatusAt.IsZero() })
-	return 3*p.Heard < p.Awaited
-}
-
-// awaitsWitnesses reports whether a wait must go on although its tally names no host, as in a swarm that has no file.
-func (v *View) awaitsWitnesses() bool {
-	return v.mayHaveRival() && len(v.Generation.Wait.Tally.Holders) == 0 && v.missesHalfOf(v.Generation.Witnesses)
-}
-
-// missesHalfOf reports whether hosts with over half of a list's seats have never answered.
-func (v *View) missesHalfOf(list group.Holders) bool {
-	p := v.shareOf(list, func(h *Host) bool { return !h.StatusAt.IsZero() })
-	return 2*p.Heard < p.Awaited
-}
-
-// shareOf counts a list's seats, and as heard those of the hosts that are ok.
-func (v *View) shareOf(list group.Holders, ok func(*Host) bool) Progress {
-	seats, total := seatsOf(list)
-	p := Progress{Awaited: total}
+// ChooseWitnesses returns up to 2n-1 hosts that are in good standing and ok, so that any n of them are a [WriteQuorum].
+// Keys cost nothing and age cannot be forged, so they are the oldest, as far as those are on different machines and in different regions.
+// Guests are chosen only where there is no other host.
+func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list group.Holders) {
+	var hosts, guests []*Host
 	for h := range v.All() {
-		if ok(h) {
-			p.Heard += seats[h.Record.Peer.ID]
+		if h.Record.Standing != api.Good || !ok(h) {
+			continue
+		} else if h.Guest {
+			guests = append(guests, h)
+		} else {
+			hosts = append(hosts, h)
 		}
 	}
-	return p
+	if len(hosts) == 0 {
+		hosts = guests
+	}
+	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), min(b.Shelves, 1)-min(a.Shelves, 1)) })
+	crowd := crowdingOf(hosts, code.N-code.K)
+	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), crowd[a]-crowd[b]) })
+	for i, h := range hosts[:min(len(hosts), 2*code.N-1, group.MaxWitnesses)] {
+		// Beside n older hosts, n-k newcomers cannot take a quorum with them.
+		if !h.Newcomer || hosts[0].Newcomer || i < 2*code.N-code.K {
+			list = append(list, group.Holder{Host: h.Record.Peer.ID, Seats: 1})
+		}
+	}
+	slices.SortFunc(list, func(a, b group.Holder) int { return bytes.Compare(a.Host[:], b.Host[:]) })
+	return list
 }
 
-func seatsOf(list group.Holders) (seats map[identity.ID]int64, total int64) {
-	seats = make(map[identity.ID]int64, len(list))
-	for _, h := range list {
-		seats[h.Host], total = h.Seats, total+h.Seats
+func newcomersLast(a, b *Host) int {
+	switch {
+	case a.Newcomer == b.Newcomer:
+		return 0
+	case a.Newcomer:
+		return 1
 	}
-	return seats, total
+	return -1
+}
+
+// crowdingOf returns, for each host, how many before it share its machine, and one more if perRegion of them share its region.
+func crowdingOf(hosts []*Host, perRegion int) map[*Host]int {
+	crowd, onMachine, inRegion := make(map[*Host]int, len(hosts)), map[string]int{}, map[string]int{}
+	for _, h := range hosts {
+		if crowd[h] = onMachine[h.Machine]; h.Record.Region != "" && inRegion[h.Record.Region] >= perRegion {
+			crowd[h]++
+		}
+		onMachine[h.Machine]++
+		inRegion[h.Record.Region]++
+	}
+	return crowd
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -12,6 +13,21 @@ func TestABackupHasARivalBeforeItsCatalogSaysSo(t *testing.T) {
 		var v View
 		if v.TimeRival(settings.DefaultDeadline, restoring); v.RivalMayDeny() != restoring {
 			t.Errorf("restoring is %v, and a rival may deny: %v", restoring, !restoring)
+		}
+	}
+}
+
+func TestQuorumsOverlapAndOutlastNMinusKHosts(t *testing.T) {
+	for _, code := range []erasure.Code{{K: 1, N: 2}, {K: 2, N: 4}, {K: 2, N: 10}, {K: 8, N: 24}, {K: 20, N: 24}} {
+		for hosts := 1; hosts < 3*code.N; hosts++ {
+			witnesses := min(hosts, 2*code.N-1)
+			read, write := ReadQuorum(witnesses, code), WriteQuorum(witnesses)
+			if read+write <= witnesses || 2*read <= witnesses {
+				t.Errorf("%v, %d witnesses: %d and %d need not overlap", code, witnesses, read, write)
+			}
+			if gone := max(0, min(code.N-code.K, hosts-code.N)); max(read, write) > witnesses-gone {
+				t.Errorf("%v, %d hosts, %d gone: %d and %d witnesses are needed", code, hosts, gone, read, write)
+			}
 		}
 	}
 }

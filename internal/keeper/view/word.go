@@ -21,7 +21,7 @@ func (v *View) Unheard() (unheard group.Holders) {
 	}
 	for h := range v.All() {
 		switch id, standing := h.Record.Peer.ID, h.Record.Standing; {
-		case h.Status.Heard == g.Number:
+		case h.Status.Heard == g.Number || v.mayStayAway(h):
 			delete(seats, id)
 		case standing == api.Good || standing == api.Leaving || standing == api.Gone && h.Record.Revision > g.Word.Lapsed:
 			seats[id] += 0
@@ -75,7 +75,7 @@ func (v *View) TooManyUnheard(set identity.Set) bool {
 // WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait.
 func (v *View) WantsWord(set identity.Set) bool {
 	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses()
+	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses(set.Code)
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in

@@ -90,6 +90,8 @@ func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingR
 	}
 	s.Log.Warn("the catalog has gone back in time; catching up from the shelves",
 		"host", h.Peer.ID.Short(), "generation", memory.Mark.Generation, "revision", memory.Mark.Revision)
+	known, _ := s.Catalog.HostByID(h.Peer.ID)
+	memory.Recent = s.View().Host(known.Num).Status.Scanned != 0
 	return s.Catalog.CatchUp(ctx, memory)
 }
 

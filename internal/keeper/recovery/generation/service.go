@@ -30,7 +30,7 @@ type Service struct {
 	restored atomic.Bool // see [restoredFile]
 	runNoted atomic.Bool
 
-	witnessesDrawn, shownNoted time.Duration // steady times; only the tick uses them
+	shownNoted time.Duration // a steady time; only the tick uses it
 }
 
 // New returns the service. It starts nothing.
@@ -38,12 +38,11 @@ func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
 	return &Service{Node: n, load: load, trust: trust}
 }
 
-// Tick begins a generation or ends its wait, if either is due, and renews the tally and the generation's lists of hosts.
+// Tick begins a generation or ends its wait, if either is due, and renews the tally and the list of forgotten hosts.
 func (s *Service) Tick(v *view.View) {
 	s.noteRun(v)
 	if s.beginOrEnd(v); v.Session != 0 {
 		s.signTally(v)
-		s.renewWitnesses(v)
 		s.noteShown(v)
 	}
 }

@@ -43,7 +43,7 @@ func (s *Service) signTally(v *view.View) {
 		return
 	}
 	tally := s.Catalog.Tally()
-	moved := max(tally.Holders.Moved(t.tally.Holders), tally.Later.Moved(t.tally.Later))
+	moved := max(tally.Holders.Moved(t.tally.Holders), tally.Later.Moved(t.tally.Later), tally.Witnesses.Moved(t.tally.Witnesses))
 	canWait := moved == 0 || moved < smallChange && s.SteadyTime()-t.signedAt < s.Deadline.NewsInterval()
 	if t.counted = s.SteadyTime(); tally.IsZero() || current && canWait {
 		return

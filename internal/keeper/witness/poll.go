@@ -1,0 +1,127 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// contact is what this keeper has itself heard from a witness. It makes one call to each at a time.
+type contact struct {
+	calling    bool
+	answeredAt time.Time // when the last call that succeeded was sent
+	failedAt   time.Time
+	refusedAt  time.Time // when it last answered that it could not save a mark
+	saved      group.Mark
+}
+
+// poll is a question to the witnesses.
+type poll struct {
+	list   group.Holders
+	quorum int
+	save   bool                  // they are to save the catalog's mark
+	asks   func(*view.Host) bool // optional; leaves some out
+	counts func(*view.Host, *contact) bool
+}
+
+// poll calls the witnesses until a quorum of them counts. It gives up if the catalog may have gone back meanwhile.
+func (s *Service) poll(ctx context.Context, p poll) bool {
+	origin := s.Catalog.Generation().Origin()
+	for {
+		count, calling, answered := s.callMissing(p)
+		if s.Catalog.Generation().Origin() != origin || s.CheckSet() != nil || count+calling < p.quorum {
+			return false
+		} else if count >= p.quorum {
+			return true
+		}
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// callMissing returns how many witnesses count, and how many others are being called.
+func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struct{}) {
+	v := s.View()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range p.list {
+		record, known := s.Catalog.HostByID(w.Host)
+		h, c := v.Host(record.Num), s.contacts[w.Host]
+		if !known || p.asks != nil && !p.asks(h) {
+			continue
+		} else if c == nil {
+			c = &contact{}
+			s.contacts[w.Host] = c
+		}
+		switch {
+		case p.counts(h, c):
+			count++
+		case c.calling:
+			calling++
+		case mayCall(record, h) && (time.Since(c.failedAt) > s.Deadline.Retry() || h.StatusAt.After(c.failedAt)):
+			c.calling, calling = true, calling+1
+			scanned := h.Status.Scanned
+			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
+		}
+	}
+	return count, calling, s.answered
+}
+
+// mayCall leaves out a host that has been given up and has no seats. It joins again only while no keeper pings it.
+func mayCall(latest catalog.Host, h *view.Host) bool {
+	return latest.Standing == api.Good || h.Shelves > 0 || h.MayAnswer()
+}
+
+func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned uint64, save bool) {
+	defer s.endCall(c)
+	sent, mark := time.Now(), s.Catalog.Mark()
+	req := api.PingRequest{Generation: mark.Generation, SetNumber: s.Self.Trust().Set().Number}
+	var err error
+	if save {
+		if req.SaveMark = new(identity.Sign(s.Self, mark)); scanned != mark.Generation {
+			// The host's own mark may be the only sign of a loss, and ours would overwrite it.
+			err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
+		}
+	}
+	if err == nil {
+		err = s.ping(ctx, api.Ping, h, req)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, refused := errors.AsType[*rpc.Error](err); refused && save {
+		c.refusedAt = time.Now()
+	}
+	if err != nil {
+		c.failedAt = time.Now()
+	} else if c.answeredAt = sent; save {
+		c.saved, c.refusedAt = mark, time.Time{}
+	}
+}
+
+func (s *Service) endCall(c *contact) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.answered)
+	c.calling, s.answered = false, make(chan struct{})
+}
+
+// ping begins a generation, before it returns, if the host has heard from a catalog that came further than this one.
+func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.PingReply], h catalog.Host, req api.PingRequest) error {
+	reply, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), call, h.Peer, req)
+	if err != nil {
+		return err
+	}
+	return s.generation.CheckMark(ctx, h, reply)
+}

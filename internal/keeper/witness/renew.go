@@ -1,0 +1,86 @@
+package witness
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+var renewTask = &task.Kind{Name: "record the witnesses", Limit: 1}
+
+// hostsPerBeat spaces out the choices in a larger swarm, as each sorts all its hosts.
+const hostsPerBeat = 256
+
+// Tick replaces the witnesses that have left. The list changes only while enough of both the old list and the new one
+// answer, so keepers that are cut off cannot regain a quorum on their own side. One keeper does this for all.
+func (s *Service) Tick(v *view.View) {
+	old, lately := v.Generation.Witnesses, s.lately()
+	s.forgetAllBut(old)
+	if !v.Ours(group.ID{}) || !s.CanWrite(v) || len(old) > 0 && !s.IsWitnessed(v) {
+		return
+	}
+	due := s.SteadyTime()-s.chosen >= s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
+	if !due && !slices.ContainsFunc(old, s.hasLeft) {
+		return
+	}
+	s.chosen = s.SteadyTime()
+	g, next := v.Generation, s.choose(v)
+	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next).OfQuorum(s.CodeForNewFiles()).After(lately)) {
+		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
+	}
+}
+
+func (s *Service) lately() time.Time { return time.Now().Add(-s.Deadline.HeardLately()) }
+
+func (s *Service) hasLeft(w group.Holder) bool {
+	h, _ := s.Catalog.HostByID(w.Host)
+	return h.Standing != api.Good
+}
+
+// choose keeps a witness that is only silent, and passes over for a while any that could not save a mark.
+func (s *Service) choose(v *view.View) group.Holders {
+	s.mu.Lock()
+	refused := map[identity.ID]bool{}
+	for id, c := range s.contacts {
+		refused[id] = s.hasRefused(c)
+	}
+	s.mu.Unlock()
+	lately := s.lately()
+	return v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool {
+		id := h.Record.Peer.ID
+		return !refused[id] && (h.StatusAt.After(lately) || v.Generation.Witnesses.Has(id))
+	})
+}
+
+func (s *Service) hasRefused(c *contact) bool { return time.Since(c.refusedAt) < s.Deadline.Grace() }
+
+func (s *Service) forgetAllBut(list group.Holders) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.contacts, func(id identity.ID, c *contact) bool {
+		return !c.calling && time.Since(c.answeredAt) > s.Deadline.Grace() && !s.hasRefused(c) && !list.Has(id)
+	})
+}
+
+// replace does nothing unless the old witnesses answer now: those that have just been cut off answered lately too.
+// It then tells them, since a backup from before the change would ask only them.
+func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	if !s.haveAnswered(ctx, g.Witnesses, time.Now()) {
+		return nil
+	}
+	err := s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses, next)
+	if err == nil {
+		s.saveMark(ctx, g.Witnesses)
+	}
+	return err
+}

@@ -1,0 +1,179 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of the hosts that witness the catalog. A new swarm's seven hosts all do: a write needs four, and belief five.
+
+// stopInTurn gives the keepers time to replace each host, as a witness too.
+func (s *swarm) stopInTurn(hosts ...*node) {
+	for _, h := range hosts {
+		h.stop()
+		time.Sleep(2 * s.deadline.Grace())
+	}
+}
+
+// awaitEndOfWait is awaitSure for a keeper that has too few witnesses to be sure.
+func (s *swarm) awaitEndOfWait() api.SwarmReport {
+	s.Helper()
+	op, req := rpctest.Client(s.T, s.operator), api.LookupRequest{CIDs: []client.ContentID{{1}}}
+	s.await("the wait for hosts to end", func() bool {
+		found, err := api.Lookup.Do(s.Context(), op, s.keeper.peer(), req)
+		return err == nil && !found[0].Incomplete
+	})
+	return s.awaitStatus("status to say so", func(r api.SwarmReport) bool { return !r.AwaitsHosts })
+}
+
+func (s *swarm) wantNoAcknowledgement() error {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Duration(s.deadline))
+	defer cancel()
+	_, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10)
+	if client.CodeOf(err) != client.Unavailable {
+		s.Fatalf("put: %v", err)
+	}
+	return err
+}
+
+// B55, B900. The write's own hosts go off, and the keeper's disk goes back to a moment before it.
+func TestWitnessesShowThatADiskLacksOnlyTheLastWrite(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		restore := s.backup(s.keeper)
+		s.write(s.name("n"), contents{"b": ""})
+		away := s.hostsOfVersions()
+		stop(s.keeper)
+		stop(away[1:]...) // The fourth may be the only witness in reach that saved the mark.
+		for _, name := range s.noteFilesOf(away[0]) {
+			s.must(away[0].files().Remove(name))
+		}
+		restore()
+		s.start(s.keeper)
+		s.awaitStatus("the catalog to count as lost", func(r api.SwarmReport) bool { return r.CatalogLost })
+	})
+}
+
+// B55. No host that a backup from now would ask could hear of the file.
+func TestNothingIsAcknowledgedWithoutTheWitnesses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		time.Sleep(s.deadline.Grace())
+		witnesses := slices.Clone(s.hosts)
+		s.addHosts(s.code.N)
+		s.awaitGoodHosts()
+		stop(witnesses...)
+		knownbug.Shows(t, "B1582", s.wantNoAcknowledgement())
+		if r := s.awaitWarning("stores wait for them"); r.Storing || r.Complete {
+			t.Errorf("status says that stores are taken: %v, and that it is sure: %v", r.Storing, r.Complete)
+		}
+		s.startEach(witnesses[:s.code.N])
+		s.put(10)
+	})
+}
+
+func TestNamesGoOnWithoutNMinusKHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		time.Sleep(s.deadline.Grace())
+		stop(s.hostsOfVersions()[s.code.K:]...)
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		_, err := s.name("n").Snapshot(client.WithoutRetries(t.Context()))
+		s.must(err)
+		s.write(s.name("n"), contents{"b": ""})
+	})
+}
+
+// Until its session ends, nobody else pings its hosts.
+func TestNamesGoOnWhileTheKeeperOfManyWitnessesIsCutOff(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		others := []*node{s.addKeeper(), s.addKeeper(), s.addKeeper()}
+		far := netip.MustParseAddr("127.0.2.1")
+		for _, k := range others {
+			k.dial = s.dialFrom(far)
+			s.moveTo(k, far)
+		}
+		time.Sleep(s.deadline.Grace())
+		s.write(s.name("n"), contents{"a": ""})
+		simtest.Network(t).Cut([]netip.Addr{simtest.Loopback}, []netip.Addr{far})
+		op, req := rpctest.Client(t, s.operator), api.NameRequest{Name: slot.Name{Owner: s.operator.ID(), Label: "n"}}
+		for range 8 {
+			time.Sleep(s.deadline.Beat())
+			_, err := api.ReadName.Do(t.Context(), op, s.keeper.peer(), req)
+			s.must(err)
+		}
+	})
+}
+
+// B1435.
+func TestHostsThatLeaveAnEmptySwarmDoNotEndNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		time.Sleep(s.deadline.Grace())
+		for _, h := range s.hosts[:3] {
+			h.stop()
+			h.leaving = true
+			s.start(h)
+			s.await("the host to be free to go", func() bool {
+				a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, h.self), s.keeper.peer(), api.AccountRequest{})
+				return err == nil && a.Complete && a.Standing == api.Leaving
+			})
+		}
+		stop(s.hosts[:3]...)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitNotFound()
+	})
+}
+
+// B1313. Two holders never return, so the wait does not end. The others go during it.
+func TestARestartInARecoveryDoesNotMakeStoresWaitForHostsThatWereReplaced(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHosts(s.code.N)
+		stop(s.keeper)
+		stop(s.most...)
+		s.loseCatalog()
+		s.put(10)
+		s.stopInTurn(s.holders...)
+		s.restartAndSettle()
+		s.put(10)
+		s.loseCatalog()
+		time.Sleep(time.Duration(s.deadline))
+		s.put(10)
+	})
+}
+
+// B1581. The first keeper's catalog was lost once before, and has run without a break since.
+func TestANameThatABackupHasWrittenNeedsAResumeThoughTheCatalogWasLostBefore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		cut := s.moveApart()
+		s.loseCatalogWithout()
+		version := s.resume(1)
+		heal := cut()
+		first := s.startBackup("127.0.2.1")
+		time.Sleep(time.Duration(s.deadline))
+		s.resume(version)
+		latest := s.write(s.name("n"), contents{"b": ""})
+		s.keeper.stop()
+		heal()
+		first.awaitNeedsResume(fmt.Sprint("highest version found is ", latest))
+	})
+}
