@@ -17,7 +17,6 @@ The first fix missed a guest that stays away until the catalog has forgotten it,
 So an unknown host counts as newly invited too, unless a lost catalog is being rebuilt.
 
 ## What is left
-The date is only in the catalog. After a lost catalog, hosts get back the ages on their shelves' labels, so a leak and a loss on the same day leave such hosts unlimited.
 Honest hosts whose invitation was revoked, and that are given another, also count as new for a day.
 
 ## Tests

@@ -135,7 +135,10 @@ type Label struct {
 	// record. Without it, the label only orders a shelf that may never get the seat.
 	Assigned bool `cbor:"7,keyasint,omitempty"`
 	// JoinedMS is when the host joined, in Unix time, so that a catalog that is lost can tell it from a newcomer.
+	// Time as a guest of a closed network does not count.
 	JoinedMS int64 `cbor:"8,keyasint,omitempty"`
+	// ChosenBy is [Record.ChosenBy], for a catalog that is lost.
+	ChosenBy identity.ID `cbor:"20,keyasint,omitzero"`
 }
 
 // Layout numbers the ways to arrange a shelf's file.
@@ -163,6 +166,8 @@ type Seal struct {
 	Mark     Mark     `cbor:"1,keyasint"`
 	Group    ID       `cbor:"2,keyasint"`
 	Contents Contents `cbor:"3,keyasint"`
+	// ChosenBy is as in a [Label]. Most labels are older than an operator's swap of one host.
+	ChosenBy identity.ID `cbor:"20,keyasint,omitzero"`
 }
 
 // Contents sums up a packing list.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -174,3 +175,12 @@ func (r *Record) IndexOf(host HostNum) int {
 
 // StopSharing makes every operator's store draw a copy of its own, and count on none in this group.
 func (r *Record) StopSharing() { r.ChosenBy = new(identity.ID) }
+
+// Chooser returns [Record.ChosenBy] as labels and seals have it, where zero means that the group is shared.
+func (r *Record) Chooser() identity.ID {
+	if r.ChosenBy == nil {
+		return identity.ID{}
+	}
+	nobody := identity.ID{1}
+	return cmp.Or(*r.ChosenBy, nobody)
+}

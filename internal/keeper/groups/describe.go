@@ -69,7 +69,9 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 		rec, known := s.Catalog.Group(shelf.Group)
 		forged := removed && known && rec.Stage == group.Open && !Orphaned(rec, s.Catalog.Keepers())
 		d.Sealed = err == nil && !forged && seal.Group == shelf.Group && seal.Contents == d.Places.Contents()
-		d.SealerRemoved = removed
+		if d.SealerRemoved = removed; d.Sealed {
+			d.SealChosenBy = seal.ChosenBy
+		}
 	}
 	return d, nil
 }
@@ -83,9 +85,13 @@ func validPlaces(places group.List) group.List {
 // Label signs the order for a host to hold a shelf. If the host has that seat in rec,
 // the label is its assignment.
 func (s *Service) Label(rec *group.Record, index int, h catalog.Host) identity.Signed[group.Label] {
+	var joinedMS int64
+	if trust := s.Self.Trust(); !trust.Set().Closed || trust.Invited(h.Peer.ID, h.Voucher) {
+		joinedMS = max(h.JoinedMS, h.InvitedMS)
+	}
 	return identity.Sign(s.Self, group.Label{
 		Mark: s.Catalog.Mark(), Shelf: group.ShelfID{Group: rec.ID, Index: index}, Code: rec.Code, Host: h.Peer.ID, Order: rec.Version,
-		Assigned: rec.Seats[index].Host == h.Num, JoinedMS: h.JoinedMS,
+		Assigned: rec.Seats[index].Host == h.Num, JoinedMS: joinedMS, ChosenBy: rec.Chooser(),
 	})
 }
 

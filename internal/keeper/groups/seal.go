@@ -145,7 +145,7 @@ func (p *progress) countListed() (n int) {
 // SealOrder signs a sealed group's packing list, for any index.
 func (s *Service) SealOrder(rec *group.Record) (api.SealOrder, error) {
 	// The mark is read first, so that a longer list always has a later one.
-	seal := group.Seal{Mark: s.Catalog.Mark(), Group: rec.ID, Contents: rec.Contents}
+	seal := group.Seal{Mark: s.Catalog.Mark(), Group: rec.ID, Contents: rec.Contents, ChosenBy: rec.Chooser()}
 	list, ok := s.Catalog.Places(rec.ID)
 	if !ok || list.Contents() != rec.Contents {
 		return api.SealOrder{}, node.ErrNoList

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -73,6 +75,9 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding, 
 		return finding{}, err
 	}
 	rec, err := s.recoverGroup(ctx, *e.Shelf)
+	if err == nil {
+		rec, err = s.restoreChooser(ctx, rec, *e.Shelf)
+	}
 	if err != nil {
 		return finding{}, err
 	}
@@ -93,6 +98,18 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding, 
 		e.FailedSample = s.failsSample(ctx, h, rec, *e.Shelf)
 	}
 	return finding{Evidence: e, seen: rec}, nil
+}
+
+// restoreChooser stops a group being shared, if the catalog has forgotten that an operator had a say in its hosts.
+func (s *Service) restoreChooser(ctx context.Context, rec *group.Record, shelf seats.Shown) (*group.Record, error) {
+	chooser := cmp.Or(shelf.Label.ChosenBy, shelf.SealChosenBy)
+	if rec.ChosenBy != nil || chooser == (identity.ID{}) {
+		return rec, nil
+	}
+	return s.Catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		rec.ChosenBy = cmp.Or(rec.ChosenBy, &chooser)
+		return nil
+	})
 }
 
 // restoreAge gives a host the age that a current keeper has signed on its shelf, if the catalog has forgotten it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // Shown is what a shelf says of itself, as far as that can be checked.
@@ -19,6 +20,8 @@ type Shown struct {
 	Unlisted group.List
 	// Unreadable means that an error of the disk may hide more of its files.
 	Unreadable bool
+	// SealChosenBy is [group.Seal.ChosenBy], if it is sealed.
+	SealChosenBy identity.ID
 }
 
 // Kept returns all the slots that a shelf names, by rising offset. They may overlap.
