@@ -27,7 +27,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **limit** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | keepers that are replaced while they still run with two thirds of the seats deny the files of the new ones | **limit** |
+| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **partly fixed** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -62,11 +62,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | a restore that nobody declares, and that no host in reach can reveal, makes newer files `not_found` | **limit** |
+| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
-| [B89](b89-false-records-outlast-a-key.md) | after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins | **limit** |
+| [B89](b89-false-records-outlast-a-key.md) | after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins | **partly fixed** |
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgot the losses that a full catalog had refused | fixed |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
 | [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
@@ -111,7 +111,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B240](b240-a-broken-path-counts-as-downtime.md) | a path that kept breaking between a keeper and a host cost the host its seats | fixed |
 | [B241](b241-outages-count-as-failed-reads.md) | a host whose link was up for half the time was dismissed for failing its readers | fixed |
 | [B242](b242-a-host-changes-keepers-only-once.md) | a host was passed to another keeper only once in its life | fixed |
-| [B250](b250-revoked-while-hosts-were-away.md) | in an open network, files that only a revoked keeper signed for are not repaired | **limit** |
+| [B250](b250-revoked-while-hosts-were-away.md) | in an open network, files that only a revoked keeper signed for are not repaired | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
 | [B253](b253-vacant-seats-counted-as-empty.md) | after a lost catalog, `purge --absent` struck out files whose hosts were only off | fixed |
@@ -267,7 +267,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ends after its timeout | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
-| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
 | [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores was kept twice if its group was slow to open | fixed |
@@ -335,7 +335,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B866](b866-a-leak-and-its-guests-keep-a-file.md) | a leaked invitation and its guests kept over n−k seats after a short outage | fixed |
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
 | [B868](b868-an-old-folder-lists-stale-invitations.md) | an old copy of the network's folder called a closed network open | fixed |
-| [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | **open** |
+| [B869](b869-guests-can-withhold-not-found.md) | guests that leave together can withhold `not_found` from a closed network | fixed |
 | [B870](b870-lying-guests-stop-stores.md) | guests that give wrong fingerprints can stop every store of a closed network | fixed |
 | [B871](b871-hosts-that-only-resting-keepers-reach.md) | a sound host loses its shelves if only keepers that have given up their work can reach it | fixed |
 | [B885](b885-calls-keep-views-alive.md) | calls to frozen hosts kept whole views alive | fixed |
@@ -345,9 +345,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
 | [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **limit** |
-| [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | **limit** |
+| [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
-| [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper or after a lost catalog, hostile hosts can show versions that a revoked operator's key has signed | **limit** |
+| [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper, hostile hosts can show versions that a revoked operator's key has signed | **partly fixed** |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
@@ -401,7 +401,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1310](b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md) | a move that was called off left the seat's own shelf without its assignment | fixed |
 | [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **open** |
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | fixed |
-| [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | **limit** |
+| [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | fixed |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
 | [B1315](b1315-rare-mixes-of-faults.md) | under rare mixes of faults, a repair or a warning is late, a store waits, or an honest host loses a seat | fixed |
 | [B1401](b1401-overrule-forgot-a-code.md) | `--overrule` forgot a code, and a recovery then dropped its files | fixed |
@@ -434,6 +434,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1432](b1432-a-restart-ends-a-name.md) | a plain restart ended a name that had needed no resume | fixed |
 | [B1433](b1433-a-late-host-undoes-a-recovery.md) | one late host undid a recovery | fixed |
 | [B1434](b1434-a-lost-version-ends-a-name.md) | a name whose latest version was lost could not be written again | fixed |
+| [B1435](b1435-hosts-that-left-end-not-found.md) | hosts that left an empty network properly ended `not_found` | fixed |
 | [B1436](b1436-a-flipped-bit-stopped-etcd.md) | one flipped bit kept a lone keeper from starting etcd | fixed |
 | [B1440](b1440-one-full-host-stopped-all-stores.md) | one full host stopped all stores in a network of few machines | fixed |
 | [B1441](b1441-a-hosts-restart-locked-an-operator-out.md) | one host's restart locked an operator out | fixed |
@@ -477,6 +478,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
+| [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
+| [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **open** |
+| [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator can use its whole quota again | **open** |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
@@ -491,9 +495,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **open** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
+| [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **open** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
+| [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |

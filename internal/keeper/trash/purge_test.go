@@ -80,7 +80,7 @@ func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
 			k := newStray(t)
 			nodetest.Check(t, k.Catalog.AddList(k.Catalog.MissingLists()[0], keepertest.OneFile))
 			nodetest.Check(t, k.Catalog.NewGeneration(t.Context(), false))
-			nodetest.Check(t, k.Catalog.GiveWord(t.Context(), k.Catalog.Generation().Number))
+			nodetest.Check(t, k.Catalog.Found(t.Context(), k.Catalog.Generation().Number))
 			k.setPhase(view.Complete)
 			var passed atomic.Bool
 			api.PurgeShelf.Handle(k.StrayServer, func(context.Context, rpc.Caller, api.PurgeOrder) (rpc.None, error) {
