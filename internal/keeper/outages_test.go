@@ -305,3 +305,31 @@ func TestAHostThatStallsThroughAChangeOfKeeperIsBlamed(t *testing.T) {
 		}
 	})
 }
+
+// B1712: their challenges went on timing out, though their silence was excused.
+func TestHostsThatAKeeperIsCutOffFromKeepTheirSeatsWhileOthersAreDown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 6, 10, settings.DefaultDeadline, false)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		unreached, flapping := holders[:2], holders[2]
+		for _, h := range unreached { // The cut comes with the challenge that follows the host's restart.
+			front, cut := s.putFrontOn(h), new(atomic.Bool)
+			front.refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() && cut.Load() })
+			api.Prove.Handle(front.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+				cut.Store(true)
+				return api.Answer{}, errors.New("no route")
+			})
+		}
+		s.putFrontOn(flapping).breakLink(outages(4*time.Minute, 10*time.Second))
+		time.Sleep(7 * s.deadline.Grace() / 2)
+		report, err := s.client.Stat(t.Context(), f.cid)
+		s.must(err)
+		for i, h := range unreached {
+			if got := report.Slots[i]; got.Host != h.self.ID() || got.State == "lost" {
+				t.Errorf("only the keeper cannot reach its host, and a slot is %+v", got)
+			}
+		}
+	})
+}
