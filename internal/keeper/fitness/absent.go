@@ -144,7 +144,8 @@ func (s *Service) WhyNoSession() string {
 	why := cmp.Or(s.Health.UnfitReason(), cmp.Or(s.Catalog.WriteError(), error(node.ErrNoQuorum)).Error())
 	if grace := s.Deadline.Grace(); s.Health.UnfitReason() == "" && (s.Health.LateWithin(grace) || s.load.OverloadedWithin(grace)) {
 		why = node.ShortOfProcessor + "; " + why
-	} else if latency := s.Catalog.DiskLatency(); s.Health.UnfitReason() == "" && latency > s.Deadline.Election() {
+	}
+	if latency := s.Catalog.DiskLatency(); s.Health.UnfitReason() == "" && latency > s.Deadline.Election() {
 		why = fmt.Sprintf("its disk is slow (a small write took %v); %s", latency.Round(time.Millisecond), why)
 	}
 	if s.Catalog.Unsteady() {
