@@ -105,10 +105,13 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
 }
 
 // withhold has the first k holders of a group refuse other hosts the file at an offset.
-// They vouch for each other, or they would lose their own seats.
-func (s *swarm) withhold(holders []*node, offset int64) {
+// Unless they vouch for each other, they lose their own seats.
+func (s *swarm) withhold(holders []*node, offset int64, vouch bool) {
 	for _, h := range holders[:s.code.K] {
-		f := s.reportReads(h, api.Served)
+		f := s.putFrontOn(h)
+		if vouch {
+			f.reportReads(api.Served)
+		}
 		api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
 			for i, span := range req.Spans {
@@ -122,17 +125,29 @@ func (s *swarm) withhold(holders []*node, offset int64) {
 }
 
 func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
+	t.Parallel()
+	start := func(t *testing.T, vouch bool) (*swarm, file, []*node) {
 		const offset = 1 << 20
 		s := newSwarm(t)
 		honest := s.put(1000)
 		holders, junk := s.awaitWhole(honest), s.newFile(1000)
 		s.plant(junk, s.shelfOf(honest, 0).Group, offset, holders)
-		s.withhold(holders, offset)
+		s.withhold(holders, offset, vouch)
 		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
-
+		return s, honest, holders
+	}
+	simtest.RunNamed(t, "they vouch for each other", func(t *testing.T) {
+		s, honest, holders := start(t, true)
 		s.wantSeatsKept(honest, holders)
 		s.awaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
+	})
+	simtest.RunNamed(t, "they do not", func(t *testing.T) {
+		s, honest, holders := start(t, false)
+		for end := time.Now().Add(5 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+			if !slices.Equal(s.awaitWhole(honest)[s.code.K:], holders[s.code.K:]) {
+				t.Fatal("an honest host has lost its seat")
+			}
+		}
 	})
 }
 
@@ -144,7 +159,7 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog(t *
 		holders, id := s.awaitWhole(honest), s.shelfOf(honest, 0).Group
 		s.keeper.stop()
 		s.plant(s.newFile(1000), id, offset, holders)
-		s.withhold(holders, offset)
+		s.withhold(holders, offset, false)
 		s.loseCatalog()
 		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
 

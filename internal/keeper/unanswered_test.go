@@ -193,10 +193,8 @@ func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
 }
 
 // reportReads has a host say the same of every read that it is sent to make.
-func (s *swarm) reportReads(h *node, finding api.Finding) front {
-	f := s.putFrontOn(h)
+func (f front) reportReads(finding api.Finding) {
 	api.ReadProbe.Handle(f.Server, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return finding, nil })
-	return f
 }
 
 func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
@@ -212,7 +210,7 @@ func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
 				s.start(h)
 			}
 			if accomplice {
-				s.reportReads(holders[1], api.Served)
+				s.putFrontOn(holders[1]).reportReads(api.Served)
 			}
 			var refused atomic.Bool
 			front.onRead(func(_ context.Context, from rpc.Caller) error {
@@ -237,7 +235,7 @@ func TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost(t *testing.T) {
 		f := s.put(1000)
 		holders := s.awaitWhole(f)
 		for _, h := range s.hostsBut(holders[:2]...) {
-			s.reportReads(h, api.Withheld)
+			s.putFrontOn(h).reportReads(api.Withheld)
 		}
 		s.must(s.keepsSeat(f, holders[0], 3*trueDeadline))
 	})

@@ -136,6 +136,7 @@
 //     lost catalog having k slots of the file in reach again; or if its host has another seat of the group
 //     instead, and both it and the new holder have gone back to shelves that they had kept beside later ones,
 //     as when a ring is undone.
+//   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but not to another host of its own invitation,
 //     nor a guest to a guest. standins.go says which hosts are stand-ins.
 //   - One file of each group is followed.

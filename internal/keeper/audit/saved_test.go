@@ -155,7 +155,7 @@ func countRoutineProbes(t *testing.T, deadline, uptime, during time.Duration, st
 
 func TestAStormDoesNotSpaceOutRoutineProbes(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		if probes := countRoutineProbes(t, time.Minute, time.Hour, 65*time.Second, true); probes < 3 {
+		if probes := countRoutineProbes(t, time.Minute, time.Hour, 65*time.Second, true); probes < 3 || probes > 7 { // They come 10 to 20 s apart.
 			t.Errorf("it had %d probes", probes)
 		}
 	})
