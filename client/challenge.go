@@ -40,6 +40,7 @@ const (
 	tooBusy    = "its host was too busy"
 	admitted   = "its host has lost it"
 	wrongProof = "its host gave a wrong proof"
+	notServed  = "its host gave a proof, but could not serve all of it"
 )
 
 // storedCopy is one location of a file that is being verified.
@@ -49,10 +50,15 @@ type storedCopy struct {
 	slots []UnprovedSlot // by index; one that is proved has no reason
 
 	proved atomic.Int64
+
+	holders         []rpc.Peer // by index
+	fingerprints    [][]byte   // likewise
+	fingerprintSeed slot.Seed  // the same for all copies that are challenged together
 }
 
 func newStoredCopy(file int, loc api.Location) *storedCopy {
 	s := &storedCopy{Location: loc, file: file, slots: make([]UnprovedSlot, loc.Place.Entry.Code.N)}
+	s.holders, s.fingerprints = make([]rpc.Peer, len(s.slots)), make([][]byte, len(s.slots))
 	for i := range s.slots {
 		s.slots[i] = UnprovedSlot{Index: i, Reason: noHolder}
 	}
@@ -64,8 +70,8 @@ type claim struct {
 	shelf   group.ShelfID
 	place   group.Place
 	outcome *UnprovedSlot
-	proved  *atomic.Int64 // of its copy
-	seed    slot.Seed     // once it has been asked for. It stays, so that a host gains no second draw by not answering.
+	of      *storedCopy
+	seed    slot.Seed // once it has been asked for. It stays, so that a host gains no second draw by not answering.
 }
 
 // challengeAll asks the present holder of every slot for a proof.
@@ -74,7 +80,10 @@ type claim struct {
 // process was paused. So those hosts are asked again, until a round in which none of them answers.
 func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy, depth Depth) {
 	claims := map[rpc.Peer][]claim{}
+	var fingerprintSeed slot.Seed
+	rand.Read(fingerprintSeed[:])
 	for _, stored := range copies {
+		stored.fingerprintSeed = fingerprintSeed
 		holders := map[identity.ID]bool{}
 		for _, source := range stored.Sources {
 			if source.Index < 0 || source.Index >= len(stored.slots) || stored.slots[source.Index].Reason != noHolder {
@@ -84,7 +93,8 @@ func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy, depth D
 			if outcome.Host, outcome.Reason = source.Peer.ID, heldTwice; !holders[outcome.Host] {
 				holders[outcome.Host], outcome.Reason = true, noAnswer
 				shelf := group.ShelfID{Group: stored.Group, Index: source.Index}
-				claims[source.Peer] = append(claims[source.Peer], claim{shelf: shelf, place: stored.Place, outcome: outcome, proved: &stored.proved})
+				claims[source.Peer] = append(claims[source.Peer], claim{shelf: shelf, place: stored.Place, outcome: outcome, of: stored})
+				stored.holders[source.Index] = source.Peer
 			}
 		}
 	}
@@ -142,7 +152,7 @@ func (c *Client) whileWorthWaiting(ctx context.Context, claims []claim, depth De
 		defer cancel()
 		pause.For(waiting, wait)
 		for i := range claims {
-			for claims[i].proved.Load() < int64(claims[i].place.Entry.Code.K) && pause.For(waiting, c.timing().pause) {
+			for claims[i].of.proved.Load() < int64(claims[i].place.Entry.Code.K) && pause.For(waiting, c.timing().pause) {
 			}
 		}
 	}()
@@ -165,14 +175,15 @@ func oneChallenge(claims []claim, maxAnswer int64) (n int) {
 
 // challenge settles some claims on one shelf, and reports whether the host answered.
 func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) bool {
-	q := api.Challenge{Shelf: claims[0].shelf, Seed: claims[0].seed}
+	q := api.Challenge{Shelf: claims[0].shelf, Seed: claims[0].seed, Fingerprint: claims[0].of.fingerprintSeed}
 	if q.Seed == (slot.Seed{}) {
 		rand.Read(q.Seed[:])
 	}
 	within := c.timing().limit
 	for i, claim := range claims {
 		claims[i].seed, q.Offsets = q.Seed, append(q.Offsets, claim.place.Offset)
-		within += checkTime(claim.place.Entry.Layout().Span())
+		span := claim.place.Entry.Layout().Span()
+		within += checkTime(span) + api.FingerprintTime(span)
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
@@ -191,7 +202,10 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 			c.complain(api.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: claim.place.Offset, Finding: api.Wrong})
 		}
 		if claim.outcome.Reason = reason; reason == "" {
-			claim.proved.Add(1)
+			claim.of.proved.Add(1)
+		}
+		if i < len(answer.Fingerprints) && len(answer.Fingerprints[i]) == claim.place.Entry.Code.FingerprintSize() {
+			claim.of.fingerprints[q.Shelf.Index] = answer.Fingerprints[i]
 		}
 	}
 	return answered(err) && CodeOf(err) != Busy

@@ -72,7 +72,7 @@ const (
 
 // Verify has every slot of some files proved now, and yields a verdict for each
 // file, in order. It draws the cells and checks the proofs itself: keepers only
-// say where to ask. An honest host reads all of a slot before it proves it. It takes an operator's key.
+// say where to ask. Each host must also give a fingerprint of all of its slot. It takes an operator's key.
 //
 // A proof shows only that a host has what was stored under some root. So a copy
 // whose root is not known to be the file's is also read in full.
@@ -243,6 +243,7 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Wher
 }
 
 func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, depth Depth) Verdict {
+	c.findHiddenDamage(ctx, stored)
 	entry := stored.Place.Entry
 	v := Verdict{CID: entry.CID, Root: known, K: entry.Code.K, N: entry.Code.N}
 	for _, s := range stored.slots {

@@ -32,7 +32,11 @@ func (s *swarm) proveWith(host *rpctest.Node, seedOf func(slot.Seed) slot.Seed) 
 		}
 		for _, offset := range q.Offsets {
 			proof, _ := stored.Prove(seedOf(q.Seed), offset)
-			a.Proofs = append(a.Proofs, proof)
+			sum := slot.NewFingerprinter(stored.Entry.Code, q.Fingerprint)
+			for stripe := int64(0); err == nil && stripe < stored.Entry.Layout().Stripes(); {
+				stripe, err = sum.AddRun(stored, stripe, false)
+			}
+			a.Proofs, a.Fingerprints = append(a.Proofs, proof), append(a.Fingerprints, sum.Sum())
 		}
 		return a, nil
 	})

@@ -18,7 +18,7 @@ type Challenge struct {
 	ListDigest bool `cbor:"8,keyasint,omitempty"`
 	// Strict asks the host to admit only what is certain: an error of its disk, which may pass, fails the call.
 	Strict bool `cbor:"6,keyasint,omitempty"`
-	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. Only a keeper is given that.
+	// Fingerprint, unless zero, is the seed for one fingerprint of all the slots. An operator's [Verify] is given one of each slot.
 	Fingerprint slot.Seed `cbor:"7,keyasint,omitzero"`
 }
 
@@ -44,4 +44,6 @@ type Answer struct {
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
 	// Fingerprint is a [slot.Fingerprinter]'s sum, if that was asked for and no slot is lost.
 	Fingerprint []byte `cbor:"3,keyasint,omitempty"`
+	// Fingerprints has one for each slot, in answer to [Verify]. That of a lost slot is empty.
+	Fingerprints [][]byte `cbor:"4,keyasint,omitempty"`
 }

@@ -15,13 +15,10 @@ const fingerprintsAtOnce = 4
 // fingerprint sums all the slots of a challenge, or returns nil if one is lost. Those on an open shelf were checked against their
 // roots as they arrived. Those on a sealed one may be years old, so they are checked again, and rot
 // is reported rather than taken for a wrong encoding.
-func (h *Host) fingerprint(ctx context.Context, c api.Challenge, head shelf.Head, slots []*slot.Stored) (_ []byte, err error) {
+func (h *Host) fingerprint(ctx context.Context, c api.Challenge, head shelf.Head, slots []*slot.Stored) ([]byte, error) {
 	f := slot.NewFingerprinter(head.Label.Code, c.Fingerprint)
 	for i, stored := range slots {
-		for stripe := int64(0); err == nil && stripe < stored.Entry.Layout().Stripes(); {
-			stripe, err = h.addRun(ctx, f, stored, stripe, head.Sealed())
-		}
-		if shelf.IsLoss(err) {
+		if err := h.addSlot(ctx, f, stored, head.Sealed()); shelf.IsLoss(err) {
 			h.suspect(c.Shelf, c.Offsets[i])
 			return nil, nil
 		} else if err != nil {
@@ -29,6 +26,38 @@ func (h *Host) fingerprint(ctx context.Context, c api.Challenge, head shelf.Head
 		}
 	}
 	return f.Sum(), nil
+}
+
+// fingerprintEach sums each slot of a challenge that has a proof. They have just been checked.
+func (h *Host) fingerprintEach(ctx context.Context, c api.Challenge, proofs [][]byte) ([][]byte, error) {
+	sh, err := h.store.Get(c.Shelf)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	defer sh.Close()
+	sums := make([][]byte, len(proofs))
+	for i, proof := range proofs {
+		if len(proof) == 0 {
+			continue
+		}
+		stored, err := sh.Slot(c.Offsets[i])
+		if err != nil {
+			return nil, refusal(err)
+		}
+		f := slot.NewFingerprinter(stored.Entry.Code, c.Fingerprint)
+		if err := h.addSlot(ctx, f, stored, false); err != nil {
+			return nil, refusal(err)
+		}
+		sums[i] = f.Sum()
+	}
+	return sums, nil
+}
+
+func (h *Host) addSlot(ctx context.Context, f *slot.Fingerprinter, stored *slot.Stored, check bool) (err error) {
+	for stripe := int64(0); err == nil && stripe < stored.Entry.Layout().Stripes(); {
+		stripe, err = h.addRun(ctx, f, stored, stripe, check)
+	}
+	return err
 }
 
 func (h *Host) addRun(ctx context.Context, f *slot.Fingerprinter, stored *slot.Stored, stripe int64, check bool) (next int64, _ error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -31,6 +32,9 @@ func (h *Host) verify(ctx context.Context, from rpc.Caller, c api.Challenge) (ap
 		if losses[i] != nil {
 			answer.Proofs[i] = nil
 		}
+	}
+	if err == nil && c.Fingerprint != (slot.Seed{}) {
+		answer.Fingerprints, err = h.fingerprintEach(ctx, c, answer.Proofs)
 	}
 	return answer, err
 }

@@ -1,6 +1,6 @@
 # B18: small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole`
 
-Status: limit.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 The same 4 KiB was overwritten in one more slot of a file every deadline and a half. No slot was repaired, `status` stayed green, and after n−k+1
@@ -17,6 +17,8 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
 - A host scrubs at 150 GB a day or more, up to a pass every 15 minutes (`host/scrub.go`). It used to take a week, however little it held. Its place in the pass is saved, and so outlives a restart.
   So do the scrubs that keepers have ordered. A host reads a grace's share as soon as it starts.
 - A host checks each block that it serves to a reader or a rebuilder, and reports what fails. So each rebuild also checks 16 of the group's other 23 shelves in full.
+- `verify` asks each host for a fingerprint of its whole slot, which no host can make without every byte. If they disagree it reads each slot against the root, and it reads any that came with none (`client/hidden.go`).
+  It complains of the bad stripe, so the keeper has the shelf rebuilt. A host so reads each slot twice, and one that lies can make `verify` download about eight times the file.
 
 ## What can still go unseen
 With m cells, a contiguous share p of a slot, under 1/m, is found with a chance of p × m in each period. An honest host does a little better, as it reads
@@ -44,7 +46,9 @@ To catch a liar too, somebody would have to receive those bytes, which is ten ti
 still has the host read them all. More cells do not get far either. A host proves 30 slots a second, and a large one now takes about
 three seeks, so 90 a second at worst. A third cell would take all of a hard disk's time, to find a third of a slot in place of a half.
 
-## Why the rest is a limit
+## What is left
+Keepers could compare fingerprints of whole groups once a week, which would bound hidden damage with no `verify`. That would double the reads of a large host's scrub, and was not tried.
+
 To find one bad sector within the deadline, a host at the target must read 125 MB a second for ever, and the scrub already runs at a desktop disk's rated load. To draw cells in a permutation, and not at random,
 would still take 28 days to cover a slot of 4 MiB. A file is lost only if the same stripe is bad on more than n−k hosts, which the promises exclude.
 
@@ -65,7 +69,7 @@ Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each h
 A host's saved state has a new field, and is written after each round of the scrub, and once a beat during one. A host that keeps restarting scrubs more often than it need.
 
 ## Tests
-`slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
+`slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestVerifyFindsOneByteOfDamageThatAHostHides`, `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
 `host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, `TestOneRottenByteIsFoundWithinADeadline`, `TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly`, and
 `TestOneRottenByteOnALargeHostIsFoundWithinADeadline`, which is expected to fail.
 
@@ -77,5 +81,5 @@ A model overwrote 512 bytes at the same place in three slots of a 4 MiB file, on
 
 ## Known issue
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
-a day at 150 GB, and a week at most, and a host that hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` has honest hosts
-check every byte of a file now, and what they find is repaired.
+a day at 150 GB, and a week at most, and a host that hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` checks
+every byte of a file now, hidden damage included, and what it finds is repaired.

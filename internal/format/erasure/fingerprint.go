@@ -150,3 +150,16 @@ func (f *Fingerprinter) draw(count int) matrix {
 	}
 	return m
 }
+
+// Agree reports whether over K of some fingerprints are present, and all of those lie on one codeword.
+func (c Code) Agree(fingerprints [][]byte) bool {
+	coder, err := For(c)
+	if _, tooFew := c.checkParts(fingerprints, c.K+1); err != nil || tooFew != nil {
+		return false
+	}
+	stripe, all := make([]byte, c.DataSymbols()*fingerprintRounds), newMatrix(c.N, c.FingerprintSize())
+	if coder.Decode(stripe, fingerprints) != nil || coder.Encode(all, stripe) != nil {
+		return false
+	}
+	return slices.EqualFunc(fingerprints, all, func(given, want []byte) bool { return len(given) == 0 || slices.Equal(given, want) })
+}
