@@ -24,7 +24,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B15](b15-slot-proved-that-the-disk-never-got.md) | after a failed sync and a restart, a host proved a slot that its disk never got | fixed |
 | [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | fixed |
 | [B17](b17-commands-destroyed-files.md) | commands destroyed a user's file or key unasked | fixed |
-| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **limit** |
+| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
 | [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **partly fixed** |
@@ -482,6 +482,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **open** |
 | [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator can use its whole quota again | **open** |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
+| [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
+| [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **limit** |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
 | [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
@@ -501,6 +503,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
+| [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |

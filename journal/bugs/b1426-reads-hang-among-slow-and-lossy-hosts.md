@@ -9,7 +9,8 @@ In each a host that answered late lost a seat.
 
 ## Cause
 Not traced, and no test shows it at will. [B1423](b1423-a-restart-robbed-a-slow-host.md) may explain the slow link's lost shelf.
-The drill's second run had that fix. Its late host lost the seat 21 s after the catalog had gone back in time, with no failed or overdue proof in the log.
+In the drill's second run, its own two clients took 5 to 15 s over every read after the freeze, while the gateway took at most 2 s. That looks like a backlog in the drill's process.
+That run had B1423's fix. Its late host lost the seat 21 s after the catalog had gone back in time, with no failed or overdue proof in the log.
 
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.
