@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -175,5 +176,34 @@ func TestANameThatABackupHasWrittenNeedsAResumeThoughTheCatalogWasLostBefore(t *
 		s.keeper.stop()
 		heal()
 		first.awaitNeedsResume(fmt.Sprint("highest version found is ", latest))
+	})
+}
+
+// B1583. The witnesses answer the backup for a moment, too briefly to get its mark. Much later they go over to its side.
+func TestABackupStoresNothingUntilItsWitnessesHaveHadItsMarkForAWhile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.awaitWhole(s.put(ownGroup))
+		cutFirst, at := s.moveApart(), netip.MustParseAddr("127.0.3.1")
+		cutBackup := func() func() {
+			return simtest.Network(t).Cut([]netip.Addr{at}, []netip.Addr{netip.MustParseAddr("127.0.2.1")})
+		}
+		first := s.startBackup(at.String())
+		op := s.byHand(s.operator) // since a client may learn the first keeper's address
+		s.await("the hosts to answer the backup", func() bool {
+			r, err := api.Status.Do(t.Context(), op.c, s.keeper.peer(), rpc.None{})
+			return err == nil && !slices.ContainsFunc(r.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good })
+		})
+		heal := cutBackup()
+		time.Sleep(s.deadline.Grace() * 2 / 3)
+		cutFirst()
+		heal()
+		f := s.newFile(1000)
+		entry, slots := s.encode(f.data)
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		if op.send(offer, slots, 0, 1, 2, 3); !op.commit(offer).Stored {
+			t.Fatal("the file was not stored")
+		}
+		s.must(first.denial(f))
 	})
 }

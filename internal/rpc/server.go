@@ -57,6 +57,8 @@ type Caller struct {
 	Grant identity.Grant
 	IP    netip.Addr // as observed
 	Class Class      // that the call is paced as
+
+	Protocol Protocol
 }
 
 // Server answers the calls that are given to it with their Handle methods.
@@ -162,7 +164,7 @@ func (s *Server) dispatch(x *exchange) error {
 		x.abort()
 	}
 	if theirs := protocolOf(x.request.Header); theirs.Check() != nil {
-		return refuseAsTooOld(theirs)
+		return RefuseAsTooOld(theirs, OldestProtocol)
 	}
 	found, _ := s.handlers.Load(x.request.URL.Path)
 	h, known := found.(*handler)
@@ -179,7 +181,7 @@ func (s *Server) dispatch(x *exchange) error {
 	if h.from != identity.Anyone && h.from != caller.Role {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
 	}
-	caller.Class = h.class
+	caller.Class, caller.Protocol = h.class, protocolOf(x.request.Header)
 	if repair := x.request.Header.Get(headerRepair); h.class == Read && repair == extraRepair {
 		caller.Class = ExtraRepair
 	} else if h.class == Read && repair != "" {

@@ -54,8 +54,8 @@ var thisProtocolHeader = []string{fmt.Sprint(ThisProtocol)}
 
 func protocolOf(header http.Header) Protocol { return ParseProtocol(header.Get(headerProtocol)) }
 
-// refuseAsTooOld is worded for the owner of the program that gets it.
-func refuseAsTooOld(caller Protocol) error {
+// RefuseAsTooOld is worded for the owner of the program that gets it.
+func RefuseAsTooOld(caller, needed Protocol) error {
 	return fmt.Errorf("%w for the network: upgrade holdfast, and keep its folder or config as it is (it speaks protocol %d, and %d or later is needed)",
-		ErrTooOld, caller, OldestProtocol)
+		ErrTooOld, caller, needed)
 }

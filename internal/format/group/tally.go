@@ -27,6 +27,8 @@ type Tally struct {
 	Later Holders `cbor:"5,keyasint"`
 	// Witnesses are those of the catalog that signed. One that takes its place begins with the same.
 	Witnesses Holders `cbor:"6,keyasint,omitempty"`
+	// BehindMS is when the catalog that signed last found that it had gone back, in Unix time.
+	BehindMS int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Purpose implements [identity.Statement].

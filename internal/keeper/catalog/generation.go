@@ -59,6 +59,9 @@ type Wait struct {
 	MayHaveRival bool `cbor:"4,keyasint"`
 }
 
+// FearsRival reports whether too few hosts have been heard to rule a rival out.
+func (w Wait) FearsRival() bool { return w.MayHaveRival && !w.Over }
+
 // Memory is what a host remembers of the catalog. Each part may be zero.
 type Memory struct {
 	Mark          group.Mark
@@ -66,6 +69,8 @@ type Memory struct {
 	Tally         group.Tally
 	// Recent means that the host had shown this catalog its shelves before it came by the mark.
 	Recent bool
+	// Outvoted means that a quorum of the witnesses has shown no sign of a loss.
+	Outvoted bool
 }
 
 // maxPast keeps the record under 240 KiB, with its lists of hosts. Hosts hear the present mark every few

@@ -65,8 +65,6 @@ func (c *Catalog) Found(ctx context.Context, number uint64) error {
 func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
 		g.countLoss(loss)
-		// A keeper of release 0f04413 would erase the history, but it keeps this date. The earliest one dates no repair.
-		g.BehindMS = max(g.BehindMS, 1)
 		return true
 	})
 }

@@ -17,6 +17,7 @@ type Loss struct {
 // countLoss is the one way in which a catalog becomes lost, or is lost again.
 func (g *Generation) countLoss(how History) {
 	g.History, g.LastLoss = g.History.after(how), Loss{At: g.now(), Draw: rand.Uint32()}
+	g.BehindMS++ // Keepers of earlier releases tell losses apart by this date. The earliest ones date no repair.
 }
 
 // showsNewLoss reports whether a host's memory, which is news to the catalog, may be of writes since the last loss
@@ -25,7 +26,9 @@ func (g *Generation) countLoss(how History) {
 func (g Generation) showsNewLoss(m Memory) bool {
 	later := func(mark group.Mark) bool { return !g.Knows(mark) && mark.Compare(g.LastLoss.At) > 0 }
 	ofRival := m.Recent && m.Mark.Generation > g.Number
-	return ofRival || g.LastLoss == Loss{} || !g.History.Lost() || !g.UnbrokenSince(g.LastLoss.At) && (later(m.Mark) || later(m.Tally.Signed))
+	// A catalog that began empty counts its generations afresh, so a mark from before the loss can seem later.
+	older := m.Outvoted && !m.Tally.IsZero() && m.Tally.BehindMS < g.BehindMS
+	return ofRival || g.LastLoss == Loss{} || !g.History.Lost() || !older && !g.UnbrokenSince(g.LastLoss.At) && (later(m.Mark) || later(m.Tally.Signed))
 }
 
 // precedesLost reports whether a mark is of a generation that this catalog never had, and that came before one which it knows to be lost.

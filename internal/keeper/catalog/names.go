@@ -30,10 +30,12 @@ func (g Generation) VouchesFor(h NameHead) bool {
 	switch {
 	case h == NameHead{}:
 		return g.History == NeverLost
-	case h.Shown > 0 || h.Loss != g.LastLoss:
+	case h.Shown > 0:
 		return false
+	case h.Loss == Loss{} || g.LastLoss == Loss{}: // A keeper of release 0.1.0 may have written either.
+		return h.History == g.History && h.BehindMS == g.BehindMS
 	}
-	return h.Loss != Loss{} || h.History == g.History && h.BehindMS == g.BehindMS
+	return h.Loss == g.LastLoss
 }
 
 // MayLackHeads reports whether hosts may have committed versions that the catalog lacks: it was lost, or has started from disks.

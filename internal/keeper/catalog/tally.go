@@ -22,6 +22,7 @@ func (c *Catalog) Tally() group.Tally {
 		}
 		tally.Later = group.DrawHolders(seats)
 	}
+	tally.BehindMS = g.BehindMS
 	if len(g.Witnesses) <= group.MaxWitnesses { // Release 0.1.0 chose more.
 		tally.Witnesses = g.Witnesses
 	}

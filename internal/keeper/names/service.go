@@ -9,6 +9,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -47,7 +48,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.QueueForName.Handle(server, s.queueForName)
 }
 
-func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameRequest) (api.NameState, error) {
+func (s *Service) readName(ctx context.Context, from rpc.Caller, req api.NameRequest) (api.NameState, error) {
 	if err := slot.CheckLabel(req.Name.Label); err != nil {
 		return api.NameState{}, rpc.Errorf(rpc.Usage, "%v", err)
 	} else if !s.CatchUp(ctx) {
@@ -69,5 +70,20 @@ func (s *Service) readName(ctx context.Context, _ rpc.Caller, req api.NameReques
 	case req.Skipped:
 		state.Skipped = s.skippedVersions(ctx, req.Name, state.Head.Number)
 	}
-	return state, err
+	return state, cmp.Or(err, checkReadable(from, state))
+}
+
+// checkReadable tells a program of release 0.1.0 to upgrade, in place of a number that it would take for a broken message.
+func checkReadable(by rpc.Caller, state api.NameState) error {
+	highest := state.Head.Number
+	if state.Loss != nil {
+		highest = max(highest, state.Loss.Highest(), state.Loss.ResumeAt)
+	}
+	for _, skipped := range state.Skipped {
+		highest = max(highest, skipped.Last)
+	}
+	if highest > slot.MaxShortNumber && by.Protocol < rpc.LongNumbersProtocol {
+		return rpc.RefuseAsTooOld(by.Protocol, rpc.LongNumbersProtocol)
+	}
+	return nil
 }

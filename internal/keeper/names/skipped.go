@@ -56,12 +56,12 @@ type skippedNames struct {
 
 var countTask = &task.Kind{Name: "look for skipped versions of names", Limit: 1}
 
-// Tick looks now and then for skipped versions, if the catalog may have forgotten any.
+// Tick looks now and then for skipped versions.
 func (s *Service) Tick(v *view.View) {
 	s.skipped.mu.Lock()
 	defer s.skipped.mu.Unlock()
 	due := time.Since(s.skipped.counted) > s.Deadline.NewsInterval()
-	if due && v.Generation.MayLackHeads() && v.Phase == view.Complete && s.Tasks.Start(countTask, nil, s.countSkipped) {
+	if due && v.Phase == view.Complete && s.Tasks.Start(countTask, nil, s.countSkipped) {
 		s.skipped.counted = time.Now()
 	}
 }

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -26,6 +27,20 @@ func TestAResumeKeepsToShortNumbersWhileAHostIsNotUpgraded(t *testing.T) {
 		v.Add(h)
 		if got := highestStorable(&v, c.found); got != c.want {
 			t.Errorf("%+v: %d", c, got)
+		}
+	}
+}
+
+// B1587.
+func TestAnOldProgramIsToldToUpgradeOnlyForALongNumber(t *testing.T) {
+	for _, number := range []uint64{slot.MaxShortNumber, slot.MaxShortNumber + 1} {
+		for _, state := range []api.NameState{
+			{Head: slot.VersionRef{Number: number}}, {Loss: &api.NameLoss{ResumeAt: number}}, {Skipped: []api.VersionRange{{Last: number}}},
+		} {
+			old, now := checkReadable(rpc.Caller{Protocol: 2}, state), checkReadable(rpc.Caller{Protocol: rpc.ThisProtocol}, state)
+			if errors.Is(old, rpc.ErrTooOld) != (number > slot.MaxShortNumber) || now != nil {
+				t.Errorf("%+v: an old program is told %v, and a new one %v", state, old, now)
+			}
 		}
 	}
 }

@@ -66,12 +66,27 @@ var (
 
 // CheckStore returns why the witnesses allow no new store now, or nil.
 func (n *Node) CheckStore(v *view.View) error {
-	if v.RivalMayDeny() {
+	if v.RivalMayDeny() || v.Generation.Wait.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
 		return ErrRival
 	} else if !n.IsWitnessed(v) && v.LacksWriteQuorum() {
 		return ErrNoWitnesses
 	}
 	return nil
+}
+
+// NoteTold records whether half of the witnesses have saved this catalog's mark, since it came to fear a rival.
+func (n *Node) NoteTold(told bool) {
+	if told {
+		n.toldAt.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		n.toldAt.Store(nil)
+	}
+}
+
+// HasToldWitnesses reports whether they did so at least some time ago. Until they have, their answers still count for the rival.
+func (n *Node) HasToldWitnesses(ago time.Duration) bool {
+	at := n.toldAt.Load()
+	return at != nil && time.Since(*at) >= ago
 }
 
 // confirmation is a time since which enough witnesses have answered, counting this keeper's own calls.

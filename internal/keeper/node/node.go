@@ -70,6 +70,7 @@ type Node struct {
 	RepairDue task.Signal // has the repairs that are waiting looked at again
 
 	view      atomic.Pointer[view.View]
+	toldAt    atomic.Pointer[time.Time]
 	confirmed atomic.Pointer[confirmation]
 	budget    callBudget
 	dates     knownDates

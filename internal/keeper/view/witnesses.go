@@ -89,7 +89,10 @@ func (v *View) countWitnesses(ok func(*Host) bool) (count int) {
 	return count
 }
 
-// ChooseWitnesses returns up to 2n-1 hosts that are in good standing and ok, so that any n of them are a [WriteQuorum].
+// usualWitnesses is 2n-1 under the default code. Under a smaller one, a few hosts would be a third of the list.
+const usualWitnesses = 47
+
+// ChooseWitnesses returns up to 2n-1 hosts that are in good standing and ok, and in a closed network up to [usualWitnesses].
 // Keys cost nothing and age cannot be forged, so they are the oldest, as far as those are on different machines and in different regions.
 // Guests are chosen only where there is no other host.
 func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list group.Holders) {
@@ -109,9 +112,10 @@ func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list gro
 	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), min(b.Shelves, 1)-min(a.Shelves, 1)) })
 	crowd := crowdingOf(hosts, code.N-code.K)
 	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), crowd[a]-crowd[b]) })
-	for i, h := range hosts[:min(len(hosts), 2*code.N-1, group.MaxWitnesses)] {
+	for i, h := range hosts[:min(len(hosts), max(2*code.N-1, usualWitnesses), group.MaxWitnesses)] {
+		wanted := i < 2*code.N-1 || v.Closed && !h.Guest && crowd[h] == 0
 		// Beside n older hosts, n-k newcomers cannot take a quorum with them.
-		if !h.Newcomer || hosts[0].Newcomer || i < 2*code.N-code.K {
+		if wanted && (!h.Newcomer || hosts[0].Newcomer || i < 2*code.N-code.K) {
 			list = append(list, group.Holder{Host: h.Record.Peer.ID, Seats: 1})
 		}
 	}

@@ -1,9 +1,12 @@
 package view
 
 import (
+	"strconv"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -28,6 +31,20 @@ func TestQuorumsOverlapAndOutlastNMinusKHosts(t *testing.T) {
 			if gone := max(0, min(code.N-code.K, hosts-code.N)); max(read, write) > witnesses-gone {
 				t.Errorf("%v, %d hosts, %d gone: %d and %d witnesses are needed", code, hosts, gone, read, write)
 			}
+		}
+	}
+}
+
+func TestOnlyInvitedHostsLengthenTheListOfWitnesses(t *testing.T) {
+	for closed, want := range map[bool]int{false: 7, true: 12} {
+		v := View{Closed: closed}
+		for i := range 20 {
+			var h Host
+			h.Num, h.Machine, h.Guest, h.Record.Standing = group.HostNum(i+1), strconv.Itoa(i), closed && i >= 12, api.Good
+			v.Add(h)
+		}
+		if got := v.ChooseWitnesses(erasure.Code{K: 2, N: 4}, func(*Host) bool { return true }); len(got) != want {
+			t.Errorf("closed is %v, and there are %d witnesses", closed, len(got))
 		}
 	}
 }

@@ -24,6 +24,7 @@ const hostsPerBeat = 256
 func (s *Service) Tick(v *view.View) {
 	old, lately := v.Generation.Witnesses, s.lately()
 	s.forgetAllBut(old)
+	s.tellOfTakeover(v)
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) || len(old) > 0 && !s.IsWitnessed(v) {
 		return
 	}
@@ -35,6 +36,22 @@ func (s *Service) Tick(v *view.View) {
 	g, next := v.Generation, s.choose(v)
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next).OfQuorum(s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
+	}
+}
+
+var tellTask = &task.Kind{Name: "tell the witnesses of a takeover", Limit: 1}
+
+// tellOfTakeover gives the witnesses this catalog's mark, which they then show to any keepers that it replaces.
+func (s *Service) tellOfTakeover(v *view.View) {
+	if list := v.Generation.Witnesses; !v.Generation.Wait.FearsRival() {
+		s.NoteTold(false)
+	} else if v.Session != 0 && len(list) > 0 && !s.HasToldWitnesses(0) {
+		s.Tasks.Start(tellTask, nil, func(ctx context.Context) error {
+			if s.saveMark(ctx, list) {
+				s.NoteTold(true)
+			}
+			return nil
+		})
 	}
 }
 

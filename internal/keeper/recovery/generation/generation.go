@@ -91,7 +91,8 @@ func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingR
 	s.Log.Warn("the catalog has gone back in time; catching up from the shelves",
 		"host", h.Peer.ID.Short(), "generation", memory.Mark.Generation, "revision", memory.Mark.Revision)
 	known, _ := s.Catalog.HostByID(h.Peer.ID)
-	memory.Recent = s.View().Host(known.Num).Status.Scanned != 0
+	v := s.View()
+	memory.Recent, memory.Outvoted = v.Host(known.Num).Status.Scanned != 0, len(v.Generation.Witnesses) > 0 && s.IsWitnessed(v)
 	return s.Catalog.CatchUp(ctx, memory)
 }
 
