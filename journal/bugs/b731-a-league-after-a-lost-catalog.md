@@ -11,8 +11,8 @@ Without the trigger the test finds nothing. It has not been run on real processe
 Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves prove from one that was acknowledged. It is repaired in full, and a holder that does not fill its hole is replaced.
 
 ## What was tried
-Nothing. Outside a recovery such a file is partial, and no seat moves for it. To treat it so here would let a lying holder keep a true file short of a slot,
-which `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` forbids.
+Outside a recovery such a file is partial, and no seat moves for it. We treated it so here too. A lying holder then kept a true file short of a slot for good,
+and `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` failed. So it was not kept. To tell the two files apart needs a receipt on the shelves.
 
 ## Tests
 `TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper` is an expected failure.

@@ -34,6 +34,8 @@ We had the keeper list the group's files in a new group, as a rescue does, once 
 But one free host that only answered `busy` kept that from happening, in three of three, and the old seat still counted as lost. To ask fewer hosts would let free keys have any group in repair copied in full,
 since their word cannot be checked. It was not kept.
 
+We also let `purge` offer such a slot after a lost catalog. It then offers the last slot of an acknowledged file just the same, if k hosts have had junk listed in its place. That was not kept either.
+
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
 There is a new signed statement, and a new field in a group's record.
