@@ -160,6 +160,9 @@ func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
 			hide(s, id.Group)
 			time.Sleep(time.Duration(s.deadline))
 			s.awaitStatus("the file to seem lost", func(r api.SwarmReport) bool { return r.SlotsLost == int64(s.code.N) })
+			if s.awaitEndOfWait(); s.endWait().CatalogLost {
+				s.awaitCatalogLost()
+			}
 			s.awaitComplete()
 
 			if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {

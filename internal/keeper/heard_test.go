@@ -185,6 +185,7 @@ func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 		s := newSwarm(t)
 		s.awaitTallies(0)
 		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
+		time.Sleep(s.deadline.Grace()) // for the tallies to name them all
 		stop(early...)
 		s.addHosts(3)
 		s.await("them to be gone", func() bool { return s.standing(early[1]) == api.Gone })
@@ -208,11 +209,11 @@ func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 func TestAWaitBeginsAgainForALateTallyThoughTheSwarmHasGrownSince(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		early := slices.Clone(s.hosts[:s.code.N])
+		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
 		s.awaitTallies(0)
+		time.Sleep(s.deadline.Grace()) // for the tallies to name them all
 		stop(early...)
-		s.addHost()
-		s.addHost()
+		s.addHosts(3)
 		s.await("them to be gone", func() bool { return s.standing(early[s.code.N-1]) == api.Gone })
 		s.endWait()
 		f := s.put(ownGroup)

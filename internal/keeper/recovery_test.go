@@ -112,7 +112,7 @@ func (s *swarm) shelfOf(f file, index int) group.ShelfID {
 // awaitComplete waits until the keeper stops waiting for hosts by itself, and then runs end-wait.
 func (s *swarm) awaitComplete() {
 	s.Helper()
-	if s.awaitEndOfWait(); s.endWait().CatalogLost {
+	if s.awaitSure(); s.endWait().CatalogLost {
 		s.awaitCatalogLost()
 	} else {
 		s.awaitNotFound()

@@ -480,6 +480,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
 | [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **open** |
+| [B1583](b1583-a-brief-contact-lets-a-backup-store.md) | after a few seconds of contact with the hosts, restored keepers took files that the old ones denied | fixed |
+| [B1584](b1584-a-late-host-with-a-later-mark.md) | a late host that alone had heard of a lost catalog's last restart undid the recovery | fixed |
+| [B1585](b1585-an-old-keeper-undoes-a-resume.md) | one keeper of 779d6422 made resumed names unavailable | fixed |
+| [B1586](b1586-status-omits-skipped-versions.md) | `status` did not tell of a version that a resume had passed over | fixed |
+| [B1587](b1587-an-old-client-blames-its-connection.md) | after a resume, a client of 779d6422 was told to check its connection | fixed |
 | [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator can use its whole quota again | **open** |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
