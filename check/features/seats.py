@@ -2,8 +2,13 @@
 import collections
 
 from faults import Faults
-from features.clients import brief_outage, phase
+from features.clients import brief_outage, phase, scratch
 from features.verdict import Event, Forgery, History, Verdict
+
+
+def read_acknowledged(chaos: Faults) -> None:
+    with scratch(chaos) as folder:
+        chaos.load.get_list(list(chaos.load.acked), folder, False, chaos.load.patience)
 
 
 def play(chaos: Faults) -> None:
@@ -16,10 +21,12 @@ def play(chaos: Faults) -> None:
     chaos.wait(4)
     for host in chaos.hosts:
         chaos.swarm.look(host)
-    phase(chaos, "before-loss")
-    chaos.wait(.1)
+    phase(chaos, "loss")
     survivors = [host for host in invited if host not in chaos.dead]
     chaos.kill_for_good(r.sample(guests, spare - 1) if chaos.o.open else guests + r.sample(survivors, spare // 2 - 1))
+    read_acknowledged(chaos)
+    chaos.wait(7)  # Over a deadline, so every repair falls due.
+    read_acknowledged(chaos)
     chaos.load.wind_down()
 
 
@@ -33,9 +40,13 @@ def guests_of(history: History) -> set[str]:
     return {node["name"] for node in history.setup["nodes"] if node["guest"]}
 
 
+def reads_in_loss(history: History) -> list[Event]:
+    return [get for get in history.during("loss", history.calls("get-list")) if "meddled" not in get]
+
+
 def judge(history: History, verdict: Verdict) -> None:
     guests, n, k = guests_of(history), history.setup["n"], history.setup["k"]
-    loss = next(mark["t"] for mark in history.of("phase") if mark["name"] == "before-loss")
+    loss = next(mark["t"] for mark in history.of("phase") if mark["name"] == "loss")
     settled = loss - history.setup["deadline"] / 6  # Every disk has been looked at since.
     acked = {file["cid"] for put in history.calls("put") if put["t1"] < settled for file in put["files"] if file["acked"]}
     holders = history.holders(loss)
@@ -47,7 +58,8 @@ def judge(history: History, verdict: Verdict) -> None:
         verdict.require(GUESTS_USED, any(guest_seats.values()), files_by_seats)
         for cid, seats in guest_seats.items():
             verdict.require(INVITED, seats <= (n - k) // 2, dict(cid=cid, slots=holders[cid]))
-    for get in history.during("final", history.calls("get-list")):  # judge.py excuses a file that the faults have destroyed.
+    for get in reads_in_loss(history) + history.during("final", history.calls("get-list")):
+        # judge.py excuses a file that the faults have destroyed.
         for file in get["files"]:
             verdict.require(SURVIVES, file["done"], file)
 
@@ -56,7 +68,7 @@ def every_host(guest: bool) -> Event:
     return dict(nodes=[dict(name=f"h{number}", guest=guest) for number in range(100)])
 
 
-LOST_FILE = Forgery(SURVIVES, lambda h: h.calls("get-list")[-1]["files"], dict(done=False))
+LOST_FILE = Forgery(SURVIVES, lambda h: reads_in_loss(h)[-1]["files"], dict(done=False))
 CLOSED_FORGERIES = [LOST_FILE, Forgery(INVITED, lambda h: [h.setup], every_host(guest=True)),
                     Forgery(GUESTS_USED, lambda h: [h.setup], every_host(guest=False))]
 OPEN_FORGERIES = [LOST_FILE, Forgery(ANY_SEAT, lambda h: [h.setup], every_host(guest=False))]
