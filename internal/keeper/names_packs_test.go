@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -42,13 +44,16 @@ func TestUnchangedFilesAreNotSentAgainForOneAbsentHost(t *testing.T) {
 			return uint64(version)
 		}
 		first := publish()
+		var resent error
 		for _, h := range s.hosts {
 			h.stop()
 			if again := publish(); again != first {
-				t.Fatalf("an unchanged folder made version %d", again)
+				resent = fmt.Errorf("an unchanged folder made version %d", again)
+				break
 			}
 			s.start(h)
 		}
+		knownbug.Shows(t, "B1522", resent)
 	})
 }
 

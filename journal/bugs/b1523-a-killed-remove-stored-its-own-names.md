@@ -1,6 +1,6 @@
-# B1523: a killed `put --remove`, run again, stored its own `.removing` files
+# B1523: a killed `put --remove`, run again, stores a file whose name has over 209 bytes a second time, as `.removing`
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients killed `put --remove`, and ran it again. The list gained paths such as `.holdfast-X.removing` (P111).
@@ -14,3 +14,4 @@ To delete such a file unread would be simpler, but it may have changed just befo
 
 ## Tests
 `TestRemoveFinishesWhatAKilledRunSetAside` in `internal/app/bulk`.
+Its case of a long name is expected to fail. A `put` of `folder/*` does not see the hidden file, and leaves it. Its bytes are stored and listed in either case.

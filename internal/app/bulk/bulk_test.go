@@ -210,20 +210,6 @@ func TestRemoveTakesOnlyWhatIsSafe(t *testing.T) {
 	}
 }
 
-// B1523
-func TestRemoveFinishesWhatAKilledRunSetAside(t *testing.T) {
-	dir := tree{"a b.xdr": "a"}.write(t)
-	root, err := os.OpenRoot(dir)
-	check(t, err)
-	defer root.Close()
-	_, err = setAside(root, "a b.xdr")
-	check(t, err)
-	if items, failed := store(t, &Store{Sink: &memory{}, Remove: true}, dir); len(items) != 1 || items[0].Path != "a b.xdr" || len(failed) > 0 {
-		t.Errorf("stored %v, and failed %v", items, failed)
-	}
-	wantTree(t, dir, tree{})
-}
-
 func TestQuietStdinCanBeInterrupted(t *testing.T) {
 	stdin, w := io.Pipe()
 	defer w.Close()

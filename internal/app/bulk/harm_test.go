@@ -5,6 +5,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // store returns the lines of the files that were stored, and the paths of those that failed.
@@ -213,4 +215,23 @@ func TestARestoreClearsThePartOfAFileThatItHasAlready(t *testing.T) {
 	check(t, os.Link(filepath.Join(dir, "block"), filepath.Join(dir, hidden)))
 	restore(t, m, dir, Item{Path: "block", CID: cidOf("whole")})
 	wantTree(t, dir, tree{"block": "whole"})
+}
+
+// B1523
+func TestRemoveFinishesWhatAKilledRunSetAside(t *testing.T) {
+	afterAKill := func(name string) error {
+		dir := tree{name: "a"}.write(t)
+		root, err := os.OpenRoot(dir)
+		check(t, err)
+		defer root.Close()
+		_, err = setAside(root, name)
+		check(t, err)
+		items, failed := store(t, &Store{Sink: &memory{}, Remove: true}, dir)
+		if wantTree(t, dir, tree{}); len(items) != 1 || items[0].Path != name || len(failed) > 0 {
+			return fmt.Errorf("stored %v, and failed %v", items, failed)
+		}
+		return nil
+	}
+	check(t, afterAKill("a b.xdr"))
+	knownbug.Shows(t, "B1523", afterAKill(strings.Repeat("a", 220)))
 }

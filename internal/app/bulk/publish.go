@@ -115,16 +115,16 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) (err error)
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
-	if old, ok := p.sameBefore(ctx, f.object, s.Remove); ok {
+	if old, ok := p.sameBefore(ctx, f.object); ok {
 		// Before a file is removed, this client must itself have had a version with it acknowledged.
 		f.object, f.listed = old, !s.Remove
 	}
 	return nil
 }
 
-// sameBefore returns what the name had under an object's key, if that has the same bytes and has just been proved to be readable.
-// So a second run stores nothing that repair can mend. Only a file that is to be removed needs every slot now.
-func (p *publisher) sameBefore(ctx context.Context, object client.Object, needsAll bool) (client.Object, bool) {
+// sameBefore returns what the name had under an object's key, if that has the same bytes and all its slots have just been proved.
+// So a second run stores nothing, unless something was lost.
+func (p *publisher) sameBefore(ctx context.Context, object client.Object) (client.Object, bool) {
 	if p.before == nil {
 		return client.Object{}, false
 	}
@@ -136,8 +136,7 @@ func (p *publisher) sameBefore(ctx context.Context, object client.Object, needsA
 	}
 	pack := old.Content.Pieces()[0].In
 	passed, _ := p.proved.LoadOrStore(pack, sync.OnceValue(func() bool {
-		v := slices.Collect(p.client.Verify(ctx, []client.Stored{pack}, client.ProofsAndSample))[0]
-		return v.Err == nil || !needsAll && v.Proved > 0 && client.CodeOf(v.Err) == client.Failed
+		return slices.Collect(p.client.Verify(ctx, []client.Stored{pack}, client.ProofsAndSample))[0].Err == nil
 	}))
 	return old, passed.(func() bool)()
 }
