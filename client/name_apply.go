@@ -21,6 +21,16 @@ var (
 	ErrNameExists = errors.New("the name has a version already")
 )
 
+// UnsureError is a failure of [Name.Apply] after it began to store a version. If the name comes to have
+// its changes all the same, that is in this version, and no other. Another writer may take that number instead.
+type UnsureError struct {
+	Version uint64
+	Err     error
+}
+
+func (e *UnsureError) Error() string { return e.Err.Error() }
+func (e *UnsureError) Unwrap() error { return e.Err }
+
 // Change writes or deletes one key.
 type Change struct {
 	Object
@@ -237,7 +247,9 @@ func (n *Name) serveWrites() {
 		err := guard.Do(func() error { return b.commit(ctx) })
 		cancel()
 		for _, w := range batch {
-			if err != nil {
+			if err != nil && w.err == nil && b.version > 0 {
+				w.err = &UnsureError{b.version, err}
+			} else if err != nil {
 				w.err = err
 			} else if w.err == nil {
 				w.version = b.version

@@ -113,8 +113,8 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	}
 	f.want(t, 404, "GET /b/doubted", "")
 	f.untilSure("PUT /b/overtaken", "later")
-	f.want(t, 409, "POST "+overtaken, completion(partXML(1, "new")))
-	f.wantObject(t, "/b/overtaken", "later")
+	f.want(t, 200, "POST "+overtaken, completion(partXML(1, "new"))) // Its first try took no effect.
+	f.wantObject(t, "/b/overtaken", "new")
 }
 
 // untilSure repeats a request while it gets 503, for two minutes at most.

@@ -112,7 +112,8 @@ func testDates(t *testing.T, a, b server) {
 
 	// Two uploads begin, and end over a second later, after another write.
 	u := a.begin(t, "/dates/a")
-	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", "by a proxy")
+	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
+	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
 	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
@@ -131,6 +132,12 @@ func testDates(t *testing.T, a, b server) {
 	}
 	if date, _ := http.ParseTime(b.want(t, 200, "GET /dates/a", "", "If-Modified-Since: "+between).header.Get("Last-Modified")); !date.After(rewritten) {
 		t.Errorf("what has changed since %s is dated %v, so wget -N would drop it", between, date)
+	}
+	small := a.dial(t)
+	small.send(t, slowClock)
+	small.status(t)
+	if date, _ := http.ParseTime(dateOf("/dates/small")); date.Before(rewritten) {
+		t.Errorf("a small write from a slow clock is dated %v", date)
 	}
 	late := a.dial(t)
 	late.send(t, held)

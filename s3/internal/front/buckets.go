@@ -56,6 +56,11 @@ func (f *front) existing(bucket string) (*client.Name, error) {
 // apply returns nil once a version with all of the changes is acknowledged. It is a condition of
 // theirs that the caller still waits: one that has gone may have sent a later write since.
 func (f *front) apply(request context.Context, bucket string, changes ...client.Change) error {
+	return f.s3Error(f.tryToApply(request, bucket, changes...))
+}
+
+// tryToApply is [front.apply] with the client's own error.
+func (f *front) tryToApply(request context.Context, bucket string, changes ...client.Change) error {
 	name, err := f.existing(bucket)
 	if err != nil {
 		return err
@@ -74,7 +79,7 @@ func (f *front) apply(request context.Context, bucket string, changes ...client.
 		}
 	}
 	_, err = name.Apply(f.life, changes...)
-	return f.s3Error(err)
+	return err
 }
 
 func (f *front) CreateBucket(_ context.Context, in *s3.CreateBucketInput, _ []byte) error {

@@ -17,6 +17,9 @@ import (
 // sharedDateKey is present if an earlier object of the key may have had the same Last-Modified.
 const sharedDateKey = "http:shared-date"
 
+// slowestSender, in bytes a second, bounds how far back a write is dated. Its sender may only have a slow clock.
+const slowestSender = 64 << 10
+
 // startOf returns when a request's sender began it. A proxy may have held it back until its last byte.
 func startOf(request context.Context) time.Time {
 	arrived := httpOf(request).Time()
@@ -24,7 +27,8 @@ func startOf(request context.Context) time.Time {
 	if err != nil || signed.After(arrived) {
 		return arrived
 	}
-	return signed.Add(time.Duration(arrived.Nanosecond())) // See [dateOf].
+	longest := time.Duration(max(httpOf(request).Request.Header.ContentLength(), 0)/slowestSender) * time.Second
+	return arrived.Add(-min(arrived.Sub(signed).Truncate(time.Second), longest))
 }
 
 // modified is in whole seconds, as the dates that it is compared with are.

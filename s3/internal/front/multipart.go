@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -93,7 +92,9 @@ func (f *front) CompleteMultipartUpload(request context.Context, in *s3.Complete
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !u.ended.Load() {
+	if err := f.settle(request, u); err != nil {
+		return out, "", err
+	} else if !u.ended.Load() {
 		if err := f.complete(request, u, in); err != nil {
 			return out, "", err // The upload stays, so the client can try again without sending its parts.
 		}
@@ -110,7 +111,7 @@ type completion struct {
 	parts    [sha256.Size]byte // see [digestOf]
 	etag     string
 	checksum checksum
-	replaced time.Time // the date of the object that it was to replace; zero if there was none
+	version  uint64 // see [client.UnsureError]
 }
 
 func digestOf(parts []types.CompletedPart) [sha256.Size]byte {
@@ -130,38 +131,40 @@ func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMult
 	if err != nil {
 		return err
 	}
-	var offered atomic.Pointer[completion] // unless the latest try was refused
-	change := writing(request, o)
-	condition, earlier := change.If, u.inDoubt
-	change.If = func(current *client.Object) error {
-		// An earlier request may have written the object, though it ended in an error.
-		if isOwn := dateOf(current).Equal(o.Modified) && current.ETag() == o.Content.ETag(); !isOwn {
-			err := condition(current)
-			if err == nil && earlier != nil && !dateOf(current).Equal(earlier.replaced) {
-				err = errOvertakenUpload
-			}
-			if err != nil {
-				offered.Store(nil)
-				return err
-			}
-		}
-		offered.Store(&completion{etag: o.Content.ETag(), checksum: parseChecksum(o.Checksum), replaced: dateOf(current)})
-		return nil
+	tried := &completion{parts: digestOf(in.MultipartUpload.Parts), etag: o.Content.ETag(), checksum: parseChecksum(o.Checksum)}
+	err = f.tryToApply(request, u.bucket, writing(request, o))
+	if unsure, ok := errors.AsType[*client.UnsureError](err); ok {
+		tried.version, u.inDoubt = unsure.Version, tried
+	} else if err == nil {
+		u.end(tried)
 	}
-	err = f.apply(request, u.bucket, change)
-	if tried := offered.Load(); tried != nil && !errors.Is(err, errCallerGone) {
-		if tried.parts = digestOf(in.MultipartUpload.Parts); err == nil {
-			u.end(tried)
-		} else if u.inDoubt == nil {
-			u.inDoubt = tried
-		}
-	}
-	return err
+	return f.s3Error(err)
 }
 
-var errOvertakenUpload = s3err.APIError{
-	Code: "ConditionalRequestConflict", HTTPStatusCode: http.StatusConflict,
-	Description: "an earlier try to complete this upload may have taken effect, and the key has changed since; to overwrite it, begin a new upload",
+// settle finds out what became of a completion that failed on its way, and ends the upload if that took effect.
+// An empty version keeps it from doing so later, as its commit is conditional on an earlier one. The caller holds the lock.
+func (f *front) settle(request context.Context, u *upload) error {
+	if u.inDoubt == nil {
+		return nil
+	} else if err := f.apply(request, u.bucket); err != nil {
+		return err
+	}
+	name, err := f.client.OpenName(fmt.Sprintf("%s@%d", u.bucket, u.inDoubt.version))
+	if err != nil {
+		return f.s3Error(err)
+	}
+	version, err := name.Snapshot(f.life)
+	if err != nil {
+		return f.s3Error(err)
+	}
+	o, err := version.Stat(f.life, u.key)
+	if err != nil && client.CodeOf(err) != client.NotFound {
+		return f.s3Error(err)
+	} else if o.Modified.Equal(u.attributes.Modified) && o.ETag() == u.inDoubt.etag {
+		u.end(u.inDoubt)
+	}
+	u.inDoubt = nil
+	return nil
 }
 
 // checkNoneLost refuses content with a part that the keepers know cannot be read. It may have been stored a day ago.
@@ -229,32 +232,11 @@ func (f *front) AbortMultipartUpload(request context.Context, in *s3.AbortMultip
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.ended.Load() {
+	if err := f.settle(request, u); err != nil {
+		return err
+	} else if u.ended.Load() {
 		return s3err.GetNoSuchUploadErr(u.id)
-	} else if u.inDoubt != nil {
-		return f.abortInDoubt(request, u)
 	}
 	u.end(nil)
 	return nil
-}
-
-// abortInDoubt ends an upload whose completion failed on its way, and may have taken effect or do so yet.
-// An empty version settles that, as the completion's commit is conditional on an earlier one.
-func (f *front) abortInDoubt(request context.Context, u *upload) error {
-	if err := f.apply(request, u.bucket); err != nil {
-		return err
-	}
-	current, err := f.stat(u.bucket, u.key)
-	switch {
-	case err != nil && !errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchKey)):
-		return err
-	case current.Modified.Equal(u.inDoubt.replaced):
-		u.end(nil)
-		return nil
-	case current.Modified.Equal(u.attributes.Modified) && current.ETag() == u.inDoubt.etag:
-		u.end(u.inDoubt)
-	default: // A later write hides whether it took effect.
-		u.end(nil)
-	}
-	return s3err.GetNoSuchUploadErr(u.id)
 }

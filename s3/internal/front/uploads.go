@@ -35,7 +35,7 @@ type upload struct {
 	ended     atomic.Bool  // set under mu
 	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
 	parts     map[int32]part
-	inDoubt   *completion // the first that failed after its version may have been offered
+	inDoubt   *completion // one that failed after its version may have been offered
 	completed *completion
 }
 
