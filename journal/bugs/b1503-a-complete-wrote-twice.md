@@ -9,10 +9,8 @@ A model that tested the fixes to S3 found it on real processes. The first try ha
 Only Abort knew that an earlier try was in doubt.
 
 ## Fix
-Such a Complete goes on only if the key has its own object, or the one that the first try was to replace. Otherwise it gets 409.
-
-## Cost
-If the first try had not taken effect, the upload must begin again all the same. Its parts are not charged twice.
+A failed write names the one version that can have it (`client.UnsureError`). Complete and Abort first make an empty version, and then look there.
+The first fix compared the key with what it had before. A second model showed that a delete gets past that.
 
 ## Tests
-`TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled`.
+`TestACompleteThatSucceededUnheardUndoesNoDelete`, and `TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled`.
