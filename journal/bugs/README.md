@@ -461,8 +461,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
-| [B1522](b1522-unchanged-files-were-charged-again.md) | with one host down, `put --name` sent and charged unchanged files again | fixed |
-| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored its own `.removing` files | fixed |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | **open** |
+| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stores a file whose name has over 209 bytes a second time, as `.removing` | **partly fixed** |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
 | [B1526](b1526-rclone-emptied-a-folder-with-a-colon.md) | `rclone sync` from the gateway emptied a folder with a colon in its name | fixed |

@@ -254,11 +254,12 @@ func TestTheVersionNeedsNoConfig(t *testing.T) {
 }
 
 func TestTheProgramUsesOnlyThePublicPackage(t *testing.T) {
-	const sharedRules = "github.com/ferrowood/holdfast/internal/app/conditional"
-	imports, err := exec.Command("go", "list", "-f", "{{.Imports}}", "../../...", sharedRules).Output()
+	const sharedRules, sharedLog = "github.com/ferrowood/holdfast/internal/app/conditional", "github.com/ferrowood/holdfast/internal/system/logpipe"
+	imports, err := exec.Command("go", "list", "-f", "{{.Imports}}", "../../...", sharedRules, sharedLog).Output()
 	check(t, err)
-	// The rules of HTTP that it shares with the gateway know nothing of Holdfast, which this checks too.
+	// The rules of HTTP and the log writer, which it shares with the gateway, are held to the same.
 	imports = bytes.ReplaceAll(imports, []byte(sharedRules), nil)
+	imports = bytes.ReplaceAll(imports, []byte(sharedLog), nil)
 	if !bytes.Contains(imports, []byte("holdfast/client")) || bytes.Contains(imports, []byte("holdfast/internal")) {
 		t.Errorf("it imports %s", imports)
 	}
