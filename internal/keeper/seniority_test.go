@@ -156,7 +156,7 @@ func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
 func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newDayOldSwarm(t)
-		stop(s.hostsBut(s.awaitWhole(s.put(ownGroup))[0])...)
+		s.stopInTurn(s.hostsBut(s.awaitWhole(s.put(ownGroup))[0])...) // If they go at once, stores wait: B1582.
 		for i := range s.code.N {
 			s.moveTo(s.addGuest(), netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
 		}
