@@ -185,7 +185,7 @@ func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 		s := newSwarm(t)
 		s.awaitTallies(0)
 		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
-		time.Sleep(s.deadline.Grace()) // for the tallies to name them all
+		time.Sleep(s.deadline.Grace())              // for the tallies to name them all
 		stop(early...)
 		s.addHosts(3)
 		s.await("them to be gone", func() bool { return s.standing(early[1]) == api.Gone })
