@@ -344,14 +344,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B888](b888-status-reads-every-seat.md) | each status read every seat | fixed |
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
-| [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **limit** |
+| [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **open** |
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper, hostile hosts can show versions that a revoked operator's key has signed | **partly fixed** |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
-| [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **limit** |
+| [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **open** |
 | [B940](b940-guests-on-both-sides-of-a-partition.md) | guests that answered both sides of a partition had an acknowledged file denied | fixed |
 | [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |
 | [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | fixed |

@@ -1,6 +1,6 @@
 # B895: with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout`
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 By argument, while designing [reads without keepers](../reads-without-keepers.md). In each case the read ends in `unavailable`, and only if fewer than k of the file's hosts are left without the missed ones.
@@ -14,3 +14,6 @@ By argument, while designing [reads without keepers](../reads-without-keepers.md
 - **A stolen keeper's key** that is still in the set can give hosts false pages. Each host keeps the honest keeper's page for a day, and an honest keeper that runs restores it within a beat.
   If none runs for a day, the thief can hide hosts from readers. It cannot make them take wrong bytes.
 - **No address at all.** A reader whose config names no host that still runs must be given one.
+
+## Tests
+`TestAReaderWithNoKeeperFindsHostsThatHaveMoved` in `internal/keeper` is expected to fail. These arguments are about cost: a listed host could sign one new address.

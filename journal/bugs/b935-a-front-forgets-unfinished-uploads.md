@@ -1,6 +1,6 @@
 # B935: a front that restarts forgets its unfinished multipart uploads
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 By design: see [the S3 front](../the-s3-front.md). `TestProtocol/refused` shows that another front answers `NoSuchUpload`.
