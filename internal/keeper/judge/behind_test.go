@@ -83,3 +83,12 @@ func TestAFewLargeShelvesAreChallengedNoFasterThanTheLinkCanAnswer(t *testing.T)
 		t.Errorf("some shelves are still owed, after %d answers", answered)
 	}
 }
+
+// B1623: a keeper with one host does not suspect itself.
+func TestAChallengeDoesNotExpireInASilenceThatNoProberCouldTest(t *testing.T) {
+	s := newStory()
+	timer := s.host.Open(s.now())
+	weigh := func() bool { s.host.WeighDoubt(s.now(), false, false); return false }
+	s.play(time.Hour, scene{probers: NoProber}, weigh)
+	between(t, "expired", s.play(time.Hour, calm, func() bool { return weigh() || s.host.Expired(s.now(), timer) }), grace-beat, 2*grace+4*beat)
+}

@@ -10,6 +10,7 @@ type doubt struct {
 	inDoubt    bool          // the present silence is excused
 	doubtedAt  time.Duration // real; when it last had a cause
 	weighedAt  time.Duration // fair time of the last [Host.WeighDoubt]
+	aloneFor   time.Duration // for how long no prober has now answered
 	excusedFor time.Duration // in all
 }
 
@@ -19,6 +20,10 @@ func (h *Host) WeighDoubt(now Time, suspect, accused bool) {
 	elapsed, silent := min(now.Fair-h.weighedAt, h.deadline.LateTick(), now.Real-h.metAt), h.Silent(now)
 	// With no prober in reach nothing could be rebuilt, so that time is free.
 	alone := silent && h.probeResult == NoProber
+	if h.aloneFor += elapsed; !alone {
+		h.aloneFor = 0
+	}
+	suspect = suspect || h.aloneFor > h.deadline.Unobserved() // A keeper with one host has no other sign.
 	h.weighedAt, h.inDoubt = now.Fair, suspect && silent && h.probeResult != Missed && (alone || h.doubtAge < h.deadline.DoubtLimit())
 	if h.inDoubt {
 		h.Excuse(now)
