@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/netip"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -148,4 +151,33 @@ func TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing(t *tes
 			s.must(s.refilledInTime(files[0], time.Now(), after[0]))
 		})
 	}
+}
+
+func TestAShelfIsRebuiltFromHoldersThatOnlyOtherHostsReach(t *testing.T) {
+	t.Parallel()
+	start := func(t *testing.T, hosts int) (*swarm, file, []*node) {
+		s := startSwarmOf(t, 4, hosts, settings.DefaultDeadline, false)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		for _, h := range holders[1:] {
+			s.putFrontOn(h).refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() })
+		}
+		return s, f, holders
+	}
+	simtest.RunNamed(t, "onto free hosts", func(t *testing.T) {
+		s, f, holders := start(t, 8)
+		holders[0].stop()
+		s.must(s.refilledInTime(f, time.Now(), holders[0]))
+	})
+	simtest.RunNamed(t, "and with none the file is not called lost", func(t *testing.T) {
+		s, f, _ := start(t, 4)
+		time.Sleep(trueDeadline)
+		s.must(s.client.Get(t.Context(), f.cid, io.Discard))
+		report, err := s.client.Stat(t.Context(), f.cid)
+		if s.must(err); report.State == "lost" {
+			err = errors.New("a file that can be read is called lost")
+		}
+		knownbug.Shows(t, "B1622", err)
+	})
 }

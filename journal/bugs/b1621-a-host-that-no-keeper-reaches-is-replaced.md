@@ -4,6 +4,8 @@ Status: limit.
 
 ## How it showed
 Found by a model that reviewed the judges, as the cost of [B730](b730-hosts-that-answer-only-probers.md)'s fix. Keepers that are all cut off from many hosts move those hosts' seats after 21 minutes, though a keeper's own trouble is to count against nobody (P33).
+A model that tested that fix cut the keepers off from 9 or 11 hosts of 12, on real processes, for 0.9 to 4 deadlines. Of 72 slots, 23 to 32 moved, and none was lost. None moved in 0.57 deadlines, or at 779d6422.
+The handovers after a long cut raise the warning of a surge of drops, as after any large return.
 
 ## Why it is a limit
 The keepers see the same whether their network is broken, or those hosts have deleted their slots and answer only other hosts' pings. In the second case the slots must be rebuilt within 30 minutes (P4), so both promises cannot hold for longer.

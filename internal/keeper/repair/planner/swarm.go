@@ -56,13 +56,14 @@ func (s Swarm) LimitsInvitations() bool {
 // Host is what a [Planner] knows of a host.
 type Host struct {
 	placement.Host
-	Member     bool    // neither gone, banned nor leaving
-	Reachable  bool    // whatever its standing, its shelves can be read
-	Slow       bool    // in its answers or its link; it rebuilds only what nobody else can
-	MostlyDown bool    // it may answer now, but will soon be gone again
-	BanWaits   bool    // it would be banned, but for the pause in bans
-	Orders     []Order // of the rebuilds that it has under way
-	ForLosses  int64   // bytes of its room that no shelf may take while that is only at risk
+	Member          bool    // neither gone, banned nor leaving
+	Reachable       bool    // whatever its standing, its shelves can be read
+	ReachedByOthers bool    // probers reach it though its keeper does not, so a rebuilder may
+	Slow            bool    // in its answers or its link; it rebuilds only what nobody else can
+	MostlyDown      bool    // it may answer now, but will soon be gone again
+	BanWaits        bool    // it would be banned, but for the pause in bans
+	Orders          []Order // of the rebuilds that it has under way
+	ForLosses       int64   // bytes of its room that no shelf may take while that is only at risk
 
 	// The host's own report, as of a time.
 	Free        int64
@@ -119,7 +120,7 @@ func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
 func (s Swarm) canRebuild(rec *group.Record, index int) bool {
 	inReach := 0
 	for i := range rec.Seats {
-		if slices.ContainsFunc(seats.Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable }) ||
+		if slices.ContainsFunc(seats.Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable || s.host(num).ReachedByOthers }) ||
 			s.OtherSource != nil && s.OtherSource(rec, i) {
 			if inReach++; i == index || inReach >= rec.Code.K {
 				return true
