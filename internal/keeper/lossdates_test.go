@@ -32,7 +32,7 @@ func TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		s.awaitWhole(s.put(1000))
 		stop(s.hosts...)
-		s.restartKeeperUntil(trueDeadline, func() bool { return false })
+		s.restartKeeperUntil(trueDeadline+s.deadline.Move(), func() bool { return false })
 		var unwarned error
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
 			unwarned = fmt.Errorf("after a deadline the oldest loss is %.0f s old", r.OldestLoss)

@@ -12,6 +12,9 @@ The 13 minutes alone broke `repaired` in seed 50834 at 2e387c5. Four of a group'
 The keeper cannot tell that mark from a true sign that its catalog has gone back. A scan may end early only once no hosts have come back for a whole grace, and a keeper that has not listened for so long does not know that.
 A shorter scan would take seats from slow hosts that hold them rightly.
 
+Nothing was built for the silence. The next keeper could go on from its saved length. But the host may have come and gone while no keeper ran, and two short silences would then cost it its seats (P33).
+Only the keepers' wall clocks could show that the gap was too short for that.
+
 ## Tests
 Expected failure: `TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` in `internal/keeper`.
 

@@ -8,6 +8,10 @@ Found by the simulator: seed 52595 at 2e387c5, first listed under [B1315](b1315-
 ## Cause
 The date of a silence is saved only with its downtime, and a silence that no prober can confirm is no downtime.
 
+## What was tried
+The date of an excused silence was saved in the host's record. The age in the test below was then right, 27 minutes where it had been 3. But the seed still broke `counted` and `warned`, so that was not kept.
+Its host answers now and then, which clears such a date. Its unconfirmed downtime would probably have to be saved too.
+
 ## Tests
 Expected failure: `TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting` in `internal/keeper`.
 
