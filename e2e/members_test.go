@@ -43,3 +43,25 @@ func TestThreeMembersBecomeTheOneThatWasAway(t *testing.T) {
 	alice.awaitStoring(2, 4)
 	alice.tryPut(denied, files[1:]) // The shelves know nothing of quotas, so the catalog has been carried over.
 }
+
+func TestANeedlessRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(8)
+	admin := filepath.Join(root, "network")
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port), loopback(port+3))
+	start(t, "keeper", filepath.Join(admin, "keeper-1"))
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+4), "--count", "4")
+	reader := operator{t, filepath.Join(admin, "reader.toml")}
+	reader.awaitStoring(1, 4)
+	want(t, done, "end-wait", "--dir", admin, "--timeout", waitLimit.String())
+
+	want(t, usage, "keeper", "--dir", filepath.Join(admin, "keeper-2"), "--restored")
+	start(t, "keeper", filepath.Join(admin, "keeper-2"))
+	reader.awaitStoring(2, 4)
+	before(t, time.Now().Add(waitLimit), func() error {
+		if got := run(t, "stat", "--json", "--config", reader.config, someFiles(25, 10)[0].CID); !strings.Contains(got.stdout.String(), `"code":"not_found"`) {
+			return fmt.Errorf("an unknown file gives %v", got)
+		}
+		return nil
+	})
+}

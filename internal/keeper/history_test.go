@@ -60,7 +60,7 @@ func TestALostCatalogCannotBeFoundedAgain(t *testing.T) {
 		s := newStored(t)
 		stop(s.holders...)
 		s.loseCatalog()
-		if ended := s.sendEndWait(api.EndWaitRequest{NewNetwork: true}); ended.Founded || !ended.CatalogLost {
+		if ended := s.sendEndWait(api.EndWaitRequest{NewNetwork: true, AcceptLoss: true}); ended.Founded || !ended.CatalogLost {
 			t.Errorf("an old copy of the admin's folder is told %+v", ended)
 		}
 		s.must(s.denial(s.f))

@@ -184,6 +184,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		g.Go(func() error { return k.quorum.Run(voting) })
 		g.Go(func() error { return k.fitness.AwaitRestart(ctx) })
 	}
+	g.Go(func() error { return k.generation.AwaitRefusal(ctx) })
 	g.Go(func() error { return n.Catalog.Run(inSet) })
 	g.Go(func() error { return server.Serve(ctx, k.load.Listener(l)) })
 	g.Go(func() error { guard.Loop(ctx, k.runTicks); return nil })

@@ -24,7 +24,8 @@ catalog was lost or restored, after all have restarted while hosts with over a t
 the seats were away, or after a third of the hosts have gone at once. Stores
 and purge then stop waiting. Nothing is deleted. Look at ` + "`holdfast status`" + ` first, and start
 every host that can be started. If these keepers replace others, make sure that those
-are stopped: they would deny the files that these acknowledge.
+are stopped: they would deny the files that these acknowledge. If enough hosts are
+away for that, the command asks for --yes.
 
 Only a catalog that was never lost says not_found, and one that goes on without those
 hosts counts as lost. An unknown ID is then unavailable, for good. So if the catalog is

@@ -32,6 +32,8 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	var err error
 	switch {
 	case !ended.Waiting:
+	case g.History.Lost() && v.RivalMayHaveQuorum() && !req.AcceptLoss:
+		return api.WaitEnded{}, mayHaveRival(ended)
 	case g.History.Lost():
 		err = s.goOnWithout(ctx, v)
 	case isFirstCatalog(g, req) && (!incomplete || s.Catalog.Totals().Files == 0):
@@ -126,6 +128,13 @@ func wouldLoseCatalog(g catalog.Generation, missing api.WaitEnded) error {
 	}
 	err := *api.ErrWouldLoseCatalog
 	err.Message = why + ". If the keepers go on, their catalog counts as lost: an unknown file will be unavailable for good, and never not_found"
+	return &err
+}
+
+func mayHaveRival(missing api.WaitEnded) error {
+	err := *api.ErrWouldLoseCatalog
+	err.Message = fmt.Sprintf("many hosts may be away: %d are known of, with %d seats. If the keepers that these replace still run with those hosts, "+
+		"they would deny the files that these acknowledge, so make sure that they are stopped", missing.HostsUnheard, missing.SeatsUnheard)
 	return &err
 }
 

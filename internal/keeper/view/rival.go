@@ -14,7 +14,7 @@ import (
 // RivalMayDeny reports whether other keepers may be running with enough hosts to deny a file that these acknowledge.
 // So they may if no tally says who their witnesses are, as when a removed keeper signed it.
 func (v *View) RivalMayDeny() bool {
-	return v.rivalMayHaveQuorum() || v.Counted < v.rival.until && v.Generation.Word.State != catalog.Given
+	return v.RivalMayHaveQuorum() || v.Counted < v.rival.until && v.Generation.Word.State != catalog.Given
 }
 
 // rivalTimer is for the time in which other keepers have lost their hosts to these, and still go by earlier answers.
@@ -28,7 +28,7 @@ func (v *View) TimeRival(d settings.Deadline, restoring bool) {
 	// A host is given our mark with the ping after the first that it answers, or after the next if a generation has begun.
 	const beatsToTell = 3
 	possible := v.mayHaveRival()
-	if restoring || possible && !v.rival.possible || v.rivalMayHaveQuorum() {
+	if restoring || possible && !v.rival.possible || v.RivalMayHaveQuorum() {
 		v.rival.until = v.Counted + beatsToTell*d.Beat() + d.HeardLately()
 	}
 	v.rival.possible = possible
@@ -36,7 +36,8 @@ func (v *View) TimeRival(d settings.Deadline, restoring bool) {
 
 func (v *View) mayHaveRival() bool { return v.Generation.Wait.MayHaveRival && !v.Generation.Wait.Over }
 
-func (v *View) rivalMayHaveQuorum() bool {
+// RivalMayHaveQuorum reports whether so many witnesses are unheard that other keepers could be working with them.
+func (v *View) RivalMayHaveQuorum() bool {
 	return v.mayHaveRival() && (len(v.Generation.Wait.Tally.WitnessesOrHolders()) == 0 || v.missesMostWitnesses())
 }
 

@@ -2,8 +2,12 @@ package generation
 
 import (
 	"context"
+	"errors"
 
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // restoredFile is there from when the admin says that this keeper's disk is from a backup, until
@@ -27,7 +31,10 @@ func (s *Service) Restoring() bool { return s.restored.Load() }
 // declareRestore begins a generation that has gone back in time. No host may be able to show
 // that, if the hosts in reach were restored too.
 func (s *Service) declareRestore(ctx context.Context) error {
-	if !s.restored.Load() {
+	if !s.restored.Load() || s.refused.Load() {
+		return nil
+	} else if s.hasJoinedSoundCatalog() {
+		s.refused.Store(true)
 		return nil
 	} else if err := s.Catalog.NewGeneration(ctx, true); err != nil {
 		return err
@@ -35,4 +42,25 @@ func (s *Service) declareRestore(ctx context.Context) error {
 	s.Log.Warn("this keeper was restored from a backup; catching up from the shelves")
 	s.restored.Store(false)
 	return s.Files().Remove(restoredFile)
+}
+
+// hasJoinedSoundCatalog reports whether other keepers are at work on a catalog that was never lost, and that its hosts have confirmed since
+// it last started. Nothing of this keeper's disk has then gone into it.
+func (s *Service) hasJoinedSoundCatalog() bool {
+	g := s.Catalog.Generation()
+	return g.History == catalog.NeverLost && g.Word.State == catalog.Given && len(s.Catalog.Keepers()) > 1
+}
+
+// ErrNeedlessRestore ends a keeper that would have a sound catalog count as lost.
+var ErrNeedlessRestore = rpc.Errorf(rpc.Usage, "the other keepers are working on a catalog that was never lost, and --restored would end not_found for good: "+
+	"start this one without it. If theirs is from a backup too, stop all keepers, and start each with --restored")
+
+// AwaitRefusal returns an [ErrNeedlessRestore] if that turns out to be so, and forgets the restore. It returns nil once the restore is on record.
+func (s *Service) AwaitRefusal(ctx context.Context) error {
+	for s.restored.Load() && pause.For(ctx, s.Deadline.Retry()) {
+		if s.refused.Load() {
+			return errors.Join(ErrNeedlessRestore, s.Files().Remove(restoredFile))
+		}
+	}
+	return nil
 }

@@ -28,6 +28,7 @@ type Service struct {
 	tallier  tallier
 	checking pause.Mutex // many hosts bring the same unknown mark at once
 	restored atomic.Bool // see [restoredFile]
+	refused  atomic.Bool // see [ErrNeedlessRestore]
 	runNoted atomic.Bool
 
 	shownNoted time.Duration // a steady time; only the tick uses it
