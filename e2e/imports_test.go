@@ -11,7 +11,7 @@ import (
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
-	system/pause system/guard system/cpu system/disk system/sections
+	system/pause system/guard system/cpu system/disk system/sections system/logpipe
 	rpc/latency rpc api config gather
 
 	client
@@ -22,7 +22,7 @@ var order = strings.Fields(`
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
 	keeper/recent keeper/task keeper/audit/challenge keeper/node keeper/probe
 	keeper/load keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
-	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/recovery keeper/trash keeper/lookup keeper/roster
+	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
 	app/plan app/bulk app/conditional app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli

@@ -71,6 +71,8 @@ type PingReply struct {
 
 	Version Version    `cbor:"50,keyasint,omitzero"`
 	Roster  PageDigest `cbor:"70,keyasint,omitempty"` // of its latest page
+	// NoNews means that it has had no [News] for a grace. Every keeper that has a session sends some far more often.
+	NoNews bool `cbor:"80,keyasint,omitempty"`
 
 	Padding []byte `cbor:"14,keyasint,omitempty"` // the request's
 

@@ -37,6 +37,7 @@ type contact struct {
 	mu       sync.Mutex
 	address  nat.Address // the last that it joined, or tried to join, with
 	pingedAt time.Time
+	newsAt   time.Time
 	backAt   time.Time // when it was last pinged after a grace with no ping
 	problem  *problem  // nil while pings come, unless its join is refused
 	news     api.News
@@ -240,6 +241,14 @@ func (h *Host) reportProblem(err error) {
 	c.problem = &t
 }
 
+// lacksNews reports whether no keeper with a session has been heard for a grace, or since the host started.
+func (h *Host) lacksNews() bool {
+	grace := h.deadline().Grace()
+	h.contact.mu.Lock()
+	defer h.contact.mu.Unlock()
+	return time.Since(h.contact.newsAt) > grace
+}
+
 // notePing records a ping, and logs any bad news in it for the owner.
 func (h *Host) notePing(news *api.News) {
 	c, reached := &h.contact, h.lastReached()
@@ -255,6 +264,7 @@ func (h *Host) notePing(news *api.News) {
 	if news == nil {
 		return
 	}
+	c.newsAt = time.Now()
 	if news.Standing != cmp.Or(c.news.Standing, api.Good) && news.Standing != api.Silent {
 		h.log.Info("standing changed; `holdfast host status` says why", "standing", news.Standing)
 	}

@@ -33,7 +33,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 	}
 	h.notePing(req.News)
 	reply := h.pingReply()
-	reply.Padding = req.Padding
+	reply.Padding, reply.NoNews = req.Padding, h.lacksNews()
 	if trust := h.cfg.Self.Trust(); req.SetNumber != 0 && req.SetNumber < trust.Set().Number {
 		reply.Set = trust.SignedSet()
 	}

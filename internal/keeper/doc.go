@@ -12,6 +12,7 @@
 //	roster     tells hosts of each other, for readers who reach no keeper
 //	audit      challenges, complaints and bans
 //	repair     replaces lost shelves
+//	stopgap    has them copied while there is no quorum
 //	handover   gets rid of strays, which are shelves that have no seat
 //	recovery   makes the catalog agree with the shelves
 //	witness    has hosts remember each write, so that an old catalog is not believed

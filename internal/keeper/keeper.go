@@ -32,6 +32,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/report"
 	"github.com/ferrowood/holdfast/internal/keeper/roster"
+	"github.com/ferrowood/holdfast/internal/keeper/stopgap"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/trash"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
@@ -189,6 +190,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return server.Serve(ctx, k.load.Listener(l)) })
 	g.Go(func() error { guard.Loop(ctx, k.runTicks); return nil })
 	g.Go(func() error { guard.Loop(ctx, k.repair.Run); return nil })
+	g.Go(func() error { guard.Loop(ctx, func(ctx context.Context) { stopgap.Run(ctx, n, k.groups) }); return nil })
 	g.Go(func() error { guard.Loop(ctx, k.report.Run); return nil })
 	return g.Wait()
 }

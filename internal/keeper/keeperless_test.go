@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -22,15 +25,71 @@ func TestALostSlotIsRebuiltWithoutAQuorum(t *testing.T) {
 		s.holders[0].stop()
 		time.Sleep(time.Duration(s.deadline))
 
+		if !slices.ContainsFunc(s.spare, func(h *node) bool { return len(s.describe(h, shelf).Places) > 0 }) {
+			t.Error("a deadline after the loss, no other host has the slot")
+		}
+
+		s.awaitFile(s.f)
+		s.keeper.etcd.SetRunning(true)
+		s.awaitWhole(s.f, s.holders[0])
+	})
+}
+
+func TestALostSlotIsRebuiltWithNoKeeper(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		shelf := s.shelfOf(s.f, 0)
+		stop(s.keeper, s.holders[0])
+		time.Sleep(time.Duration(s.deadline))
+
 		var late error
 		if !slices.ContainsFunc(s.spare, func(h *node) bool { return len(s.describe(h, shelf).Places) > 0 }) {
 			late = errors.New("a deadline after the loss, no other host has the slot")
 		}
 		knownbug.Shows(t, "B51", late)
 
-		s.awaitFile(s.f)
-		s.keeper.etcd.SetRunning(true)
+		s.start(s.keeper)
 		s.awaitWhole(s.f, s.holders[0])
+	})
+}
+
+func TestAFileOutlivesMostOfItsHoldersWithoutAQuorum(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.keeper.etcd.SetRunning(false)
+		s.awaitWarning("no session")
+		lost := s.holders[s.code.K-1:]
+		for _, h := range lost {
+			h.stop()
+			time.Sleep(time.Duration(s.deadline))
+		}
+		s.keeper.etcd.SetRunning(true)
+		s.awaitWhole(s.f, lost...)
+	})
+}
+
+func TestAKeeperThatIsOnlyCutOffOrdersNoCopies(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		shelf, other := s.shelfOf(s.f, 0), s.addKeeper()
+		time.Sleep(s.deadline.Grace())
+		other.stop()
+		other.configure = func(cfg *keeper.Config) {
+			etcd, _ := simtest.StartEtcd(t)
+			cfg.Etcd = etcd.Client(simtest.Sockets(t, cfg.Source))
+			cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if addr == s.holders[0].addr || addr == s.keeper.addr {
+					return nil, errors.New("no route")
+				}
+				return rpctest.Dial(t)(ctx, network, addr)
+			}
+		}
+		s.start(other)
+		for end := time.Now().Add(2 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+			if slices.ContainsFunc(s.spare, func(h *node) bool { return len(s.describe(h, shelf).Places) > 0 }) {
+				t.Fatal("a shelf that the working keeper reaches has been copied")
+			}
+		}
 	})
 }
 
