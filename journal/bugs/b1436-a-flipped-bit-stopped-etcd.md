@@ -12,5 +12,7 @@ The catalog's checksums cover keys and values, and nothing else in the database.
 A founding writes both of etcd's versions anew, so that damage costs nothing. A database counts as damaged if its revisions are out of order, or one differs from the copy inside its value.
 A deletion has no such copy, so a flip in its revision is noticed only if it changes the order, which is what decides the latest version.
 
+A model that tried to break that fix flipped a key's length or position, and every founding then failed as it copied the database. Such a key, or one that runs past its page, now counts as damage.
+
 ## Tests
-The case `a rotten version` of `TestALoneMemberStartsWhateverIsLeftOfItsDisk`, and `TestAFlippedBitInARevisionIsDamage`, in `quorum`. The finder's script now holds.
+`TestADatabaseThatPassesItsCheckCanFoundACluster` in `quorum`. The case `a rotten version` of `TestALoneMemberStartsWhateverIsLeftOfItsDisk`, and `TestAFlippedBitInARevisionIsDamage`, in `quorum`. The finder's script now holds.

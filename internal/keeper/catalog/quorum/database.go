@@ -86,9 +86,14 @@ func checkDatabase(path string, intact func(key, value []byte) bool) (applied lo
 }
 
 func checkBucket(name []byte, b *bolt.Bucket, intact func(key, value []byte) bool) error {
+	if !isKey(name) {
+		return errors.New("a bucket has an impossible name")
+	}
 	var last mvcc.Revision
 	return b.ForEach(func(key, value []byte) error {
-		if string(name) != schema.Key.String() {
+		if !isKey(key) || value == nil { // etcd nests no buckets.
+			return fmt.Errorf("bucket %.40q has an impossible entry", name)
+		} else if string(name) != schema.Key.String() {
 			return nil
 		}
 		var kv mvccpb.KeyValue
@@ -106,6 +111,8 @@ func checkBucket(name []byte, b *bolt.Bucket, intact func(key, value []byte) boo
 		return nil
 	})
 }
+
+func isKey(key []byte) bool { return len(key) > 0 && len(key) <= bolt.MaxKeySize }
 
 // refoundDatabase makes the first database of a cluster, with the keys of the
 // one at old, if any. Copying key by key also gives back its free pages.

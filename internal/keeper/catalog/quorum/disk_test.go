@@ -107,6 +107,36 @@ func TestAFlippedBitInARevisionIsDamage(t *testing.T) {
 	}
 }
 
+// Otherwise the same disk would be tried for ever.
+func TestADatabaseThatPassesItsCheckCanFoundACluster(t *testing.T) {
+	dir := t.TempDir()
+	old, next := filepath.Join(dir, "old"), filepath.Join(dir, "next")
+	made := refoundDatabase(old, "", []Member{someMember})
+	sound, err := os.ReadFile(old)
+	if err := errors.Join(made, err); err != nil {
+		t.Fatal(err)
+	}
+	for _, word := range []string{"clusterVersion", "confState", "members"} {
+		for before := 1; before <= 48; before++ {
+			for _, mask := range []byte{1, 64} {
+				data := bytes.Clone(sound)
+				for at := range sound {
+					if bytes.HasPrefix(sound[at:], []byte(word)) {
+						data[at-before] ^= mask
+					}
+				}
+				if err := errors.Join(os.RemoveAll(next), os.Remove(old), os.WriteFile(old, data, 0o600)); err != nil {
+					t.Fatal(err)
+				} else if _, damaged := checkDatabase(old, nil); damaged != nil {
+					continue
+				} else if err := refoundDatabase(next, old, []Member{someMember}); err != nil {
+					t.Errorf("with mask %d, %d bytes before %s: %v", mask, before, word, err)
+				}
+			}
+		}
+	}
+}
+
 func FuzzReadImage(f *testing.F) {
 	var seed bytes.Buffer
 	_ = writeImage(&seed, image{Cluster: 1, Term: 2, Tail: []entry{{Term: 1, Index: 1}, {Term: 2, Index: 2, Data: []byte("x")}}})

@@ -72,6 +72,8 @@ func (p pages) descend(page []byte, inline bool) (err error) {
 		element := page[pageHead+i*elementSize:]
 		if kind == branchPage {
 			err = p.visit(order.Uint64(element[8:]))
+		} else if end := uint64(order.Uint32(element[4:])) + uint64(order.Uint32(element[8:])) + uint64(order.Uint32(element[12:])); end > uint64(len(element)) {
+			err = errors.New("a key or value runs past its page")
 		} else if order.Uint32(element)&bucketElement != 0 {
 			err = p.enter(element[order.Uint32(element[4:])+order.Uint32(element[8:]):], inline)
 		}
