@@ -80,6 +80,7 @@ func TestLeaving(t *testing.T) {
 		t.Fatalf("%+v", r)
 	}
 	d.kill(leaver)
+	want(t, done, "host", "leave", "--dir", leaver.Dir) // Its data is there, so it need not run.
 	for _, f := range files {
 		want(t, done, "verify", "--config", d.Config, f.CID)
 	}

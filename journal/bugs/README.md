@@ -58,7 +58,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | fixed |
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
-| [B51](b51-nothing-without-keepers.md) | with no quorum of keepers nothing is repaired | **partly fixed** |
+| [B51](b51-nothing-without-keepers.md) | with no keeper nothing is repaired, and with no quorum only the shelves of silent hosts are | **partly fixed** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
@@ -472,6 +472,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1543](b1543-an-older-folder-revoked-a-keeper-unchecked.md) | an older copy of the network's folder revoked a keeper with no check | fixed |
 | [B1544](b1544-an-older-folder-handed-out-a-revoked-invitation.md) | an older copy of the network's folder handed out a revoked invitation | fixed |
 | [B1545](b1545-a-killed-operator-add-left-an-unrecorded-key.md) | a killed `operator add` could not be run again, and left a key with no record | fixed |
+| [B1546](b1546-names-of-a-successors-id-passed-on-nothing.md) | `--names-of` with a successor's ID passed on no names | fixed |
 | [B1560](b1560-a-shelf-being-built-was-no-source.md) | a group below k did not use the shelves that a stopped keeper had had rebuilt | fixed |
 | [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hides how long the hosts have been away | **open** |
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
@@ -518,7 +519,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder can bring back a revoked invitation | **partly fixed** |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
+| [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
+| [B1810](b1810-a-needless-restore-ended-not-found.md) | one needless `--restored` ended `not_found` for good | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
 | [B1812](b1812-a-client-forgot-a-set-in-silence.md) | a client that could not save a newer set did not say so | fixed |
 | [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk is missing can start as a new host in an empty folder | **open** |

@@ -10,7 +10,8 @@ The command also passed over the folders above a `--count` that had been lowered
 An empty `data` was taken for a host with no shelves. The folders were listed from the saved count.
 
 ## Fix
-A stopped host whose `data` has no file is never called safe: `host leave` fails, and so does `host status` once it would have said so. `host leave` takes every host's folder that is there.
+A stopped host whose `data` has none of its own files is never called safe: `host leave` fails, and so does `host status` once it would have said so. `host leave` takes every host's folder that is there.
+The first fix counted any file, and a model broke it with a note under the mount point.
 The records of mounts, which a node checks as it starts, were not used: a service keeps them where another user's command does not look.
 
 ## Cost

@@ -105,7 +105,7 @@ func (n *Network) makeKeys(addrs []string) error {
 	}
 	n.signSet()
 	operator := n.issueOperator(identity.Grant{Name: firstOperator})
-	n.record.noteOperator(operator.Self.ID(), operator.Self.Grant())
+	n.record.noteOperator(operator)
 	n.record.Unwritten = true
 	if err := config.Save(n.draftFile(), recordComment, n.record); err != nil {
 		return err

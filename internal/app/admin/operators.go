@@ -22,9 +22,9 @@ func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, e
 
 // AddSuccessor is [Network.AddOperator] for a key that takes over an owner's names, unless that is nil.
 func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identity.ID) (identity.ID, error) {
-	if id, cutOff := n.unrecordedKey(grant, path, owner); cutOff {
-		n.record.noteOperator(id, grant)
-		return id, n.saveRecord()
+	if cfg, cutOff := n.unrecordedKey(grant, path, owner); cutOff {
+		n.record.noteOperator(cfg)
+		return cfg.Self.ID(), n.saveRecord()
 	} else if _, err := os.Lstat(path); err == nil {
 		return identity.ID{}, usagef("%s exists already: choose another name", path)
 	} else if !utf8.ValidString(grant.Name) {
@@ -40,21 +40,21 @@ func (n *Network) AddSuccessor(grant identity.Grant, path string, owner *identit
 	} else if err := cfg.Save(path); err != nil {
 		return identity.ID{}, err
 	}
-	n.record.noteOperator(cfg.Self.ID(), grant)
+	n.record.noteOperator(cfg)
 	return cfg.Self.ID(), n.saveRecord()
 }
 
-// unrecordedKey returns the key in a config, if the same call wrote that and was cut off before it had saved the record.
-func (n *Network) unrecordedKey(grant identity.Grant, path string, owner *identity.ID) (identity.ID, bool) {
+// unrecordedKey returns a config, if the same call wrote it and was cut off before it had saved the record.
+func (n *Network) unrecordedKey(grant identity.Grant, path string, owner *identity.ID) (config.Client, bool) {
 	cfg, err := config.LoadClient(path)
 	if err != nil || cfg.Self.ID().String() != n.record.Adding || cfg.Self.Grant() != grant {
-		return identity.ID{}, false
+		return cfg, false
 	}
-	return cfg.Self.ID(), owner == nil && cfg.Succession == nil || owner != nil && cfg.Succession != nil && cfg.Succession.Owner == *owner
+	return cfg, owner == nil && cfg.Succession == nil || owner != nil && cfg.Succession != nil && cfg.Succession.Owner == *owner
 }
 
-func (r *record) noteOperator(id identity.ID, grant identity.Grant) {
-	r.Adding, r.Operators = "", append(r.Operators, Operator{ID: id, Name: grant.Name, Quota: grant.Quota})
+func (r *record) noteOperator(cfg config.Client) {
+	r.Adding, r.Operators = "", append(r.Operators, operatorOf(cfg))
 }
 
 func (n *Network) issueOperator(grant identity.Grant) config.Client {

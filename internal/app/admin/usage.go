@@ -19,10 +19,23 @@ type Operator struct {
 	ID    identity.ID `json:"id" toml:"id"`
 	Name  string      `json:"name" toml:"name"`            // empty if this folder has no trace of the key
 	Quota int64       `json:"quota" toml:"quota,omitzero"` // zero for no limit, or if the name is unknown
+	// Owner is that of the names that it writes to. Release 0.1.0 did not record it.
+	Owner *identity.ID `json:"-" toml:"owner,omitempty"`
 
 	Used    int64 `json:"used" toml:"-"` // in the bytes that a quota counts
 	Revoked bool  `json:"revoked" toml:"-"`
 }
+
+func operatorOf(c config.Client) Operator {
+	o := Operator{ID: c.Self.ID(), Name: c.Self.Grant().Name, Quota: c.Self.Grant().Quota, Owner: new(c.Self.ID())}
+	if c.Succession != nil {
+		o.Owner = &c.Succession.Owner
+	}
+	return o
+}
+
+// OwnerOf returns the owner of the names that a key writes to. If the folder does not know, that is taken to be the key itself.
+func (n *Network) OwnerOf(key identity.ID) identity.ID { return *cmp.Or(n.issued()[key].Owner, &key) }
 
 // issued returns the operators that the folder has recorded, and those whose configs lie in it. The first release recorded none.
 func (n *Network) issued() map[identity.ID]Operator {
@@ -34,10 +47,11 @@ func (n *Network) issued() map[identity.ID]Operator {
 		}
 		c, err := config.LoadClient(filepath.Join(n.dir, entry.Name()))
 		if err == nil && c.Self.Role() == identity.Operator && c.Network == n.self.Network() {
-			known[c.Self.ID()] = Operator{ID: c.Self.ID(), Name: c.Self.Grant().Name, Quota: c.Self.Grant().Quota}
+			known[c.Self.ID()] = operatorOf(c)
 		}
 	}
 	for _, operator := range n.record.Operators {
+		operator.Owner = cmp.Or(operator.Owner, known[operator.ID].Owner)
 		known[operator.ID] = operator
 	}
 	return known

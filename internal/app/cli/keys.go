@@ -124,7 +124,7 @@ them too, until it is revoked.`,
 	var quota unit.Size
 	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; each file is rounded up, to a multiple of 25KiB with the default code (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
-	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name or config file, or the OWNER in LABEL~OWNER")
+	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name, ID or config file, or the OWNER in LABEL~OWNER")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]
 		if name != filepath.Base(name) {
@@ -136,7 +136,7 @@ them too, until it is revoked.`,
 		var owner *identity.ID
 		if cmd.Flags().Changed("names-of") {
 			_, id, err := resolveKey(network, *namesOf)
-			if owner = &id; err != nil {
+			if owner = new(network.OwnerOf(id)); err != nil {
 				return err
 			} else if id == (identity.ID{}) {
 				return usagef("the config of %s has gone, so give --names-of the OWNER of its names", *namesOf)

@@ -234,3 +234,18 @@ func TestAddingAKeyOrInvitationCanBeRunAgainIfItWasCutOff(t *testing.T) {
 	n.check(os.Remove(n.GuestInvitationFile()))
 	n.run(n.dir, "invitation add partner")
 }
+
+func TestNamesPassOnFromTheIDOfASuccessor(t *testing.T) {
+	n := newTestNetwork(t)
+	add := func(flags string) config.Client {
+		n.run(n.dir, "operator add explorer "+flags)
+		cfg, err := config.LoadClient(n.ConfigOf("explorer"))
+		n.check(errors.Join(err, os.Remove(n.ConfigOf("explorer"))))
+		return cfg
+	}
+	first := add("").Self.ID()
+	second := add("--names-of " + first.String()).Self.ID()
+	if third := add("--names-of " + second.String()); third.Succession.Owner != first {
+		t.Errorf("it has the names of %v, not of %v", third.Succession.Owner, first)
+	}
+}

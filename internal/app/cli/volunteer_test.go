@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"os"
 	"strings"
 	"testing"
 
@@ -21,15 +20,13 @@ func TestAHostWhoseDataIsNotThereIsNotSafeToDelete(t *testing.T) {
 	})
 	n.check(config.Host{Listen: ":7500", Invitation: n.Invitation()}.Save(dir))
 	n.check(config.SaveKey(dir, identity.NewAnyone(n.Invitation().Network)))
-	n.check(os.Mkdir(config.DataDir(dir), 0o700)) // A mount point without its disk.
+	n.check(disk.WriteFile(disk.Dir(config.DataDir(dir)), "NOT_MOUNTED", []byte("a note"))) // A mount point without its disk.
 	if out, err := runIn(t, dir, "host leave"); err == nil || !strings.Contains(err.Error(), "mount") {
 		t.Errorf("leave gave %v, and said %s", err, out)
 	}
 	if out, _ := runIn(t, dir, "host status --json"); strings.Contains(out, `"safe_to_switch_off":true`) {
 		t.Errorf("status said %s", out)
 	}
-	n.check(disk.WriteFile(disk.Dir(config.DataDir(dir)), "memory", []byte{0}))
-	n.run(dir, "host leave")
 }
 
 func TestHostsAboveALoweredCountLeaveToo(t *testing.T) {

@@ -78,9 +78,9 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
 	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, api.AccountRequest{Shelves: usage.Shelves, Trashed: usage.Trashed}))
-	// A host that has joined has files there. The records of mounts would not do, since they may be another user's.
-	if r.Safe && r.Running == nil && usage.Total == 0 {
-		return Report{}, fmt.Errorf("%s is empty, so nothing shows what this host holds. If its disk is not mounted, mount it. Otherwise start the host. Then run this again",
+	// A host that has joined has saved a set there. The records of mounts would not do, since they may be another user's.
+	if r.Safe && r.Running == nil && len(set) == 0 && r.Shelves == 0 && r.Trash == 0 {
+		return Report{}, fmt.Errorf("%s has none of the host's files, so nothing shows what it holds. If its disk is not mounted, mount it. Otherwise start the host. Then run this again",
 			config.DataDir(string(f)))
 	}
 	if r.Account != nil { // A stopped host has not heard whether its invitation has been revoked.
