@@ -478,6 +478,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
+| [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | **open** |
+| [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | **open** |
+| [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` may not warn of an old loss whose new host vanishes at once | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
 | [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **open** |

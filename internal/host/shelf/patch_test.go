@@ -2,12 +2,14 @@ package shelf
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -149,4 +151,27 @@ func TestAPowerCutAtAnyWriteOfARewriteInPlaceHarmsNoCell(t *testing.T) {
 	r := newRig(t, fsys, Options{}, 300_000).putAll()
 	r.failSync(fsys)
 	r.wantNoHarmFromPowerCuts(fsys, func() error { return r.store.Create(r.SignedLabel(2)) })
+}
+
+func TestAHostWithRoomFetchesADamagedSlotOnce(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 8<<20).putAll()
+	r.rotEveryPage()
+	s, fetches := r.Slots[0], 0
+	r.want(nil, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
+		fetches++
+		return s.Write(w)
+	}))
+	var err error
+	if fetches > 1 {
+		err = fmt.Errorf("the slot was fetched %d times", fetches)
+	}
+	knownbug.Shows(t, "B1565", err)
+}
+
+func TestAHostWithNoFreeBlockMendsABadCell(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 100_000).putAll()
+	r.rot(r.bodyAt(0))
+	fsys.SetCapacity(fsys.Used())
+	knownbug.Shows(t, "B1566", r.restore(r.Slots[0]))
 }
