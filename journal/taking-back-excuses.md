@@ -5,34 +5,45 @@ Several changes had loosened a judge or lightened a load, most after a failing r
 | commit | now |
 |---|---|
 | 6afb9407, bcf30761, 10a67abb, c5a5c0aa, 116d502f | Undone |
-| 4c11de6e | Undone: the hosts stay dead. The scenarios have not been run since, and may break P17 (B869) |
+| 4c11de6e | Undone: the hosts stay dead. Files are read straight after that too. Both scenarios were kept on seed 1 at 89ad9cf9 |
 | 2ed4523c | Undone, except that a refusal is excused if too few invited hosts were fit throughout it |
 | d620e9ff | A loss gets no new date. A resume may still be `busy` with too few hosts |
 | 04982e32 | The power cut aims at the file's fullest copy, and is not left out for a second one |
 | 05d871ee | A store over quota after a lost catalog is a violation, marked B1601. Its `kept` half is unchanged |
 | 0f506bc1 | Unchanged |
 
-B1601 is open, and has no entry or test of its own yet. It is a race in seed 4, so `make promises` gives `--known B1601`, which prints it and fails no seed.
+B1601 is open. It is a race in seed 4, so `make promises` gives `--known B1601`, which prints it and fails no seed.
 CI's simulator seeds passed once under these judges.
 
 ## The second check
-A model that changed no judge read the changes from 779d6422 to 40c9405b: all those to the drill, `check`, `.ci` and the Makefile, and each changed assertion or set-up of an existing test.
+A model that changed no judge read the changes from 779d6422 to c22b498f: all those to the drill, `check`, `.ci` and the Makefile, and each changed assertion or set-up of an existing test.
 A verdict comes from reading, unless it says *ran*. The changes that are not named here are at least as strict as before.
 
 ### Looser than before
 | change | what it no longer catches |
 |---|---|
-| Undoing 4c11de6e | That commit also read every file straight after the kill, before any repair. Only the final reads count towards P92 now |
-| c216a2a4, `TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal` | A ticket had to end in a store, so a second operator had to get a file in. *Ran:* all 23 of that operator's stores are now refused after their upload, and the test passes |
-| e6bf384f, `withhold` | The liars now vouch for each other, since the tests failed when the fix of B172 took their seats. Liars that do not vouch are no longer tried |
-| e996f570, the two tests of routine probes | One has lost its upper bound, and the other allows two probes for one. The lower bound, which is the promise, is higher |
+| 53c86b8e and 2ba345d3, the witnesses | A dozen tests stored a file just after most hosts had stopped, and failed with this fix. They now run `end-wait` first, or stop the hosts in turn. What they had shown of P28 is broken, and is the open bug B1582 |
+| `TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting` | B1561's expected failure now waits a move longer than the deadline. Take that back when it becomes an assertion |
+| `testDates` of the S3 front | The write that a proxy holds back was a few bytes, and is now 1 MiB. A small one is no longer dated from its sender's start |
+| `TestUnchangedFilesAreNotSentAgainForOneAbsentHost` | It was an assertion, and is an expected failure, since B1522 was reopened |
+
+The last three are tests that were added since 779d6422. The excuses `no-room` and `just-back`, and the stops of the repair clock, are as wide as they were: nobody has narrowed them.
+
+### Looser, and since mended
+| change | what it had stopped catching |
+|---|---|
+| Undoing 4c11de6e | That commit had also read every file before any repair |
+| c216a2a4, `TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal` | *Ran:* it passed with all 23 of a second operator's stores refused. The two operators now finish in turn |
+| e6bf384f, `withhold` | Liars that do not vouch for each other |
+| e996f570, routine probes in a storm | A flood of probes. A keeper that has just started may still make two where it made one, as its regular turn can come too |
+| 53c86b8e, `awaitComplete` | A `status` that is never `sure`, in 25 tests. *Ran:* only one of them needed the change |
 
 ### Accepted
 | change | why |
 |---|---|
 | 0f506bc1 | Before it, the judge passed over every move to an older shelf. It now follows such a move under the conditions that already excused a move to a newer one, so that the next move is judged against the true holder |
 | The `kept` half of 05d871ee | The old rule was wrong: it called a dead host the holder of a seat that it had lost. The excuse needs a running successor that had the slot for a grace, and lasts one period, within which no keeper need know of the erasure. The rule that another host has the dropped slot is untouched |
-| a03fcecb, `record.Unreached` | Only the new fault `keeper-blind-hours` earns this excuse, and no seed draws it. But what it excuses breaks P33 |
+| a03fcecb, `record.Unreached` | Only the new fault `keeper-blind-hours` earns this excuse, and no seed draws it. What it excuses is B1621 |
 | `--known B1601` | It passes the runs that 05d871ee passed, but now prints them |
 | `Not reproduced.` | Such an entry needs no expected failure. It is still listed among the known issues |
 | eeebfb77, the slow source | The set-up waits for one move where it waited for two. The test still demands that a proof was held up for a grace |
@@ -40,6 +51,11 @@ A verdict comes from reading, unless it says *ran*. The changes that are not nam
 | 17c29913, the backlog | The unit changed, and the figure is still exact |
 | 566649c5 | B1132's expected failure compared two constants. Its replacement tests a socket, so only a new storm can show that the delay has gone |
 | `RCLONE_S3_ACL` in `s3/clients` | rclone asks for `private` by default, which is now refused (B1417). The changelog has that step |
+| 53c86b8e, the tests of two catalogs | They count witnesses where they counted seats. Two now demand that a store is refused, where they demanded that its file was not denied. `rollBackBriefly` also takes back the hosts' marks, which is harder |
+| A Complete that is repeated after a later PUT | It now succeeds where it got 409. Its first try took no effect, so it is a new write |
+| `TestTheProgramUsesOnlyThePublicPackage` | It allows two shared packages, and holds those to the same rule |
+
+The checking model itself changed the set-up of `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` ([B4](bugs/b04-tests-that-failed-at-random.md)), and had `.ci/run` list skipped tests. Nobody else has checked those two changes.
 
 ### The seeds that had led to the excuses
 *Ran,* once each at c216a2a4.
