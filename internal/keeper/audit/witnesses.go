@@ -32,7 +32,7 @@ func (s *Service) read(ctx context.Context, host catalog.Host, req api.ReadProbe
 // One is asked first, so a false report seldom costs an honest host more than one short read.
 func (s *Service) failsWitnesses(ctx context.Context, req api.ReadProbeRequest, took time.Duration) bool {
 	rec, ok := s.Catalog.Group(req.Group)
-	if !ok {
+	if !ok || took > s.Deadline.ProbeLate() { // Witnesses could fail so slow a host only by running out of time.
 		return false
 	}
 	var witnesses []rpc.Peer
