@@ -495,6 +495,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **limit** |
 | [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` can call a readable file `lost` while keepers are cut off from most of its hosts | **partly fixed** |
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
+| [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
 | [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |

@@ -17,6 +17,7 @@ Liars could so evict honest hosts until they held the group, which loses files. 
 ## Fix
 Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/witnesses.go`). It counts as withheld if over n−k of them fail.
 One of those is then honest, or liars could destroy the group anyway. The rest is as for any host that fails its readers: it has the grace, loses the shelf, and is dismissed at the third.
+Witnesses are not asked if the keeper's own read took over 50 s. Without that, slow hosts lost shelves in simulator seeds 48, 140 and 277.
 
 ## Cost
 A false report costs an honest host one more short read, and n if a second liar is drawn. A host that only keepers can reach for over a grace is dismissed for a day, though its firewall may be an honest mistake. `unban` ends that.
@@ -30,4 +31,4 @@ On real processes the file behind the firewalls now stays readable.
 
 ## Known issue
 A hostile host that proves its slots, and serves reads only to the keepers' addresses, keeps a seat if k−1 other hosts of that group cover for it. `status` warns once it has failed six other hosts in a row,
-and the admin can then revoke it. One that serves hosts too, and no other reader, is not found. A file stays readable while at most n−k of its hosts do so.
+and the admin can then revoke it. So does one that serves the keepers slowly. One that serves hosts too, and no other reader, is not found. A file stays readable while at most n−k of its hosts do so.

@@ -92,3 +92,15 @@ func TestAChallengeDoesNotExpireInASilenceThatNoProberCouldTest(t *testing.T) {
 	s.play(time.Hour, scene{probers: NoProber}, weigh)
 	between(t, "expired", s.play(time.Hour, calm, func() bool { return weigh() || s.host.Expired(s.now(), timer) }), grace-beat, 2*grace+4*beat)
 }
+
+// B1624: probers wait two beats, so they miss a slow host.
+func TestDoubtCoversASlowHost(t *testing.T) {
+	s := newStory()
+	s.host.AnsweredLate(s.now())
+	gone := func() bool { s.host.WeighDoubt(s.now(), true, false); return s.gone() }
+	between(t, "cut off with many others, gone", s.play(time.Hour, silent, gone), deadline.DoubtLimit(), deadline.DoubtLimit()+6*beat)
+
+	s.host = NewHost(7, network)
+	s.host.SetDoubt(deadline.DoubtLimit())
+	between(t, "under a new keeper, gone", s.play(time.Hour, silent, s.gone), grace, grace+3*beat)
+}

@@ -24,7 +24,9 @@ func (h *Host) WeighDoubt(now Time, suspect, accused bool) {
 		h.aloneFor = 0
 	}
 	suspect = suspect || h.aloneFor > h.deadline.Unobserved() // A keeper with one host has no other sign.
-	h.weighedAt, h.inDoubt = now.Fair, suspect && silent && h.probeResult != Missed && (alone || h.doubtAge < h.deadline.DoubtLimit())
+	// Probers miss a slow host too. So they do not end the doubt of one that was slow before this silence, or was reached in it.
+	down := h.probeResult == Missed && (h.reachedAt == 0 || h.reachedAt < h.latest.since.Fair-h.deadline.SlowFor())
+	h.weighedAt, h.inDoubt = now.Fair, suspect && silent && !down && (alone || h.doubtAge < h.deadline.DoubtLimit())
 	if h.inDoubt {
 		h.Excuse(now)
 		h.excusedFor += elapsed
@@ -57,9 +59,11 @@ func (h *Host) DoubtUnsaved(now Time, saved time.Duration) bool {
 	return (h.doubtAge-saved).Abs() > min(h.saveStep(now), h.deadline.Unobserved()) || h.doubtAge == 0 && saved > 0
 }
 
-// outlastedDoubt reports whether the host is gone, whatever probers say. One that has answered since the doubt began still has its grace.
+// outlastedDoubt reports whether the host is gone, whatever probers say. One that has answered since the doubt began
+// still has its grace. So has one that is new to this keeper, if it may be only slow.
 func (h *Host) outlastedDoubt(now Time) bool {
-	return h.doubtAge >= h.deadline.DoubtLimit() && h.probed() && !h.OnlySlow(now) && (!h.met || h.latest.length(now) >= h.deadline.GoneAfter())
+	hadTime := !h.met && h.probeResult == Reached || h.latest.length(now) >= h.deadline.GoneAfter()
+	return h.doubtAge >= h.deadline.DoubtLimit() && h.probed() && !h.OnlySlow(now) && hadTime
 }
 
 // unexcused returns the length of the present silence since it was last excused.
