@@ -35,6 +35,7 @@ type versionBatch struct {
 	name   *Name
 	writes []*write
 
+	turn    *turn // nil until it needs one
 	version uint64
 	giveWay time.Duration // for which no further version should be begun, so that another writer gets one in
 }
@@ -46,7 +47,6 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 	n := b.name
 	_, bounded := ctx.Deadline()
 	base, raced := n.known(), false
-	var turn context.Context
 	for tries := 0; bounded || tries < maxOvertaken; base, tries = nil, tries+1 {
 		fresh := base == nil
 		if fresh {
@@ -64,10 +64,9 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 		next, err := b.draft(ctx, base, changes)
 		if err != nil {
 			return err
-		} else if (turn == nil || turn.Err() != nil) && (raced || next.hasNodes()) {
-			var end func()
-			turn, end = n.takeTurn(ctx)
-			defer end()
+		} else if (b.turn == nil || b.turn.ctx.Err() != nil) && (raced || next.hasNodes()) {
+			b.turn = n.takeTurn(ctx, b.turn)
+			defer b.turn.end()
 		} else if err := b.store(ctx, next); !errors.Is(err, api.ErrOvertaken) {
 			return err
 		}
@@ -98,7 +97,7 @@ func (b *versionBatch) storePacks(ctx context.Context, changes []*Change) error 
 		pack, pieces = nextPack(pieces)
 		packs = append(packs, pack)
 	}
-	return b.name.client.putSmallFiles(ctx, packs)
+	return b.name.client.putSmallFiles(ctx, packs, b.turn)
 }
 
 // nextPack packs the first of some pieces, points them at the pack, and returns the others.
@@ -115,12 +114,12 @@ func nextPack(pieces []*piece) (pack []byte, rest []*piece) {
 }
 
 // putSmallFiles stores packs or nodes. One that the swarm had already is read back, as the caller may delete what is in it.
-func (c *Client) putSmallFiles(ctx context.Context, files [][]byte) error {
+func (c *Client) putSmallFiles(ctx context.Context, files [][]byte, t *turn) error {
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.SetLimit(smallFilesAtOnce)
 	for _, file := range files {
 		storing.Go(func() error {
-			_, err := c.Put(ctx, bytes.NewReader(file), int64(len(file)), WithReadBack())
+			_, err := c.Put(ctx, bytes.NewReader(file), int64(len(file)), WithReadBack(), WithProgress(t.noteProgress))
 			return err
 		})
 	}
@@ -212,7 +211,7 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 
 // draft makes the version that follows base, and stores its packs.
 func (b *versionBatch) draft(ctx context.Context, base *Snapshot, changes map[string]*Change) (draft, error) {
-	next := draft{number: base.Version() + 1, base: base}
+	next := draft{number: base.Version() + 1, base: base, turn: b.turn}
 	sorted := slices.SortedFunc(maps.Values(changes), func(a, b *Change) int { return strings.Compare(a.Key, b.Key) })
 	if err := b.storePacks(ctx, sorted); err != nil {
 		return next, err
@@ -243,6 +242,7 @@ type draft struct {
 	rows   []listing.Row // whose bytes are all stored
 	inline []listing.Row // that have some in packed
 	packed []byte
+	turn   *turn
 }
 
 // hasNodes reports whether nodes of the tree must be stored before the version.

@@ -28,7 +28,7 @@ type versionStore struct {
 // head, and is acknowledged. [api.ErrOvertaken] means that it surely was not, and never will be.
 func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 	c := n.client
-	record, err := c.settle(ctx, d.base.record.With(d.rows))
+	record, err := c.settle(ctx, d.base.record.With(d.rows), d.turn)
 	if err != nil {
 		return false, err
 	}
@@ -49,7 +49,7 @@ func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 }
 
 // settle is [listing.Record.Settle], and stores the new nodes.
-func (c *Client) settle(ctx context.Context, record listing.Record) (listing.Record, error) {
+func (c *Client) settle(ctx context.Context, record listing.Record, t *turn) (listing.Record, error) {
 	record, nodes, err := record.Settle(c.nodes(ctx), listing.DefaultShape)
 	if err != nil {
 		return record, err
@@ -61,7 +61,7 @@ func (c *Client) settle(ctx context.Context, record listing.Record) (listing.Rec
 		}
 		c.names.nodes.add(merkle.Sum(b), node, nodeInMemory*len(b))
 	}
-	return record, c.putSmallFiles(ctx, nodes)
+	return record, c.putSmallFiles(ctx, nodes, t)
 }
 
 // storeVersion finds out what became of a version that is refused after a commit was tried. That commit may have

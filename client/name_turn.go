@@ -10,13 +10,29 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// maxTurn ends a turn that is stuck.
-const maxTurn = 10 * time.Minute
+// turn is a writer's place at the front of a name's queue.
+type turn struct {
+	ctx      context.Context // ends with the turn
+	patience time.Duration
+	stuck    *time.Timer
+	end      func()
+}
+
+// noteProgress is for [WithProgress]. The turn ends once no file has been sent for its patience.
+func (t *turn) noteProgress(done, size int64) {
+	if t != nil && done == size {
+		t.stuck.Reset(t.patience)
+	}
+}
 
 // takeTurn joins the name's queue at every keeper, since another writer may use any, and waits until one says that it is the
 // first. It does not wait for keepers that cannot say. Nor does it wait for over a grace.
-func (n *Name) takeTurn(ctx context.Context) (turn context.Context, end func()) {
-	c := n.client
+// If an earlier turn has run out, this one is twice as patient.
+func (n *Name) takeTurn(ctx context.Context, earlier *turn) *turn {
+	c, patience := n.client, n.client.timing().limit/2 // Other writers outlast that.
+	if earlier != nil {
+		patience = 2 * earlier.patience
+	}
 	req := api.QueueRequest{Name: n.id, Writer: n.writes.writer, SinceMS: time.Now().UnixMilli()}
 	queued, leave := context.WithCancel(ctx)
 	waiting, stopWaiting := context.WithTimeout(queued, c.timing().call)
@@ -31,12 +47,12 @@ func (n *Name) takeTurn(ctx context.Context) (turn context.Context, end func()) 
 		stopWaiting()
 	}()
 	<-waiting.Done()
-	stuck := time.AfterFunc(maxTurn, leave)
-	return queued, func() {
+	stuck := time.AfterFunc(patience, leave)
+	return &turn{queued, patience, stuck, func() {
 		stuck.Stop()
 		leave()
 		places.Wait()
-	}
+	}}
 }
 
 // keepPlace renews a place at one keeper until ctx ends, and then gives it up.

@@ -111,6 +111,27 @@ func TestASlowWriterGetsItsTurnBesideASteadyOne(t *testing.T) {
 	})
 }
 
+// B1442
+func TestAStuckWriterLosesItsTurn(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		changes, tries := make([]client.Change, 1000), 0
+		for i := range changes {
+			changes[i].Key = fmt.Sprint("a path that is long enough ", i)
+		}
+		var other error
+		changes[0].If = func(*client.Object) error {
+			if tries++; tries == 2 { // It has its turn, and sends nothing until another writer has ended.
+				_, other = s.name("n").Apply(t.Context(), s.change("other", ""))
+			}
+			return nil
+		}
+		_, err := s.name("n").Apply(t.Context(), changes...)
+		s.must(err)
+		s.must(other)
+	})
+}
+
 // B1442. Each try of a large batch stores the nodes of its tree anew.
 func TestALargeBatchPaysForNoLostRace(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
