@@ -4,7 +4,6 @@ import (
 	"net"
 	"testing"
 
-	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -14,7 +13,7 @@ func TestAReaderWithNoKeeperFindsHostsThatHaveMoved(t *testing.T) {
 		s := newStored(t)
 		s.stopKeeperOnceHostsHaveTheRoster()
 		find := func() error {
-			_, err := s.clientWith(s.operator, nil, client.WithHosts(s.spare[0].addr)).Find(t.Context(), s.f.cid)
+			_, err := s.newReader(s.spare[0]).Find(t.Context(), s.f.cid)
 			return err
 		}
 		s.must(find())
