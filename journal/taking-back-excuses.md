@@ -16,7 +16,7 @@ B1601 is open. It is a race in seed 4, so `make promises` gives `--known B1601`,
 CI's simulator seeds passed once under these judges.
 
 ## The second check
-A model that changed no judge read the changes from 779d6422 to c22b498f: all those to the drill, `check`, `.ci` and the Makefile, and each changed assertion or set-up of an existing test.
+A model that changed no judge read the changes from 779d6422 to 87f042eb: all those to the drill, `check`, `.ci` and the Makefile, and each changed assertion or set-up of an existing test.
 A verdict comes from reading, unless it says *ran*. The changes that are not named here are at least as strict as before.
 
 ### Looser than before
