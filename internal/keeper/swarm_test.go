@@ -106,6 +106,14 @@ func startSwarmOf(t *testing.T, n, hosts int, deadline settings.Deadline, inFold
 }
 
 func startSwarmIn(t *testing.T, network rpctest.Network, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
+	s := startUnfoundedSwarm(t, network, n, hosts, deadline, inFolders)
+	s.awaitGoodHosts()
+	s.sendEndWait(api.EndWaitRequest{NewNetwork: true})
+	return s
+}
+
+// startUnfoundedSwarm waits for nothing, and the admin has yet to run end-wait.
+func startUnfoundedSwarm(t *testing.T, network rpctest.Network, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, n)
 	s := &swarm{T: t, network: network, code: code, inFolders: inFolders}
 	if !s.simulated() {
@@ -121,8 +129,6 @@ func startSwarmIn(t *testing.T, network rpctest.Network, n, hosts int, deadline 
 	}
 	s.operator = s.network.Operator()
 	s.client = s.clientOf(s.operator)
-	s.awaitGoodHosts()
-	s.sendEndWait(api.EndWaitRequest{NewNetwork: true})
 	return s
 }
 

@@ -1,0 +1,19 @@
+# B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain
+
+Status: open. Effect: requests.
+
+## How it showed
+A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes, in 2 runs of 2. At 2 of 6, with 8 invited hosts and 8 guests, four invited hosts were killed.
+All slots were rebuilt, and a plain `put` worked. But for the three graces that it was tried, `ls` and `put --name` were `unavailable`, and an S3 GET gave 503.
+That breaks P3 for files that are read by name. Release 779d6422 kept names and S3 going.
+
+## Cause
+By reading: `ChooseWitnesses` in `keeper/view/witnesses.go` leaves guests out, and the catalog is believed only while five of eight witnesses answer.
+Guests cannot simply be counted, as they may answer both sides of a partition ([B940](b940-guests-on-both-sides-of-a-partition.md)).
+
+## Tests
+`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure.
+
+## Known issue
+If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.
+To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24.
