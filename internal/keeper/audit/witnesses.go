@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/probe"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // A keeper's read hides its key, but not its address, so a host may serve it and nobody else. The other hosts of
 // the group are witnesses to that. If over n−k of them fail to read, one of those is honest, or the group is
 // at the mercy of liars already. Fewer prove nothing, or liars could evict honest hosts until they held the group.
+// Nor does a witness that can read from nobody, since the fault may be at its own end.
 
 // read makes one read of a check. What the host serves to this keeper counts as withheld if the witnesses cannot get it.
 func (s *Service) read(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) api.Finding {
@@ -35,19 +38,54 @@ func (s *Service) failsWitnesses(ctx context.Context, req api.ReadProbeRequest, 
 	if !ok || took > s.Deadline.ProbeLate() { // Witnesses could fail so slow a host only by running out of time.
 		return false
 	}
+	var others []api.Source
 	var witnesses []rpc.Peer
-	for i, seat := range rec.Seats {
-		if h := s.View().Host(seat.Host); i != req.Source.Index && h.Reachable() {
-			witnesses = append(witnesses, h.Record.Peer)
+	for _, i := range node.Rand.Perm(len(rec.Seats)) {
+		if h := s.View().Host(rec.Seats[i].Host); i != req.Source.Index && h.Reachable() {
+			others, witnesses = append(others, api.Source{Index: i, Peer: h.Record.Peer}), append(witnesses, h.Record.Peer)
 		}
 	}
-	// The reads share the host's link, with each other and with its other readers.
-	failures := func(asked ...rpc.Peer) int {
-		req.Brief, req.Evidence = true, nil
-		req.Within = min(s.Deadline.ProbeLate()+time.Duration(len(asked)+3)*took, s.Deadline.AnswerLimit())
-		reports := probe.Read.Ask(ctx, s.Node, asked, 2*req.Within+s.Deadline.Prompt(), req)
-		return len(slices.DeleteFunc(reports, func(r probe.Report[api.Finding]) bool { return r.Result == api.Served || r.Result == api.SharesLate }))
-	}
 	spare := rec.Code.N - rec.Code.K
-	return len(witnesses) > spare && failures(witnesses[node.Rand.IntN(len(witnesses))]) > 0 && failures(witnesses...) > spare
+	if len(witnesses) <= spare {
+		return false
+	}
+	if _, failed := s.askWitnesses(ctx, witnesses[:1], req.Source, req, took); len(failed) == 0 {
+		return false
+	}
+	_, failed := s.askWitnesses(ctx, witnesses, req.Source, req, took)
+	return len(failed) > spare && s.ableToRead(ctx, failed, others[:min(controlHosts, len(others))], req, took) > spare
+}
+
+// controlHosts is how many of a group's other hosts a witness may try, to show that it can read at all.
+// With only one, two hosts that both withhold would often cover for each other.
+const controlHosts = 4
+
+// ableToRead counts the witnesses that can make a read from one of the controls other than themselves.
+func (s *Service) ableToRead(ctx context.Context, witnesses []rpc.Peer, controls []api.Source, req api.ReadProbeRequest, took time.Duration) int {
+	served := make([][]rpc.Peer, len(controls))
+	task.Each(len(controls), func(i int) {
+		asked := slices.DeleteFunc(slices.Clone(witnesses), func(w rpc.Peer) bool { return w.ID == controls[i].Peer.ID })
+		served[i], _ = s.askWitnesses(ctx, asked, controls[i], req, took)
+	})
+	able := map[identity.ID]bool{}
+	for _, w := range slices.Concat(served...) {
+		able[w.ID] = true
+	}
+	return len(able)
+}
+
+// askWitnesses has them read a stripe from one host. Those that do not report are in neither result.
+func (s *Service) askWitnesses(ctx context.Context, asked []rpc.Peer, from api.Source, req api.ReadProbeRequest, took time.Duration) (served, failed []rpc.Peer) {
+	req.Source, req.Brief, req.Evidence = from, true, nil
+	// The reads share the host's link, with each other and with its other readers.
+	req.Within = min(s.Deadline.ProbeLate()+time.Duration(len(asked)+3)*took, s.Deadline.AnswerLimit())
+	for _, r := range probe.Read.Ask(ctx, s.Node, asked, 2*req.Within+s.Deadline.Prompt(), req) {
+		w := asked[slices.IndexFunc(asked, func(w rpc.Peer) bool { return w.ID == r.Prober })]
+		if r.Result == api.Served || r.Result == api.SharesLate {
+			served = append(served, w)
+		} else {
+			failed = append(failed, w)
+		}
+	}
+	return served, failed
 }
