@@ -15,7 +15,7 @@ But with 13 hosts at 2 of 12, of which n−k only *said* that their reads failed
 Liars could so evict honest hosts until they held the group, which loses files. The old bug loses none while at most n−k hosts are hostile. So it was not kept.
 
 ## Fix
-Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/witnesses.go`). It counts as withheld if over n−k of them fail.
+Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/witnesses.go`). It counts as withheld if over n−k of them fail, and can read from another host ([B1690](b1690-hosts-cut-from-each-other-are-dismissed.md)).
 One of those is then honest, or liars could destroy the group anyway. The rest is as for any host that fails its readers: it has the grace, loses the shelf, and is dismissed at the third.
 Witnesses are not asked if the keeper's own read took over 50 s. Without that, slow hosts lost shelves in simulator seeds 48, 140 and 277.
 
