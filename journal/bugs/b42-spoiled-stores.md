@@ -1,6 +1,6 @@
 # B42: a store that hosts kept spoiling left dozens of copies
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by models that read the code at f0f747d.

@@ -1,6 +1,6 @@
 # B490: outages of over a grace fill the hosts with trash, and leave no room for repairs
 
-Status: limit.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by a model that tested fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.

@@ -1,6 +1,6 @@
 # B860: a lying rebuilder can make a shelf late that is too large to be rebuilt twice
 
-Status: limit.
+Status: open. Effect: repair.
 
 ## How it showed
 By reasoning, in the design of [checked progress](../checked-progress.md), and then in the planner's tests on fake time. It breaks P4 and P58.
