@@ -1,0 +1,15 @@
+# What the fixes since 779d6422 cost
+
+`taskset -c 0-7 bin/drill files --keepers 3 --small 1500 --lone 100 --large 2`, on an idle AMD EPYC machine. The two commits ran in turn, three times each. Every run is given.
+
+| | 779d6422 | 87f042eb | ratio of the medians |
+|---|---|---|---|
+| small stores a second | 288, 401, 402 | 266, 290, 303 | 0.72 |
+| lone stores a second | 54, 69, 69 | 34, 38, 34 | 0.50 |
+| large stores, MB/s | 136, 291, 297 | 260, 254, 273 | 0.89 |
+| small fetches a second | 1350, 1586, 1793 | 1490, 1476, 1652 | 0.94 |
+| lone fetches a second | 375, 397, 424 | 370, 435, 440 | 1.10 |
+| large fetches, MB/s | 1267, 1351, 1342 | 1345, 1281, 1381 | 1.00 |
+
+The likely cause is that witnesses now sync a mark before each store is acknowledged. Here they all share one disk and eight cores. No fix was timed by itself.
+Storms have not been timed again, and [Performance](../docs/performance.md) still has the earlier figures for stores.
