@@ -243,7 +243,9 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Wher
 }
 
 func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, depth Depth) Verdict {
-	c.findHiddenDamage(ctx, stored)
+	if depth != enoughToRead {
+		c.findHiddenDamage(ctx, stored)
+	}
 	entry := stored.Place.Entry
 	v := Verdict{CID: entry.CID, Root: known, K: entry.Code.K, N: entry.Code.N}
 	for _, s := range stored.slots {

@@ -98,3 +98,32 @@ func TestVerifyFindsOneByteOfDamageThatAHostHides(t *testing.T) {
 		})
 	}
 }
+
+// B1506
+func TestACopyDownloadsNoSlotOfAHostThatGivesNoFingerprint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(200_000)
+		s.write(s.name("n"), contents{"a": string(f.data)})
+		object, err := s.snapshotOf("n").Stat(t.Context(), "a")
+		s.must(err)
+		reads := new(atomic.Int32)
+		for _, holder := range s.awaitWhole(f) {
+			front := s.putFrontOn(holder)
+			front.onRead(func(_ context.Context, from rpc.Caller) error {
+				if from.Role == identity.Operator {
+					reads.Add(1)
+				}
+				return nil
+			})
+			api.Verify.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				return api.Prove.Do(ctx, front.client, front.real, c)
+			})
+		}
+		var beforeTheWrite int32
+		_, err = s.apply(s.name("other"), client.Change{Object: object, If: func(*client.Object) error { beforeTheWrite = reads.Load(); return io.EOF }})
+		if err != io.EOF || beforeTheWrite > 0 {
+			t.Errorf("the copy took %d reads: %v", beforeTheWrite, err)
+		}
+	})
+}
