@@ -48,7 +48,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
-| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **limit** |
+| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **open** |
 | [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors, after a full disk, or when its old machine returned | fixed |
 | [B44](b44-free-keys-take-new-files.md) | in an open network with no older hosts, a stranger's keys can take new files | **limit** |
 | [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
@@ -206,7 +206,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
-| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **limit** |
+| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
@@ -328,9 +328,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
-| [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **limit** |
+| [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **open** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
-| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **limit** |
+| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **open** |
 | [B865](b865-old-guests-with-a-new-leak.md) | guests that were a day old took files as soon as an invitation leaked | fixed |
 | [B866](b866-a-leak-and-its-guests-keep-a-file.md) | a leaked invitation and its guests kept over n−k seats after a short outage | fixed |
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
@@ -459,6 +459,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1503](b1503-a-complete-wrote-twice.md) | a Complete that was repeated after a 503 undid a later write | fixed |
 | [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete confirmed an upload whose part had been lost | fixed |
 | [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
+| [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
 | [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | **open** |

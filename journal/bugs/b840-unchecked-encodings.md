@@ -1,6 +1,6 @@
 # B840: an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it
 
-Status: limit.
+Status: open. Effect: wrong answer.
 
 A keeper [checks](../fingerprints.md) that a file's n slots are the encoding of the same bytes. Three things lie beyond that check.
 
@@ -19,3 +19,6 @@ written off whole. [B16](b16-two-wrong-slots.md) says why no search can be affor
 The keeper was made to read each file back before its commit, as it does for rival copies. It then refused the false file's commit. But hosts had proved the slots, so the file was listed after the seal all the same,
 and a second offer was told that it was stored. To read before any proof would not help, since an altered client can ask the hosts for proofs itself.
 A fix therefore needs hosts that keep nothing without a keeper's word, and keepers that download every stored byte. That was not built.
+
+## Tests
+`TestBytesThatAreNotTheirFileAreRefused` in `internal/keeper` is expected to fail.
