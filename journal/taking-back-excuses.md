@@ -67,3 +67,7 @@ The checking model itself changed the set-up of `TestAKeeperWithAnOldDiskCatches
 | 24120, 50588 | They break `readable` while a lost catalog is full: [B1660](bugs/b1660-a-lost-catalog-that-is-full.md) |
 
 The seven saved plans that had been deleted by then each passed under schedules 0, 1 and 2.
+
+## Not yet checked by a second model
+`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` failed in CI, and then in 3 of 56 runs. Each time a returning host had begun a second wait for hosts, probably by showing a later tally, and the set-up ended only the first.
+It now ends that one too. Its assertions are unchanged.

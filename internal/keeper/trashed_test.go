@@ -330,6 +330,12 @@ func returnWithBadTrash(t *testing.T, sealed bool, fault func(*swarm, ...*node) 
 	}
 	mended = fault(s.swarm, old...)
 	time.Sleep(time.Duration(s.deadline))
+	// If they alone had the lost catalog's last tally, the wait has rightly begun again, for hosts that stay away.
+	account, err := api.AccountOf.Do(s.Context(), rpctest.Client(t, old[0].self), s.keeper.peer(), api.AccountRequest{})
+	if err == nil && !account.Complete && s.anyStatus().AwaitsHosts {
+		t.Log("the admin ends a second wait")
+		s.endWait()
+	}
 	return s, old, shelf, mended
 }
 
