@@ -81,17 +81,22 @@ func TestADuplicateWithAGuestInAnInvitedSeatIsStoredAgainWithoutIt(t *testing.T)
 	})
 }
 
+// One owner has all the file's hosts. Those in the guests' seats need not show its voucher.
 func TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t, 1, testN+2)
-		c := s.clientOfClosedNetwork()
-		for i, invitation := range append(slices.Repeat([]string{"good"}, testN), "second", "third") {
-			s.showVoucher(s.hosts[i], s.network.Voucher(invitation, s.hosts[i].Peer.ID))
-		}
-		var broken error
-		if _, err := put(t.Context(), c, randomFile(small)); err == nil {
-			broken = errors.New("the client took the keeper's word")
-		}
-		knownbug.Shows(t, "B1717", broken)
-	})
+	for name, vouched := range map[string]int{"with vouchers": testN, "as guests": lastInvitedSeat + 1} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarm(t, 1, testN+2)
+			c := s.clientOfClosedNetwork()
+			for invitation, hosts := range map[string][]*rpctest.Node{"good": s.hosts[:vouched], "second": {s.hosts[testN]}, "third": {s.hosts[testN+1]}} {
+				for _, host := range hosts {
+					s.showVoucher(host, s.network.Voucher(invitation, host.Peer.ID))
+				}
+			}
+			var broken error
+			if _, err := put(t.Context(), c, randomFile(small)); err == nil {
+				broken = errors.New("the client took the keeper's word")
+			}
+			knownbug.Shows(t, "B1717", broken)
+		})
+	}
 }

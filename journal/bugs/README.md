@@ -527,7 +527,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder can bring back a revoked invitation | **partly fixed** |
-| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
+| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **limit** |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1810](b1810-a-needless-restore-ended-not-found.md) | one needless `--restored` ended `not_found` for good | fixed |

@@ -1,18 +1,33 @@
 # B1717: a stolen keeper's key can put a whole file on one invitation's hosts
 
-Status: open. Effect: loss.
+Status: limit.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P93).
 
 ## Cause
-Only keepers enforce the limit. A client sees each host's invitation, but cannot know whether three are in use.
+Only keepers enforce the limit on an invitation: the one that commits, and the second member that a client asks. Both go by the catalog, in which a stolen key can ban the other invitations' hosts.
 
-## Why it is open
-The admin would have to sign that into the set, and sign again whenever an invitation's last host leaves, or stores would stop. No fix was built.
+## What was tried
+We gave the client all that it could know. The admin's signed set said that the limit applies, and the client counted the vouchers in its hosts' answers ([the patch](../unmerged/b1717-attempt.patch)).
+One owner had all 24 hosts, at 8 of 24.
+
+| that owner's hosts | three runs |
+|---|---|
+| all show their vouchers | the store is refused in each |
+| those in the 8 guests' seats show none | **it is acknowledged in each** |
+
+So the check stops only a thief who gives itself away. It would also stop honest stores whenever an invitation's last host left, until the admin signed again. It was not kept.
+
+## Why no fix is possible
+- **No count of vouchers helps.** A host that shows none is a guest, and nothing ties it to an owner. The n−k seats that P93 allows an invitation, and the (n−k)/2 that P92 allows guests, are always more than a file can spare.
+- **A client cannot demand k seats of other invitations instead.** Sixteen hosts of one invitation and eight guests must take stores (P243), and so must a network whose other invitations have a host each (P254).
+  A thief's keeper and 24 hosts can send a client exactly what such a network would. If a signed set says that more invitations have hosts, the thief withholds it, or acts as the keeper of a network whose other hosts have since left or filled up.
+
+A file is therefore safe from the holder of an invitation only while honest keepers choose its hosts. [B48](b48-stolen-key.md) has the same limit for files that are stored already.
 
 ## Tests
-`TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail.
+`TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. It shows the limit both with the vouchers and without.
 
-## Known issue
-It takes both a keeper's key and a private invitation. Remove the keeper and revoke the invitation.
+## What users see
+It takes both a keeper's key and a private invitation, so keep invitations off the keepers' machines. If both are stolen, remove the keeper and revoke the invitation.
