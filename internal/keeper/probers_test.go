@@ -2,7 +2,6 @@ package keeper_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/netip"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -155,29 +153,58 @@ func TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing(t *tes
 
 func TestAShelfIsRebuiltFromHoldersThatOnlyOtherHostsReach(t *testing.T) {
 	t.Parallel()
-	start := func(t *testing.T, hosts int) (*swarm, file, []*node) {
-		s := startSwarmOf(t, 4, hosts, settings.DefaultDeadline, false)
-		f := s.put(1000)
-		holders := s.awaitWhole(f)
+	start := func(t *testing.T, hosts int) (s *swarm, f file, holders []*node, hidden []front) {
+		s = startSwarmOf(t, 4, hosts, settings.DefaultDeadline, false)
+		f = s.put(1000)
+		holders = s.awaitWhole(f)
 		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
 		for _, h := range holders[1:] {
-			s.putFrontOn(h).refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() })
+			hidden = append(hidden, s.putFrontOn(h))
+			hidden[len(hidden)-1].refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() })
 		}
-		return s, f, holders
+		return s, f, holders, hidden
 	}
 	simtest.RunNamed(t, "onto free hosts", func(t *testing.T) {
-		s, f, holders := start(t, 8)
+		s, f, holders, _ := start(t, 8)
 		holders[0].stop()
 		s.must(s.refilledInTime(f, time.Now(), holders[0]))
 	})
 	simtest.RunNamed(t, "and with none the file is not called lost", func(t *testing.T) {
-		s, f, _ := start(t, 4)
-		time.Sleep(trueDeadline)
-		s.must(s.client.Get(t.Context(), f.cid, io.Discard))
-		report, err := s.client.Stat(t.Context(), f.cid)
-		if s.must(err); report.State == "lost" {
-			err = errors.New("a file that can be read is called lost")
+		s, f, _, hidden := start(t, 4)
+		calledLostWithin := func(limit time.Duration) bool {
+			for began := time.Now(); time.Since(began) < limit; time.Sleep(s.deadline.Beat()) {
+				if report, err := s.client.Stat(t.Context(), f.cid); err == nil && report.State == api.FileLost {
+					return true
+				}
+			}
+			return false
 		}
-		knownbug.Shows(t, "B1622", err)
+		if calledLostWithin(trueDeadline) {
+			t.Error("a file that can be read is called lost")
+		}
+		s.keeper.stop()
+		if s.start(s.keeper); calledLostWithin(trueDeadline) {
+			t.Error("after a restart, a file that can be read is called lost")
+		}
+		s.must(s.client.Get(t.Context(), f.cid, io.Discard))
+		for _, h := range hidden {
+			api.Echo.Handle(h.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, io.EOF })
+		}
+		if !calledLostWithin(s.deadline.Move()) {
+			report, err := s.client.Stat(t.Context(), f.cid)
+			t.Errorf("nobody reaches the hosts, and stat says %+v (%v)", report, err)
+		}
+	})
+	simtest.RunNamed(t, "by a keeper that has restarted since they were given up", func(t *testing.T) {
+		s, f, holders, _ := start(t, 8)
+		free := s.hostsBut(holders...)
+		stop(free...)
+		time.Sleep(trueDeadline)
+		s.keeper.stop()
+		s.start(s.keeper)
+		for _, h := range free {
+			s.start(h)
+		}
+		s.must(s.refilledInTime(f, time.Now(), holders[1:]...))
 	})
 }

@@ -494,7 +494,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
 | [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **limit** |
-| [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` can call a readable file `lost` while keepers are cut off from most of its hosts | **partly fixed** |
+| [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` called a readable file `lost` while keepers were cut off from most of its hosts | fixed |
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
 | [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |

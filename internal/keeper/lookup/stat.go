@@ -129,6 +129,10 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
 	defer cancel()
 	task.Each(len(states), func(i int) {
+		if file == api.FileLost && c.mayServeOthers(v, i) {
+			states[i] = view.Suspect
+			return
+		}
 		better := c.stateIfProved(v, i, file)
 		if better == states[i] {
 			return
@@ -139,6 +143,13 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 		}
 	})
 	return states
+}
+
+// mayServeOthers reports whether all that is known against a slot is that keepers cannot reach its host.
+func (c copyOf) mayServeOthers(v *view.View, index int) bool {
+	holder := v.Host(c.record.Seats[index].Host)
+	failed := seats.FaultOf(c.record, index).Kind == group.Lost || seats.Lacks(c.record, index, c.place.Offset)
+	return !failed && holder.Num != group.Vacant && !holder.Reachable() && !holder.Status.Vanished
 }
 
 // stateIfProved returns the state that a slot would have if it passed a challenge now. A shelf is lost as a whole when any of its

@@ -56,6 +56,8 @@ type Monitor struct {
 	interrupted     bool          // it was returning, and has been silent since, but only for a short time
 	servedAt        time.Duration // when the host last served a read of this keeper's, or was found to owe none
 	mostlyDown      bool          // the history has the downtime that the status calls unrecorded
+
+	foundWhileGone judge.ProbeResult // by other hosts, in the present silence. It judges nobody
 }
 
 var standingTask = &task.Kind{Name: "record a standing", Limit: 64}
@@ -108,7 +110,7 @@ func (m *Monitor) steady(unixMS int64) time.Duration {
 // updateStatus copies what the keeper has seen of a host into the status that it publishes.
 func (m *Monitor) updateStatus(now judge.Time, p *view.Status) {
 	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now) || p.Unrecorded.DownSinceMS != 0
-	p.Reached = m.history.ProbeResult() == judge.Reached
+	p.Reached, p.Vanished = cmp.Or(m.foundWhileGone, m.history.ProbeResult()) == judge.Reached, m.foundWhileGone == judge.Missed
 	p.OnlyByHosts, p.OnlySlow = p.Reached && m.reachedBy == identity.ID{}, m.history.OnlySlow(now)
 	p.InDoubt = m.history.InDoubt() && m.history.Silent(now)
 	p.LongInDoubt = p.InDoubt && m.history.DoubtAge() >= m.deadline.LongDoubt()
@@ -158,6 +160,9 @@ func (s *Service) pingHosts(v *view.View) {
 			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), w.history.ProbeResult())
 			reachSoon.Count(v.Host(h.record.Num).Shelves, w.history.NearlySilent(now), judge.NotAsked)
 		}
+		if !retired || !w.history.Silent(now) {
+			w.foundWhileGone = judge.NotAsked
+		}
 		if w.history.Silent(now) {
 			w.returning, w.interrupted = false, (w.returning || w.interrupted) && !w.history.GoneAgain(now)
 			if !retired && w.history.LongSilent(now) && !w.history.OnlySlow(now) && w.reachedBy == (identity.ID{}) {
@@ -189,6 +194,7 @@ func (s *Service) pingHosts(v *view.View) {
 	}
 	s.startPingProbes(pingProbeTask, silent, reach.Wide(), now)
 	s.startRestingProbes(v, unreached)
+	s.startGoneProbesByHosts(slices.Clone(gone))
 	s.startGoneProbes(v, gone)
 }
 

@@ -146,6 +146,36 @@ func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 	})
 }
 
+var goneHostProbeTask = &task.Kind{Name: "ping probes of gone hosts by hosts", Limit: 1}
+
+// startGoneProbesByHosts finds the gone hosts that only keepers miss. Readers and rebuilders can still use their slots.
+func (s *Service) startGoneProbesByHosts(gone []catalog.Host) {
+	if len(gone) == 0 {
+		return
+	}
+	s.Tasks.Start(goneHostProbeTask, nil, func(ctx context.Context) error {
+		began, batches := time.Now(), slices.Collect(slices.Chunk(gone, api.MaxPingProbe))
+		task.Each(len(batches), func(i int) {
+			answered, reachedBy := s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), batches[i])
+			for j, record := range batches[i] {
+				s.MonitorOf(record.Num).locked(func(h *host, _ judge.Time) { h.monitor.foundWhileGone = byMajority(answered, reachedBy[j]) })
+			}
+		})
+		pause.For(ctx, s.Deadline.GonePingInterval()-time.Since(began))
+		return nil
+	})
+}
+
+func byMajority(answered int, reachedBy []identity.ID) judge.ProbeResult {
+	switch {
+	case answered == 0:
+		return judge.NoProber
+	case 2*len(reachedBy) >= answered:
+		return judge.Reached
+	}
+	return judge.Missed
+}
+
 // reachInSwarm counts the silences of all keepers' hosts. When the keepers are cut off
 // together, one that has few hosts may by chance miss only one of them. A host that some
 // keeper reaches casts no doubt on the others, or one keeper's failure would stop them all.
@@ -173,14 +203,9 @@ func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide b
 		answered, byHosts = s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), silent)
 	}
 	for i, record := range silent {
-		result, keeper := judge.Missed, identity.ID{}
-		switch {
-		case len(byKeepers[i]) > 0:
+		result, keeper := byMajority(answered, byHosts[i]), identity.ID{}
+		if len(byKeepers[i]) > 0 {
 			result, keeper = judge.Reached, byKeepers[i][0]
-		case answered == 0:
-			result = judge.NoProber
-		case 2*len(byHosts[i]) >= answered:
-			result = judge.Reached
 		}
 		s.MonitorOf(record.Num).locked(func(h *host, now judge.Time) {
 			history := h.monitor.history

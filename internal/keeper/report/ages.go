@@ -72,8 +72,8 @@ func (s *Service) isUndated(v *view.View, sinceMS int64) bool {
 // warnOfLosses warns of the losses that cannot wait to grow old.
 func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
 	if unreadableGroups > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%d groups have files with fewer than k slots in reach, which can be neither read nor repaired. "+
-			"Bring back any hosts that can be", unreadableGroups))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d groups have files with fewer than k slots in reach of the keepers. "+
+			"Unless others can reach those hosts, the files can be neither read nor repaired. Bring back any hosts that can be", unreadableGroups))
 	}
 	if undatedShelves > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves lack slots, perhaps since before the catalog was lost or restored, "+

@@ -23,6 +23,7 @@ type Status struct {
 	Missed       bool            `cbor:"3,keyasint,omitempty"`  // probers confirm its silence
 	Reached      bool            `cbor:"4,keyasint,omitempty"`  // the latest probe reached it
 	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
+	Vanished     bool            `cbor:"60,keyasint,omitempty"` // it is gone, and the hosts that were last sent to it missed it
 	OnlySlow     bool            `cbor:"30,keyasint,omitempty"` // it has lately answered some keeper late
 	InDoubt      bool            `cbor:"31,keyasint,omitempty"` // see [judge.Host.InDoubt]
 	LongInDoubt  bool            `cbor:"32,keyasint,omitempty"` // and for so long that its shelves are at risk
