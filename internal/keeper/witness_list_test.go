@@ -76,6 +76,13 @@ func TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog(t *testing.T) {
 		}
 		s.start(s.keeper)
 		s.startEach(s.hosts)
-		knownbug.Shows(t, "B1693", s.denial(f))
+		s.must(s.denial(f))
+		s.restartAndSettle()
+		s.must(s.denial(f))
+		if !s.endWait().CatalogLost {
+			t.Error("the keeper goes on, and its catalog does not count as lost")
+		}
+		s.awaitSure()
+		s.put(10)
 	})
 }

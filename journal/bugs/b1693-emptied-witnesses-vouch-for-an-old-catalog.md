@@ -1,6 +1,6 @@
 # B1693: if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found`
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes. Four of 13 hosts, at 2 of 6, were off while a file and a version were acknowledged.
@@ -10,9 +10,11 @@ It did not show if the nine kept their disks or stayed off, nor with only two di
 ## Cause
 By reading: `CanTestify` relies on `KeptItsDisk` in `keeper/recovery/generation/tally.go`, which is true for any host that has no seats in the tally. Neither it nor `newsFor` looks at the tally's witnesses.
 
-## Tests
-`TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog` in `internal/keeper` is the expected failure.
+## Fix
+A witness with no tally and no old shelf is not heard. It is given a tally only once enough others have answered, or the catalog has been counted as lost.
 
-## Known issue
-If the keepers are restored without `--restored`, and most hosts return with empty disks while the rest missed the latest writes, a name has an old version, and a file that was lost is `not_found`.
-Always start restored keepers with `--restored`.
+## Cost
+After a restart of all keepers, a witness with an empty disk counts as away. If too few others are left, names wait for `end-wait --yes`.
+
+## Tests
+`TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog` in `internal/keeper`.

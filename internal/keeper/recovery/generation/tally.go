@@ -52,13 +52,21 @@ func (s *Service) signTally(v *view.View) {
 	t.tally, t.waiting = tally, !g.Complete()
 }
 
-// KeptItsDisk reports whether a host that had seats before a wait still has anything from then. An honest host that
+// KeptItsDisk reports whether a host that had seats, or was a witness, before a wait still has anything from then. An honest host that
 // has lost its disk must not count as heard, or files that are lost would be said never to have been stored.
 // A liar gains nothing by it: a host counts only for the seats that the wait's tally gives it.
 // oldest is the lowest generation among the labels of the host's shelves.
 func KeptItsDisk(w catalog.Wait, host identity.ID, hasTally bool, oldest uint64) bool {
-	hadSeats := w.Tally.Holders.Has(host) || w.Tally.Later.Has(host)
-	return !hadSeats || hasTally || oldest <= w.Tally.Complete.Generation
+	named := w.Tally.Holders.Has(host) || w.Tally.Later.Has(host) || w.Tally.Witnesses.Has(host)
+	return !named || hasTally || oldest <= w.Tally.Complete.Generation
+}
+
+// awaitsTestimony reports whether the catalog would rely on a host's word that it has not gone back. It does not once enough
+// other witnesses have answered, or a loss has been counted since it last started from disks.
+func (s *Service) awaitsTestimony(v *view.View, host identity.ID) bool {
+	g := v.Generation
+	lossCounted := g.WentBack || g.History.Lost() && g.UnbrokenSince(g.LastLoss.At)
+	return g.Wait.Tally.Witnesses.Has(host) && !lossCounted && !s.IsWitnessed(v)
 }
 
 // newsFor returns the tally, if a host should be given it.
