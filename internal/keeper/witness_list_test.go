@@ -38,7 +38,7 @@ func TestAHostThatJoinsFirstAndStopsHoldsUpNoStore(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
 		defer cancel()
 		_, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10)
-		knownbug.Shows(t, "B1691", s.onlyUnavailable(err))
+		s.must(err)
 	})
 }
 

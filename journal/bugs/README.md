@@ -511,7 +511,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **open** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
-| [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | **open** |
+| [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
 | [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **open** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |

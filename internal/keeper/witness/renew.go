@@ -34,6 +34,9 @@ func (s *Service) Tick(v *view.View) {
 	}
 	s.chosen = s.SteadyTime()
 	g, next := v.Generation, s.choose(v)
+	if len(old) == 0 && g.History == catalog.Unfounded && len(next) < s.CodeForNewFiles().N {
+		return // Nothing is stored or believed yet, and so few hosts could take the quorum with them.
+	}
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next).OfQuorum(s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
 	}
