@@ -3,27 +3,20 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 // These tests are of which hosts count as witnesses.
-
-// onlyUnavailable ends the test at any other error, which would otherwise pass for the bug.
-func (s *swarm) onlyUnavailable(err error) error {
-	s.Helper()
-	if client.CodeOf(err) != client.Unavailable {
-		s.must(err)
-	}
-	return err
-}
 
 func TestAHostThatJoinsFirstAndStopsHoldsUpNoStore(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -42,6 +35,7 @@ func TestAHostThatJoinsFirstAndStopsHoldsUpNoStore(t *testing.T) {
 	})
 }
 
+// B1692.
 func TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startClosedSwarmOf(t, 6, 8)
@@ -52,11 +46,38 @@ func TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain(t *testing.T) {
 		s.write(s.name("n"), contents{"a": ""})
 		time.Sleep(s.deadline.Grace())
 		stop(s.hosts[:s.code.N-s.code.K]...)
-		time.Sleep(3 * s.deadline.Grace())
-		s.put(10)
-		_, err := s.name("n").Snapshot(client.WithoutRetries(t.Context()))
-		knownbug.Shows(t, "B1692", s.onlyUnavailable(err))
+		for end := time.Now().Add(3 * s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+			_, err := s.name("n").Snapshot(client.WithoutRetries(t.Context()))
+			s.must(err)
+		}
+		s.write(s.name("n"), contents{"b": ""})
+		s.restartAndSettle()
+		s.write(s.name("n"), contents{"c": ""})
 	})
+}
+
+// The first keeper has the casting vote, so its copy must not make do with half.
+func TestOnlyOneSideOfAnEvenSplitGoesOn(t *testing.T) {
+	t.Parallel()
+	for name, declared := range map[string]bool{"with --restored": true, "without": false} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startClosedSwarmOf(t, 6, 8)
+			far := netip.MustParseAddr("127.0.2.1")
+			s.moveApart(s.hosts[:4]...)()
+			first := *s
+			s.keeper, _ = s.newKeeper(first.keeper.self)
+			s.snapshot(first.keeper)(s.keeper)
+			s.keeper.restored, s.keeper.addr, s.keeper.dial = declared, netip.AddrPortFrom(far, 0).String(), s.dialFrom(far)
+			s.start(s.keeper)
+			time.Sleep(time.Duration(s.deadline))
+			first.awaitNotFound()
+			entry, _ := s.encode(random(1000))
+			_, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
+			if err == nil || !strings.Contains(err.Error(), "witness") {
+				t.Errorf("an offer to the copy: %v", err)
+			}
+		})
+	}
 }
 
 // The hosts that keep their disks have most of the seats, and are off while the file is stored.

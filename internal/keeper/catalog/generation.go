@@ -46,6 +46,8 @@ type Generation struct {
 	// History is the whole catalog's: each generation hands it on to the next.
 	History  History `cbor:"15,keyasint,omitempty"`
 	LastLoss Loss    `cbor:"30,keyasint,omitzero"` // handed on likewise
+	// CastingVote is the last [Generation.Origin] since which over half of the witnesses have vouched for the catalog, and saved its mark.
+	CastingVote uint64 `cbor:"31,keyasint,omitempty"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with

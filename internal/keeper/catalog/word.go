@@ -64,3 +64,15 @@ func (c *Catalog) SetWitnesses(ctx context.Context, number uint64, old, next gro
 		return stands
 	})
 }
+
+// HasCastingVote reports whether this catalog wins if its witnesses are evenly split. Any start from disks ends that, so no copy inherits it.
+func (g Generation) HasCastingVote() bool { return g.CastingVote == g.Origin() }
+
+// TakeCastingVote sets [Generation.CastingVote]. It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) TakeCastingVote(ctx context.Context, number uint64) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		news := !g.HasCastingVote()
+		g.CastingVote = g.Origin()
+		return news
+	})
+}

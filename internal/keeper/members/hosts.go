@@ -193,7 +193,7 @@ func (s *Service) Count(v *view.View) {
 	if v.Heard = v.HeardSince(forNewFiles.K); blind {
 		v.Heard = time.Time{}
 	}
-	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
+	v.CountWitnesses(forNewFiles)
 	v.TimeRival(s.Deadline, s.generation.Restoring())
 	v.Capacity = v.Measure(forNewFiles)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())

@@ -60,7 +60,7 @@ var (
 	ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that half of the hosts that witness the catalog have answered them. "+
 		"The old keepers may be running with the rest, so stores wait until shortly after those answer, or until the admin makes sure that the old keepers are stopped and runs `holdfast end-wait`")
 	// ErrNoWitnesses is why no store is acknowledged while too few witnesses can record it.
-	ErrNoWitnesses = rpc.Errorf(rpc.Unavailable, "over half of the hosts that witness the catalog do not answer, so stores wait for them. "+
+	ErrNoWitnesses = rpc.Errorf(rpc.Unavailable, "half or more of the hosts that witness the catalog do not answer, so stores wait for them. "+
 		"If they are gone for good, the admin can run `holdfast end-wait --yes`")
 )
 
@@ -95,7 +95,7 @@ type confirmation struct {
 	since      time.Time
 }
 
-// NoteWitnessed records that a [view.ReadQuorum] of a generation's witnesses has answered since a time.
+// NoteWitnessed records that enough of a generation's witnesses have answered since a time.
 func (n *Node) NoteWitnessed(generation uint64, since time.Time) {
 	n.confirmed.Store(&confirmation{generation, since})
 }
@@ -103,7 +103,7 @@ func (n *Node) NoteWitnessed(generation uint64, since time.Time) {
 // IsWitnessed reports whether so many witnesses have answered lately that no other catalog can have acknowledged a write.
 func (n *Node) IsWitnessed(v *view.View) bool {
 	c := n.confirmed.Load()
-	return len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed.OfQuorum(n.CodeForNewFiles())) ||
+	return len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed) ||
 		c != nil && c.generation == v.Generation.Number && n.isRecent(c.since)
 }
 

@@ -57,7 +57,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 // much for them to end the wait by themselves, even with a catalog that was never lost.
 func (s *Service) countMissing(ctx context.Context, v *view.View) (missing api.WaitEnded, incomplete bool) {
 	hosts := map[identity.ID]bool{}
-	for _, h := range v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately()), s.CodeForNewFiles()) {
+	for _, h := range v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately())) {
 		hosts[h.Host], incomplete = true, true
 		if record, known := s.Catalog.HostByID(h.Host); known {
 			missing.SeatsUnheard += int64(s.Catalog.ShelfCount(record.Num))
@@ -141,7 +141,7 @@ func mayHaveRival(missing api.WaitEnded) error {
 // dropSilentWitnesses acts on the admin's word that the hosts which do not answer are with no other keepers.
 func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
 	lately, old := time.Now().Add(-s.Deadline.HeardLately()), s.Catalog.Generation().Witnesses
-	if v.WitnessedSince(old).OfQuorum(s.CodeForNewFiles()).After(lately) {
+	if v.WitnessedSince(old, s.CodeForNewFiles()).After(lately) {
 		return nil
 	}
 	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool { return h.StatusAt.After(lately) }))

@@ -70,7 +70,8 @@ type View struct {
 	// EarlierLimits has the limits for each of Codes, but for that of new groups.
 	EarlierLimits map[erasure.Code]placement.Limits
 	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
-	Witnessed AnswerTimes
+	Witnessed time.Time
+	quorum    Quorum
 	rival     rivalTimer
 	// Rebuilds has the shelves for whose rebuilding hosts have shown a keeper's order.
 	Rebuilds map[group.ID][]catalog.Spare

@@ -14,46 +14,36 @@ import (
 
 // Package witness has the rule that these counts serve.
 
-// WriteQuorum returns how many of some witnesses must have saved a mark before a write is acknowledged.
-func WriteQuorum(witnesses int) int { return (witnesses + 1) / 2 }
-
-// ReadQuorum returns how many of some witnesses must answer for the catalog to be believed. It overlaps any [WriteQuorum], and
-// any other of its own. Up to two thirds, it is as high as still allows for n-k hosts that are gone.
-func ReadQuorum(witnesses int, code erasure.Code) int {
-	return min(witnesses, max(witnesses/2+1, min(witnesses-(code.N-code.K), 2*witnesses/3+1)))
+// CountWitnesses must follow each count of the hosts.
+func (v *View) CountWitnesses(code erasure.Code) {
+	v.quorum, v.Witnessed = QuorumOf(v.Generation, code), v.WitnessedSince(v.Generation.Witnesses, code)
 }
 
-// AnswerTimes has a time for each witness, the latest first. It is zero for one that has not answered.
-type AnswerTimes []time.Time
-
-// OfQuorum returns the latest time since which a [ReadQuorum] has answered. It is zero if there is none.
-func (a AnswerTimes) OfQuorum(code erasure.Code) time.Time {
-	if len(a) == 0 {
+// WitnessedSince returns the latest time since which enough hosts of a list have answered for it to vouch for the catalog. It is zero if there is none.
+func (v *View) WitnessedSince(list group.Holders, code erasure.Code) time.Time {
+	if len(list) == 0 {
 		return time.Time{}
 	}
-	return a[ReadQuorum(len(a), code)-1]
-}
-
-// WitnessedSince returns when the hosts of a list last answered a ping.
-func (v *View) WitnessedSince(list group.Holders) AnswerTimes {
 	listed, _ := seatsOf(list)
-	times := make(AnswerTimes, 0, len(list))
+	times := make([]time.Time, 0, len(list))
 	for h := range v.All() {
 		if listed[h.Record.Peer.ID] > 0 && v.CanTestify(h) {
 			times = append(times, h.StatusAt)
 		}
 	}
 	slices.SortFunc(times, func(a, b time.Time) int { return b.Compare(a) })
-	return times[:len(list)]
+	g := v.Generation
+	g.Witnesses = list
+	return times[:len(list)][QuorumOf(g, code).Read-1]
 }
 
 // CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and had kept its disk.
 func (v *View) CanTestify(h *Host) bool { return h.Status.Heard >= v.Generation.Origin() }
 
-// MissedWitnesses returns those that have not answered since a time, if the rest are no [ReadQuorum].
-func (v *View) MissedWitnesses(since time.Time, code erasure.Code) group.Holders {
+// MissedWitnesses returns those that have not answered since a time, if the rest are too few for the catalog to be believed.
+func (v *View) MissedWitnesses(since time.Time) group.Holders {
 	list, answered := v.Generation.Witnesses, map[identity.ID]bool{}
-	if v.Witnessed.OfQuorum(code).After(since) {
+	if v.Witnessed.After(since) {
 		return nil
 	}
 	for h := range v.All() {
@@ -62,9 +52,9 @@ func (v *View) MissedWitnesses(since time.Time, code erasure.Code) group.Holders
 	return slices.DeleteFunc(slices.Clone(list), func(h group.Holder) bool { return answered[h.Host] })
 }
 
-// LostWitnesses reports whether so many have been given up that the rest are no [ReadQuorum].
-func (v *View) LostWitnesses(code erasure.Code) bool {
-	return v.countWitnesses(func(h *Host) bool { return !h.Retired() }) < ReadQuorum(len(v.Generation.Witnesses), code)
+// LostWitnesses reports whether so many have been given up that the rest are too few for the catalog to be believed.
+func (v *View) LostWitnesses() bool {
+	return v.witnessesThat(func(h *Host) bool { return !h.Retired() }) < v.quorum.Read
 }
 
 // LacksWriteQuorum reports whether so many witnesses are known to be away that no store could be acknowledged.
@@ -76,10 +66,10 @@ func (v *View) LacksWriteQuorum() bool {
 func (h *Host) MayAnswer() bool { return !h.Retired() || h.Reachable() && !h.Stale }
 
 func (v *View) hasWriteQuorum(ok func(*Host) bool) bool {
-	return v.countWitnesses(ok) >= WriteQuorum(len(v.Generation.Witnesses))
+	return v.witnessesThat(ok) >= v.quorum.Write
 }
 
-func (v *View) countWitnesses(ok func(*Host) bool) (count int) {
+func (v *View) witnessesThat(ok func(*Host) bool) (count int) {
 	listed, _ := seatsOf(v.Generation.Witnesses)
 	for h := range v.All() {
 		if listed[h.Record.Peer.ID] > 0 && ok(h) {

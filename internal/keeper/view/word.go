@@ -75,7 +75,7 @@ func (v *View) TooManyUnheard(set identity.Set) bool {
 // WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait.
 func (v *View) WantsWord(set identity.Set) bool {
 	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses(set.Code)
+	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses()
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in

@@ -28,6 +28,7 @@ func (s *Service) Tick(v *view.View) {
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) || len(old) > 0 && !s.IsWitnessed(v) {
 		return
 	}
+	s.seekCastingVote(v.Generation)
 	due := s.SteadyTime()-s.chosen >= s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
 	if !due && !slices.ContainsFunc(old, s.hasLeft) {
 		return
@@ -37,8 +38,22 @@ func (s *Service) Tick(v *view.View) {
 	if len(old) == 0 && g.History == catalog.Unfounded && len(next) < s.CodeForNewFiles().N {
 		return // Nothing is stored or believed yet, and so few hosts could take the quorum with them.
 	}
-	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next).OfQuorum(s.CodeForNewFiles()).After(lately)) {
+	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next, s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
+	}
+}
+
+var voteTask = &task.Kind{Name: "take the casting vote", Limit: 1}
+
+// seekCastingVote first gives a majority this catalog's mark, so that any other which had the vote finds that in its own half.
+func (s *Service) seekCastingVote(g catalog.Generation) {
+	if s.quorumOf(g).WantsCastingVote {
+		s.Tasks.Start(voteTask, nil, func(ctx context.Context) error {
+			if !s.saveMark(ctx, g) {
+				return nil
+			}
+			return s.Catalog.TakeCastingVote(ctx, g.Number)
+		})
 	}
 }
 
@@ -46,11 +61,11 @@ var tellTask = &task.Kind{Name: "tell the witnesses of a takeover", Limit: 1}
 
 // tellOfTakeover gives the witnesses this catalog's mark, which they then show to any keepers that it replaces.
 func (s *Service) tellOfTakeover(v *view.View) {
-	if list := v.Generation.Witnesses; !v.Generation.Wait.FearsRival() {
+	if g := v.Generation; !g.Wait.FearsRival() {
 		s.NoteTold(false)
-	} else if v.Session != 0 && len(list) > 0 && !s.HasToldWitnesses(0) {
+	} else if v.Session != 0 && len(g.Witnesses) > 0 && !s.HasToldWitnesses(0) {
 		s.Tasks.Start(tellTask, nil, func(ctx context.Context) error {
-			if s.saveMark(ctx, list) {
+			if s.saveMark(ctx, g) {
 				s.NoteTold(true)
 			}
 			return nil
@@ -95,12 +110,12 @@ func (s *Service) forgetAllBut(list group.Holders) {
 func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
-	if !s.haveAnswered(ctx, g.Witnesses, time.Now()) {
+	if !s.haveAnswered(ctx, g, time.Now()) {
 		return nil
 	}
 	err := s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses, next)
 	if err == nil {
-		s.saveMark(ctx, g.Witnesses)
+		s.saveMark(ctx, g)
 	}
 	return err
 }

@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -46,18 +46,22 @@ func (s *Service) Record(ctx context.Context) error {
 	if v := s.View(); len(s.Catalog.Generation().Witnesses) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
-	if list := s.Catalog.Generation().Witnesses; len(list) == 0 || !s.saveMark(ctx, list) {
+	if g := s.Catalog.Generation(); len(g.Witnesses) == 0 || !s.saveMark(ctx, g) {
 		return node.ErrNoWitnesses
 	}
 	return nil
 }
 
-func (s *Service) saveMark(ctx context.Context, list group.Holders) bool {
+func (s *Service) saveMark(ctx context.Context, g catalog.Generation) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 	defer cancel()
 	mark := s.Catalog.Mark()
-	return s.poll(ctx, poll{list: list, quorum: view.WriteQuorum(len(list)), save: true,
+	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Write, save: true,
 		counts: func(_ *view.Host, c *contact) bool { return c.saved.Compare(mark) >= 0 }})
+}
+
+func (s *Service) quorumOf(g catalog.Generation) view.Quorum {
+	return view.QuorumOf(g, s.CodeForNewFiles())
 }
 
 // Confirm asks the witnesses itself, briefly, if too few of their answers have come by way of their own keepers. One of those may be down.
@@ -68,14 +72,14 @@ func (s *Service) Confirm(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
-	if since := time.Now().Add(-s.Deadline.HeardLately() / 2); s.haveAnswered(ctx, v.Generation.Witnesses, since) {
+	if since := time.Now().Add(-s.Deadline.HeardLately() / 2); s.haveAnswered(ctx, v.Generation, since) {
 		s.NoteWitnessed(v.Generation.Number, since)
 	}
 }
 
-// haveAnswered reports whether a [view.ReadQuorum] of a list has answered any keeper since a time. It calls those that have not.
-func (s *Service) haveAnswered(ctx context.Context, list group.Holders, since time.Time) bool {
-	return s.poll(ctx, poll{list: list, quorum: view.ReadQuorum(len(list), s.CodeForNewFiles()), asks: s.View().CanTestify,
+// haveAnswered reports whether enough of a generation's witnesses have answered any keeper since a time. It calls those that have not.
+func (s *Service) haveAnswered(ctx context.Context, g catalog.Generation, since time.Time) bool {
+	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Read, asks: s.View().CanTestify,
 		counts: func(h *view.Host, c *contact) bool { return isSince(h.StatusAt, since) || isSince(c.answeredAt, since) }})
 }
 
