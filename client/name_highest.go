@@ -14,7 +14,13 @@ import (
 // Highest returns the highest committed version that can be found, by asking for one number after another. It is for when
 // [Name.Snapshot] has failed with [ErrNoKeeper]. It may be older than the latest.
 func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
-	highest := n.highestLongResume(ctx)
+	awaitRevocations, resumes := n.client.learnRevocations(ctx), n.longResumes(ctx)
+	awaitRevocations()
+	h := history{name: n}
+	highest := h.anchors()[0].Number
+	for _, v := range slices.DeleteFunc(resumes, n.isPastItsKey) {
+		highest = max(highest, v.Number)
+	}
 	for ctx.Err() == nil {
 		higher := n.highestAmong(ctx, numbersAbove(highest))
 		if higher == 0 {
@@ -28,7 +34,6 @@ func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 	if highest == 0 || ctx.Err() != nil {
 		return nil, interrupted(ctx, fmt.Errorf("%w, and no host that answered has a version of %q", ErrNoKeeper, n.id.Label))
 	}
-	h := history{name: n}
 	s, err := h.snapshot(ctx, pin{number: highest})
 	if errors.Is(err, ErrVersionInDoubt) { // Its write may have been under way when the keepers failed.
 		if r := h.rivalsAt(ctx, highest); len(r.signed) > 0 {
@@ -58,8 +63,8 @@ func resumesAbove(found uint64) (numbers []uint64) {
 	return numbers
 }
 
-// highestLongResume returns the highest number above [slot.MaxShortNumber] at which a signed version resumes the name, or zero.
-func (n *Name) highestLongResume(ctx context.Context) (highest uint64) {
+// longResumes returns the signed versions that resume the name above [slot.MaxShortNumber].
+func (n *Name) longResumes(ctx context.Context) (found []slot.VersionStatement) {
 	c := n.client
 	// No location ends the search, so it always fails.
 	_ = c.newSearch(n.id.LongResumesID()).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
@@ -67,10 +72,19 @@ func (n *Name) highestLongResume(ctx context.Context) (highest uint64) {
 		if err != nil {
 			return false, err
 		}
-		highest = max(highest, v.Number)
+		found = append(found, v)
 		return false, errLookFurther
 	})
-	return highest
+	return found
+}
+
+// isPastItsKey reports whether a revoked key has signed a version above the name's last checkpoint.
+func (n *Name) isPastItsKey(v slot.VersionStatement) bool {
+	if !n.client.trust().Revoked(v.Signer) {
+		return false
+	}
+	last := history{name: n}.anchors()[0].Number
+	return last > 0 && v.Number > last
 }
 
 // highestAmong returns the highest of some numbers that a signed version has, or zero.
@@ -85,7 +99,10 @@ func (n *Name) highestAmong(ctx context.Context, numbers []uint64) uint64 {
 	for i, number := range numbers {
 		searches.Go(func() {
 			err := c.newSearch(ids[i]).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
-				_, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
+				v, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
+				if err == nil && n.isPastItsKey(v) {
+					err = errLookFurther
+				}
 				return false, err
 			})
 			if err == nil {

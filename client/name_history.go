@@ -97,13 +97,19 @@ func (h history) winner(ctx context.Context, number uint64) (slot.VersionRef, er
 	} else if h.isAboveHead(number) { // A note there is of a forgotten resume's successor.
 		return slot.VersionRef{}, h.errUndecided(number, r, fmt.Sprintf("the keepers have it at version %d, so a later write can still take that number", h.head.Number))
 	}
-	switch noted := h.noted(ctx, r); {
-	case ctx.Err() != nil:
-		return slot.VersionRef{}, interrupted(ctx, errUnfinished)
-	case len(noted) == 1:
+	trusted, why := h.unrevoked(r), "nothing in reach says which write, if any, was committed under that number"
+	if noted := h.noted(ctx, trusted); len(noted) == 1 && ctx.Err() == nil {
 		return slot.VersionRef{Number: number, Root: noted[0]}, nil
+	} else if len(trusted.signed) < len(r.signed) {
+		if ref, ok := h.ancestor(ctx, number); ok {
+			return ref, nil
+		}
+		why = "a key that has been revoked signed it, and " + why
 	}
-	return slot.VersionRef{}, h.errUndecided(number, r, "nothing in reach says which write, if any, was committed under that number")
+	if ctx.Err() != nil {
+		return slot.VersionRef{}, interrupted(ctx, errUnfinished)
+	}
+	return slot.VersionRef{}, h.errUndecided(number, r, why)
 }
 
 // parentOfNext returns the winner of a number, if a successor says which that is.
@@ -111,7 +117,7 @@ func (h history) parentOfNext(ctx context.Context, number uint64) (_ slot.Versio
 	if h.isAboveHead(number) {
 		return slot.VersionRef{}, false
 	}
-	next, parents := h.rivalsAt(ctx, number+1), map[Root]slot.VersionRef{}
+	next, parents := h.unrevoked(h.rivalsAt(ctx, number+1)), map[Root]slot.VersionRef{}
 	for root, v := range next.signed {
 		if v.Parent.Number == number {
 			parents[root] = v.Parent
@@ -167,9 +173,11 @@ var ErrVersionInDoubt = &rpc.Error{Code: Unavailable, Cause: "ambiguous_version"
 
 // pinnedSnapshot asks the keepers for the head only once, as it can do without.
 func (n *Name) pinnedSnapshot(ctx context.Context) (*Snapshot, error) {
+	awaitRevocations := n.client.learnRevocations(ctx)
 	asking, cancel := context.WithTimeout(ctx, n.client.lookupTime())
 	state, err := api.AskOfFile(asking, n.client.keepers, api.ReadName, api.NameRequest{Name: n.id, EvenIfUnsure: true})
 	cancel()
+	awaitRevocations()
 	if CodeOf(err) == NotFound {
 		return nil, err
 	} else if state.NeverLost && n.pinned.number > state.Head.Number && n.pinned.root == "" {

@@ -59,6 +59,11 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	} else if state.Loss.ResumeAt == 0 {
 		return Resumed{}, errStillWaiting
 	}
+	revoked, err := askOfNames(ctx, n.client, api.Revoked, rpc.None{})
+	if err != nil {
+		return Resumed{}, err
+	}
+	n.client.trust().Revoke(revoked...)
 	next := draft{number: state.Loss.ResumeAt, abandons: state.Head}
 	if from.number > 0 {
 		next.base, err = history{name: n}.snapshot(ctx, from)
@@ -89,18 +94,9 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 }
 
 // checkSigners refuses to go on from a version that a revoked key has signed. Nothing says when it did, so a thief may have.
-func (n *Name) checkSigners(ctx context.Context, r rivals, versions []*Snapshot) error {
-	c := n.client
+func (n *Name) checkSigners(r rivals, versions []*Snapshot) error {
 	for _, s := range versions {
-		signer := r.signed[s.ref.Root].Signer
-		if signer == c.rpc.Self().ID() {
-			continue
-		}
-		revoked, err := askOfNames(ctx, c, api.Revoked, rpc.None{})
-		if err != nil {
-			return err
-		}
-		if c.trust().Revoke(revoked...); c.trust().Revoked(signer) {
+		if n.client.trust().Revoked(r.signed[s.ref.Root].Signer) {
 			return rpc.Errorf(Denied, "version %d of %q was signed by a key that has been revoked. If its files are yours, go on with `holdfast name resume %s`, and else name an earlier version",
 				s.ref.Number, n.id.Label, pinByRoot(n.id, s.ref))
 		}
@@ -130,7 +126,7 @@ func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Snapshot, 
 			} else if len(roots) > 0 {
 				winner = r.signed[roots[0]].Parent
 			}
-			if err := n.checkSigners(ctx, r, readable); err != nil {
+			if err := n.checkSigners(r, readable); err != nil {
 				return nil, nil, err
 			} else if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)

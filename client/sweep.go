@@ -144,7 +144,7 @@ func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
 	for files := range slices.Chunk(s.files, api.MaxLocate) {
 		for req := (api.LocateRequest{Files: files}); ; {
 			reply, err := s.locate(ctx, host, req)
-			if err != nil || !s.claims.add(&host, reply.Slots) {
+			if s.readRevocations(ctx, host, reply.Revoked); err != nil || !s.claims.add(&host, reply.Slots) {
 				return
 			}
 			if claimed = claimed || len(reply.Slots) > 0; !heard {
@@ -197,6 +197,18 @@ func (s *sweep) readPage(ctx context.Context, host rpc.Peer, digest api.PageDige
 		page.Hosts[i].MinScope = max(page.Hosts[i].MinScope, c.seeds.minScope(reached.Addr()))
 	}
 	return page.Hosts
+}
+
+// readRevocations gets a host's lists of revoked keys, unless the client has the same. So one honest host is enough to show them.
+func (s *sweep) readRevocations(ctx context.Context, host rpc.Peer, digest uint64) {
+	c := s.client
+	if digest == 0 || digest == c.trust().Revocations().Digest() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.wait)
+	defer cancel()
+	reply, _ := callWhileBusy(ctx, c, api.ShowRoster, host, api.RosterRequest{Revoked: true})
+	c.trust().Revoke(reply.Revoked...)
 }
 
 func (s *sweep) hasPage(digest api.PageDigest) bool {

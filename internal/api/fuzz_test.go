@@ -33,7 +33,7 @@ var calls = []any{
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
 	ListSeeds, SaveRoster, ShowRoster, Locate,
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
-	ReadName, ListNames, QueueForName, SaveCommitNote, ShowCommitNotes,
+	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
 	ListOperators, SetQuota, ListFailedJoins,

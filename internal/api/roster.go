@@ -22,7 +22,7 @@ var (
 	// SaveRoster gives a host its page.
 	SaveRoster = rpc.Call[identity.Signed[RosterPage], rpc.None]{Path: "/v1/roster/save", From: identity.Keeper, Class: rpc.Control, Direct: true}
 	// ShowRoster asks a host for a page that it has. Any other is NotFound.
-	ShowRoster = rpc.Call[RosterRequest, RosterReply]{Path: "/v1/roster/show", Class: rpc.Read, Limit: 2 * rpc.SmallMessage, RequestLimit: 1 << 10}
+	ShowRoster = rpc.Call[RosterRequest, RosterReply]{Path: "/v1/roster/show", Class: rpc.Read, Limit: rpc.SmallMessage + withRevoked, RequestLimit: 1 << 10}
 	// Locate asks a host which of some files it has a slot of. Its answer is only a hint, either way.
 	Locate = rpc.Call[LocateRequest, LocateReply]{Path: "/v1/locate", Class: rpc.Read}
 )
@@ -69,13 +69,15 @@ const MaxPagesKept = 2
 // RosterRequest asks for a page.
 type RosterRequest struct {
 	Page      PageDigest `cbor:"1,keyasint"`
-	SetNumber uint64     `cbor:"2,keyasint"` // of the caller's set
+	SetNumber uint64     `cbor:"2,keyasint"`           // of the caller's set
+	Revoked   bool       `cbor:"3,keyasint,omitempty"` // asks for the lists of revoked keys instead
 }
 
 // RosterReply has a page, and the host's set if that is later than the caller's.
 type RosterReply struct {
-	Page identity.Signed[RosterPage] `cbor:"1,keyasint"`
-	Set  identity.SignedSet          `cbor:"2,keyasint,omitempty"`
+	Page    identity.Signed[RosterPage] `cbor:"1,keyasint"`
+	Set     identity.SignedSet          `cbor:"2,keyasint,omitempty"`
+	Revoked identity.Revoked            `cbor:"3,keyasint,omitempty"`
 }
 
 // LocateRequest names some files.
@@ -100,9 +102,10 @@ type LocateCursor struct {
 
 // LocateReply is a host's word for what it has.
 type LocateReply struct {
-	Slots []HeldSlot    `cbor:"1,keyasint,omitempty"`
-	Next  *LocateCursor `cbor:"2,keyasint,omitempty"` // where to go on, if the host has not looked at all its shelves
-	Pages []PageDigest  `cbor:"3,keyasint,omitempty"` // that it can show
+	Slots   []HeldSlot    `cbor:"1,keyasint,omitempty"`
+	Next    *LocateCursor `cbor:"2,keyasint,omitempty"`  // where to go on, if the host has not looked at all its shelves
+	Pages   []PageDigest  `cbor:"3,keyasint,omitempty"`  // that it can show
+	Revoked uint64        `cbor:"10,keyasint,omitempty"` // its [identity.Revoked.Digest]
 }
 
 // HeldSlot is where a host has a slot: on any shelf, sealed or not, seated or not, or in its trash.

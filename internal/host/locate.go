@@ -77,7 +77,7 @@ func (l *locateLimiter) step(ctx context.Context, work func()) error {
 
 // locateFiles tells anyone where the host has slots of some files.
 func (h *Host) locateFiles(ctx context.Context, from rpc.Caller, req api.LocateRequest) (api.LocateReply, error) {
-	reply := api.LocateReply{Pages: h.roster.digests()}
+	reply := api.LocateReply{Pages: h.roster.digests(), Revoked: h.cfg.Self.Trust().Revocations().Digest()}
 	leave, err := h.locates.admit(from.Origin())
 	if err != nil {
 		return reply, err

@@ -107,6 +107,9 @@ func (h *Host) saveRoster(_ context.Context, from rpc.Caller, signed identity.Si
 }
 
 func (h *Host) showRoster(_ context.Context, _ rpc.Caller, req api.RosterRequest) (api.RosterReply, error) {
+	if req.Revoked {
+		return api.RosterReply{Revoked: h.cfg.Self.Trust().Revocations()}, nil
+	}
 	for _, page := range *h.roster.pages.Load() {
 		if page.digest != req.Page {
 			continue

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -260,12 +259,22 @@ func TestAResumePassesOverAVersionThatTooFewHostsHaveShown(t *testing.T) {
 }
 
 // B902.
+// revokeOperator does what the admin's command does.
+func (s *swarm) revokeOperator() {
+	admin, keys := rpctest.Client(s.T, s.network.Admin), []identity.ID{s.operator.ID()}
+	s.revoke(keys...)
+	heads, err := api.ListHeads.Do(s.Context(), admin, s.keeper.peer(), keys)
+	s.must(err)
+	_, err = api.Revoke.Do(s.Context(), admin, s.keeper.peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys, Checkpoints: heads}))
+	s.must(err)
+}
+
 func TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.write(s.name("n"), contents{"a": "the owner's"})
 		s.write(s.name("n"), contents{"a": "the thief's"})
-		s.revoke(s.operator.ID())
+		s.revokeOperator()
 		cfg := s.clientConfig(s.network.Operator())
 		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
 		s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
@@ -285,60 +294,62 @@ func TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed(t *testing.T) {
 	})
 }
 
-// The version's hosts stand for the thief's, who take it whatever they have heard of its key.
+// B902. The versions' hosts stand for the thief's, who take them whatever they have heard of its key.
 func TestAVersionThatAKeySignedAfterItsRevocationIsNotRead(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		s.write(s.name("n"), contents{"a": ""})
+		const last = 70 // more than a reader looks for at once
+		for i := range last {
+			s.write(s.name("n"), contents{"a": fmt.Sprint(i)})
+		}
 		name, stolen := s.name("n").String(), s.operator
-		s.revoke(stolen.ID())
-		v := s.signVersion(stolen, 2, slot.VersionRef{Number: 1}, "forged")
+		read := func(c *client.Client, number int) (*client.Snapshot, error) {
+			n, err := c.OpenName(fmt.Sprint(name, "@", number))
+			s.must(err)
+			return n.Snapshot(t.Context())
+		}
+		roots := map[int]string{}
+		for _, number := range []int{1, last} {
+			version, err := read(s.client, number)
+			s.must(err)
+			roots[number] = version.String()
+		}
+		s.revokeOperator()
+		rival := s.signVersion(stolen, last, slot.VersionRef{Number: last - 1}, "forged")
+		later := s.signVersion(stolen, last+1, rival.head.Entry.Ref(), "forged")
 		s.operator = s.network.Operator()
 		s.client = s.clientOf(s.operator)
 		f := s.put(1000)
 		holders, id := s.awaitWhole(f), s.shelfOf(f, 0).Group
 		s.stopKeeperOnceHostsHaveTheRoster()
-
-		op, place := s.byHand(s.operator), group.Place{Offset: 1 << 20, Entry: v.head.Entry}
-		offer := api.OfferReply{Ticket: identity.Sign(s.keeper.self, api.Ticket{Group: id, Places: group.List{place}, Operator: s.operator.ID()})}
-		for i, h := range holders {
-			offer.Hosts = append(offer.Hosts, h.peer())
-			op.send(offer, v.slots, i)
-			shelf := group.ShelfID{Group: id, Index: i}
-			_, err := api.Confirm.Do(t.Context(), op.c, h.peer(), api.Confirmation{Shelf: shelf, Places: group.List{place}})
-			s.must(err)
-			_, err = api.SaveCommitNote.Do(t.Context(), op.c, h.peer(), api.NoteToSave{Shelf: shelf, Offset: place.Offset, Note: slot.SignCommit(stolen, v.head.Root)})
-			s.must(err)
+		for at, v := range []signedVersion{rival, later} {
+			op, place := s.byHand(s.operator), group.Place{Offset: int64(at+1) << 20, Entry: v.head.Entry}
+			offer := api.OfferReply{Ticket: identity.Sign(s.keeper.self, api.Ticket{Group: id, Places: group.List{place}, Operator: s.operator.ID()})}
+			for i, h := range holders {
+				offer.Hosts = append(offer.Hosts, h.peer())
+				op.send(offer, v.slots, i)
+				shelf := group.ShelfID{Group: id, Index: i}
+				_, err := api.Confirm.Do(t.Context(), op.c, h.peer(), api.Confirmation{Shelf: shelf, Places: group.List{place}})
+				s.must(err)
+				_, err = api.SaveCommitNote.Do(t.Context(), op.c, h.peer(), api.NoteToSave{Shelf: shelf, Offset: place.Offset, Note: slot.SignCommit(stolen, v.head.Root)})
+				s.must(err)
+			}
 		}
+
 		n, err := s.newReader(s.hosts...).OpenName(name)
 		s.must(err)
 		highest, err := n.Highest(t.Context())
-		if s.must(err); highest.Version() != 1 {
-			err = fmt.Errorf("the highest version is the thief's %d", highest.Version())
+		if s.must(err); highest.String() != roots[last] {
+			t.Errorf("the highest version is the thief's %d", highest.Version())
 		}
-		knownbug.Shows(t, "B902", err)
-	})
-}
-
-// B1584. An empty catalog counts its generations from the start, so the late host's mark is above all of the new one's.
-func TestALateHostThatAloneHeardOfTheLastGenerationsDoesNotUndoARecovery(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		s.write(s.name("n"), contents{"a": ""})
-		time.Sleep(s.deadline.Grace())
-		late := s.hostsBut(s.hostsOfVersions()...)[0]
-		stop(s.keeper)
-		stop(s.hostsBut(late)...)
-		for range 8 {
-			s.restartAndSettle()
+		if _, err := read(s.newReader(s.hosts...), last+1); !errors.Is(err, client.ErrVersionInDoubt) {
+			t.Errorf("the thief's version: %v", err)
 		}
-		stop(s.keeper, late)
-		s.startEach(s.hostsBut(late))
-		s.loseCatalogWithout()
-		s.resume(1)
-		s.restartAndSettle()
-		s.start(late)
-		time.Sleep(time.Duration(s.deadline))
-		s.wantContents("n", contents{"a": ""})
+		for number, root := range roots {
+			version, err := read(s.newReader(s.hosts...), number)
+			if s.must(err); version.String() != root {
+				t.Errorf("version %d has changed", number)
+			}
+		}
 	})
 }

@@ -83,7 +83,10 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 				return err
 			}
 		}
-		return n.extendRevocations(ctx, keepers, ids)
+		if err := n.extendRevocations(ctx, keepers, ids, nil); err != nil {
+			return err
+		}
+		return n.signCheckpoints(ctx, keepers, ids)
 	})
 }
 
@@ -140,9 +143,9 @@ func (n *Network) retryOrder(ctx context.Context, doubt string, order func(*api.
 	}
 }
 
-// extendRevocations signs the keepers' lists as one, with ids added, so that
+// extendRevocations signs the keepers' lists as one, with ids and heads added, so that
 // nodes need keep no other.
-func (n *Network) extendRevocations(ctx context.Context, keepers *api.Keepers, ids []identity.ID) error {
+func (n *Network) extendRevocations(ctx context.Context, keepers *api.Keepers, ids []identity.ID, heads []identity.Checkpoint) error {
 	lists, err := api.Ask(ctx, keepers, api.Revoked, rpc.None{})
 	if err != nil {
 		return err
@@ -158,6 +161,11 @@ func (n *Network) extendRevocations(ctx context.Context, keepers *api.Keepers, i
 	for _, id := range ids {
 		if !slices.Contains(list.Keys, id) {
 			list.Keys = append(list.Keys, id)
+		}
+	}
+	for _, p := range append(lists.Checkpoints(), heads...) {
+		if len(list.Checkpoints) < identity.MaxCheckpoints && !slices.Contains(list.Checkpoints, p) {
+			list.Checkpoints = append(list.Checkpoints, p)
 		}
 	}
 	// Even if that adds nothing: an earlier try may not have reached the hosts.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"hash/fnv"
 	"slices"
 )
 
@@ -11,7 +12,19 @@ import (
 // key signs one, and nothing takes one back.
 type Revocations struct {
 	Keys []ID `cbor:"1,keyasint"`
+	// Checkpoints are where the names of those keys stood. They tell a name's history from what a thief has signed since.
+	Checkpoints []Checkpoint `cbor:"2,keyasint,omitempty"`
 }
+
+// Checkpoint says that a version of a name was committed.
+type Checkpoint struct {
+	Name   [32]byte `cbor:"1,keyasint"` // its ID
+	Number uint64   `cbor:"2,keyasint"`
+	Root   [32]byte `cbor:"3,keyasint"`
+}
+
+// MaxCheckpoints take a quarter of [MaxRevoked].
+const MaxCheckpoints = 3000
 
 // Purpose implements [Statement].
 func (Revocations) Purpose() string { return "holdfast revocations v1" }
@@ -27,24 +40,27 @@ var errTooManyRevoked = errors.New("too many keys have been revoked")
 // It is never changed in place.
 type Revoked []Signed[Revocations]
 
-// Merge returns the lists of both, longest first, less those that add no key to
+// Merge returns the lists of both, longest first, less those that add nothing to
 // the ones before. The caller has checked their signatures.
 func (r Revoked) Merge(other Revoked) (merged Revoked, _ error) {
 	all := slices.Concat(r, other)
 	slices.SortStableFunc(all, func(a, b Signed[Revocations]) int {
 		return cmp.Or(cmp.Compare(len(b.Body), len(a.Body)), bytes.Compare(a.Body, b.Body))
 	})
-	keys, size := map[ID]bool{}, 0
+	seen, size := map[any]bool{}, 0
 	for _, signed := range all {
 		list, err := signed.Peek()
 		if err != nil {
 			return nil, err
 		}
-		before := len(keys)
+		before := len(seen)
 		for _, id := range list.Keys {
-			keys[id] = true
+			seen[id] = true
 		}
-		if len(keys) > before {
+		for _, p := range list.Checkpoints {
+			seen[p] = true
+		}
+		if len(seen) > before {
 			merged, size = append(merged, signed), size+len(signed.Body)+len(signed.Cert)+len(signed.Sig)
 		}
 	}
@@ -61,4 +77,23 @@ func (r Revoked) has(list Signed[Revocations]) bool {
 // Equal reports whether two results of [Revoked.Merge] have the same lists.
 func (r Revoked) Equal(other Revoked) bool {
 	return slices.EqualFunc(r, other, func(a, b Signed[Revocations]) bool { return bytes.Equal(a.Body, b.Body) })
+}
+
+// Checkpoints returns those of all the lists. The caller has checked their signatures.
+func (r Revoked) Checkpoints() (all []Checkpoint) {
+	for _, signed := range r {
+		list, _ := signed.Peek()
+		all = append(all, list.Checkpoints...)
+	}
+	return all
+}
+
+// Digest tells whether two nodes have the same lists. It is zero if there is none.
+func (r Revoked) Digest() (digest uint64) {
+	for _, signed := range r {
+		sum := fnv.New64a()
+		sum.Write(signed.Sig)
+		digest += sum.Sum64()
+	}
+	return digest
 }

@@ -46,6 +46,22 @@ func (s *Service) listNames(ctx context.Context, from rpc.Caller, owner identity
 	return states, ctx.Err()
 }
 
+// listHeads needs no witnesses: a head was committed, even if it is not the latest.
+func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity.ID) (heads []identity.Checkpoint, _ error) {
+	if !s.CatchUp(ctx) {
+		return nil, s.Unavailable()
+	}
+	for _, owner := range owners {
+		for _, label := range s.Catalog.Labels(owner) {
+			name := slot.Name{Owner: owner, Label: label}
+			if head := s.Catalog.NameHead(name).Version; head.Number > 0 && len(heads) < identity.MaxCheckpoints {
+				heads = append(heads, identity.Checkpoint{Name: name.ID(), Number: head.Number, Root: head.Root})
+			}
+		}
+	}
+	return heads, nil
+}
+
 // mayHideNames reports whether a recovery is under way, with enough hosts unheard to have all that is left of a name.
 func (s *Service) mayHideNames(g catalog.Generation) bool {
 	return g.History.Lost() && g.Word.State == catalog.Wanted && len(s.View().Unheard()) >= s.Self.Trust().Set().LeastK()

@@ -45,6 +45,7 @@ func New(n *node.Node, groups *groups.Service, witness *witness.Service) *Servic
 func (s *Service) Register(server *rpc.Server) {
 	api.ReadName.Handle(server, s.readName)
 	api.ListNames.Handle(server, s.listNames)
+	api.ListHeads.Handle(server, s.listHeads)
 	api.QueueForName.Handle(server, s.queueForName)
 }
 

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Nothing says when a revoked key signed a version or a commit note, so neither is evidence. Such a version counts only
+// as an ancestor of one that is known to be committed: the keepers' head, or a checkpoint that came with a revocation.
+
+// learnRevocations asks the keepers once, in the background. If none answers, the search of the hosts brings the lists.
+func (c *Client) learnRevocations(ctx context.Context) (wait func()) {
+	var call sync.WaitGroup
+	call.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
+		defer cancel()
+		lists, _ := api.Ask(ctx, c.keepers, api.Revoked, rpc.None{})
+		c.trust().Revoke(lists...)
+	})
+	return call.Wait
+}
+
+// unrevoked leaves out the rivals that revoked keys have signed.
+func (h history) unrevoked(r rivals) rivals {
+	r.signed = maps.Clone(r.signed)
+	maps.DeleteFunc(r.signed, func(_ Root, v foundVersion) bool { return h.name.client.trust().Revoked(v.Signer) })
+	return r
+}
+
+// anchors returns the versions that are known to be committed, the highest first.
+func (h history) anchors() []slot.VersionRef {
+	refs := []slot.VersionRef{h.head}
+	for _, p := range h.name.client.trust().Revocations().Checkpoints() {
+		if p.Name == h.name.id.ID() {
+			refs = append(refs, slot.VersionRef{Number: p.Number, Root: p.Root})
+		}
+	}
+	slices.SortStableFunc(refs, func(a, b slot.VersionRef) int { return cmp.Compare(b.Number, a.Number) })
+	return refs
+}
+
+// ancestorsAtOnce is how many versions are looked for together on the way down.
+const ancestorsAtOnce = 64
+
+// ancestor follows the parents down to a number, from the nearest anchor.
+func (h history) ancestor(ctx context.Context, number uint64) (at slot.VersionRef, ok bool) {
+	for _, ref := range h.anchors() {
+		if ref.Number >= number {
+			at = ref
+		}
+	}
+	var below []rivals // by how far their numbers are below top
+	for top := at.Number; at.Number > number; {
+		if top-at.Number >= uint64(len(below)) {
+			top = at.Number
+			below = h.rivalsDownFrom(ctx, top, min(ancestorsAtOnce, top-number, top%slot.ResumeStep+1))
+		}
+		at = below[top-at.Number].signed[at.Root].Parent // zero if it cannot be read
+	}
+	return at, at.Number == number
+}
+
+func (h history) rivalsDownFrom(ctx context.Context, top, count uint64) []rivals {
+	found, ids := make([]rivals, count), make([]ContentID, count)
+	for i := range count {
+		ids[i] = h.name.id.Version(top - i).ID()
+	}
+	defer h.name.client.Expect(ids)()
+	var searches sync.WaitGroup
+	for i := range count {
+		searches.Go(func() { found[i] = h.rivalsAt(ctx, top-i) })
+	}
+	searches.Wait()
+	return found
+}
