@@ -1,15 +1,23 @@
 # B1582: if over half of the oldest hosts go at once, stores wait for them or for the admin
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
 It is the cost of the [witnesses](../witnesses-of-each-write.md). P28 promises stores once n hosts have joined.
 
-## Cause
-A file that no witness hears of would be denied by a backup of the catalog, or by keepers that have replaced these. So P16 and P28 cannot both hold, and P16 wins.
+## Why no fix is possible
+Keepers that lose over half of their witnesses at once see the same whether those are dead, or are beyond a partition with a copy of the catalog.
+That copy sees a restart after which a minority is missing, so it must go on by itself (P9, P28). If the first keepers go on too, there are two catalogs: each takes a different version under one number (P83, P89), and the copy denies the other's files (P16).
+So one side must wait, and only the smaller can. An even split after a restart has two such sides, and both wait. Guests cannot decide it, since they may answer both.
+A network with no file yet is no exception: its copy would say `not_found` all the same.
+
+## What was tried
+A write was given the smallest quorum that still overlaps belief: 17 of 47, or 3 of 7. Nine tests that had been changed for this limit were put back as they were. Four then passed, and five still failed.
+But a keeper that had been replaced acknowledged a file (`TestAReplacedKeeperAcknowledgesNoFile`), and one lying witness could have had a file denied, where it now takes eight. It was not kept.
+The one case that could be won safely is [an even split with no restart](b1692-guests-do-not-keep-names-going.md).
 
 ## Tests
 `TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper` has the expected failure.
 
-## Known issue
-If over half of the witnesses go at once, stores are `unavailable` though n other hosts run. Bring the hosts back, or run `holdfast end-wait --yes`.
+## What to do
+Bring the hosts back, or run `holdfast end-wait --yes`. To replace most hosts, use `holdfast host leave`, or stop under a third at a time.
