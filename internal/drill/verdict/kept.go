@@ -110,7 +110,7 @@ func (h *history) silentIndexAt(d drop) int {
 	return -1
 }
 
-// erasedSuccessor returns the last holding of an index before s, if it was there long enough to take the seat, and the drill
+// erasedSuccessor returns the last holding of an index before s, if it had taken the seat, and the drill
 // then destroyed it less than a period before s. Keepers may not know that yet, and no longer listen for the earlier holders.
 func (h *history) erasedSuccessor(p *placing, index int, s record.Span) *holding {
 	var last *holding
@@ -120,7 +120,16 @@ func (h *history) erasedSuccessor(p *placing, index int, s record.Span) *holding
 		}
 	}
 	period := h.run.Deadline * 2 / 3
-	if last == nil || !last.destroyed || !h.settled(p, last, last.went.From) || !last.went.Widen(0, period).Touches(s) {
+	if last == nil || !last.destroyed || !last.went.Widen(0, period).Touches(s) {
+		return nil
+	}
+	seated := false // by the last report before s
+	for _, r := range h.seatsOf()[p] {
+		if last.came.From <= r.To && r.To <= s.From {
+			seated = r.Hosts[index] == last.host && r.Held(index)
+		}
+	}
+	if !seated && !h.settled(p, last, last.went.From) {
 		return nil
 	}
 	return last
