@@ -41,12 +41,26 @@ func (b batch) writeTo(shelf io.WriterAt) error {
 	return nil
 }
 
+// saveAs writes the batch to a file, in the blocks that it has if there is one, and syncs it.
+func (b batch) saveAs(fsys disk.FS, name string) error {
+	file, err := fsys.Open(name)
+	if disk.IsMissing(err) {
+		file, err = fsys.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	sum := merkle.Sum(b)
+	n, err := file.WriteAt(append(sum[:], b...), 0)
+	if err == nil {
+		err = file.Truncate(int64(n))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // batchPages returns how many pages to put in a batch: fewer if room is short, so that the trash need not give way.
 func (s *space) batchPages() int64 {
-	onDisk := s.diskFree()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return min(max(s.room(onDisk, s.trash.totals(), forUpkeep)/2/page, minBatchPages), maxBatchPages)
+	return min(max(s.forUpkeep()/2/page, minBatchPages), maxBatchPages)
 }
 
 // batchRoom returns the bytes of disk that the file of a batch takes.
@@ -59,20 +73,25 @@ func (s *Shelf) overwrite(b batch, sync func() error) error {
 	defer s.overwriting.Unlock()
 	if err := s.finishBatch(); err != nil { // Another slot's sync may just have failed.
 		return err
+	} else if len(b) == 0 {
+		return sync()
 	}
-	file, err := s.store.fs.Create(batchName(s.ID))
-	if err != nil {
-		return err
+	remove := s.store.removeBatch
+	var err error
+	if s.store.space.fitsReserve(b.pages()) {
+		s.store.reserve.Lock()
+		defer s.store.reserve.Unlock()
+		remove, err = s.store.returnReserve, s.store.saveInReserve(s.ID, b)
+	} else {
+		err = b.saveAs(s.store.fs, batchName(s.ID))
 	}
-	sum := merkle.Sum(b)
-	_, err = file.WriteAt(append(sum[:], b...), 0)
-	if err = errors.Join(err, file.Sync(), file.Close(), s.store.fs.Sync()); err == nil {
+	if err = errors.Join(err, s.store.fs.Sync()); err == nil {
 		err = s.store.space.noticeFull(b.writeTo(s.file))
 		if syncErr := sync(); syncErr != nil {
 			return syncErr
 		}
 	}
-	if removeErr := s.store.removeBatch(s.ID); removeErr != nil {
+	if removeErr := remove(s.ID); removeErr != nil {
 		return s.noteFailedSync(s.syncer.fail(removeErr))
 	}
 	return err

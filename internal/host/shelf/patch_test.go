@@ -2,14 +2,12 @@ package shelf
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -95,8 +93,10 @@ func (r *rig) rotEveryPage() {
 }
 
 func TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell(t *testing.T) {
-	r := newRig(t, disktest.New(), Options{}, 8<<20).putAll()
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 8<<20).putAll()
 	r.rotEveryPage()
+	fsys.SetCapacity(fsys.Used() + maxSlack + 2<<20) // The wrong pages begin to fit, and then do not.
 	s, calls := r.Slots[0], 0
 	r.want(slot.ErrDamaged, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
 		if calls++; calls == 1 {
@@ -110,13 +110,13 @@ func TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell(t *testing.T) {
 
 // wantNoHarmFromPowerCuts cuts the power before each change that mend makes to a nearly full disk. After the next
 // start, each byte of the first slot must be as it was before, or as it is in the end, and the head must be sound.
-func (r *rig) wantNoHarmFromPowerCuts(fsys *disktest.FS, mend func() error) {
+func (r *rig) wantNoHarmFromPowerCuts(fsys *disktest.FS, free int64, mend func() error) {
 	read := func(r *rig) []byte {
 		return must(io.ReadAll(io.NewSectionReader(r.shelf.file, SlotsAt, spanOf(r.Slots[0].Place))))
 	}
 	before, rng := read(r), rand.New(rand.NewPCG(1, 2))
 	var crashes []*disktest.FS
-	fsys.SetCapacity(fsys.Used() + 20*page)
+	fsys.SetCapacity(fsys.Used() + free)
 	fsys.SetHook(func(op disktest.Op) error {
 		if op != disktest.Read && op != disktest.Open {
 			crashes = append(crashes, fsys.Crash(rng), fsys.Crash(rng), fsys.Clone())
@@ -139,20 +139,23 @@ func (r *rig) wantNoHarmFromPowerCuts(fsys *disktest.FS, mend func() error) {
 }
 
 func TestAPowerCutAtAnyWriteOfARepairInBatchesHarmsNoCell(t *testing.T) {
-	fsys := disktest.New()
-	r := newRig(t, fsys, Options{}, 300_000).putAll()
-	r.rotEveryPage()
-	r.want(nil, r.shelf.Sync())
-	r.wantNoHarmFromPowerCuts(fsys, func() error { return r.restore(r.Slots[0]) })
+	for _, free := range []int64{0, 20 * page} {
+		fsys := disktest.New()
+		r := newRig(t, fsys, Options{Reserve: free == 0}, 300_000).putAll()
+		r.rotEveryPage()
+		r.want(nil, r.shelf.Sync())
+		r.wantNoHarmFromPowerCuts(fsys, free, func() error { return r.restore(r.Slots[0]) })
+	}
 }
 
 func TestAPowerCutAtAnyWriteOfARewriteInPlaceHarmsNoCell(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 300_000).putAll()
 	r.failSync(fsys)
-	r.wantNoHarmFromPowerCuts(fsys, func() error { return r.store.Create(r.SignedLabel(2)) })
+	r.wantNoHarmFromPowerCuts(fsys, 20*page, func() error { return r.store.Create(r.SignedLabel(2)) })
 }
 
+// B1565.
 func TestAHostWithRoomFetchesADamagedSlotOnce(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 8<<20).putAll()
 	r.rotEveryPage()
@@ -161,17 +164,19 @@ func TestAHostWithRoomFetchesADamagedSlotOnce(t *testing.T) {
 		fetches++
 		return s.Write(w)
 	}))
-	var err error
-	if fetches > 1 {
-		err = fmt.Errorf("the slot was fetched %d times", fetches)
+	if r.wantSlots(0); fetches > 1 {
+		t.Errorf("the slot was fetched %d times", fetches)
 	}
-	knownbug.Shows(t, "B1565", err)
 }
 
+// B1566. Another program takes each block that is free, or comes free.
 func TestAHostWithNoFreeBlockMendsABadCell(t *testing.T) {
 	fsys := disktest.New()
-	r := newRig(t, fsys, Options{}, 100_000).putAll()
-	r.rot(r.bodyAt(0))
-	fsys.SetCapacity(fsys.Used())
-	knownbug.Shows(t, "B1566", r.restore(r.Slots[0]))
+	r := newRig(t, fsys, Options{Reserve: true}, 100_000).putAll()
+	for _, damage := range []func(){func() { r.rot(r.bodyAt(0)) }, r.rotEveryPage} {
+		damage()
+		fsys.SetCapacity(fsys.Used())
+		r.want(nil, r.restore(r.Slots[0]))
+		r.wantSlots(0)
+	}
 }

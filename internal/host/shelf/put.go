@@ -143,8 +143,8 @@ func (s *Shelf) setAside(l *placeLog, places group.List) error {
 
 // Restore writes one slot of a rebuild, whose body comes from write. The slot is
 // checked and kept, but may not be synced. If Restore fails, whatever good cells
-// were at that place are still there. For a badly damaged slot it calls write
-// twice, which must give the body in the same pieces both times.
+// were at that place are still there. For a badly damaged slot on a nearly full host it calls
+// write twice, which must give the body in the same pieces both times.
 func (s *Shelf) Restore(place group.Place, head slot.Head, write func(body io.Writer) error) error {
 	return explain(s.ID, s.restore(place, head, write))
 }

@@ -7,51 +7,61 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // replace repairs a damaged slot where it lies. No page is written until the whole slot has been checked against its
-// root, so that a lying helper cannot turn one bad cell into many. If the wrong pages are more than a batch, it keeps
-// only a sum of each piece of the body, and calls write again. Each piece is then checked against its sum as it comes.
+// root, so that a lying helper cannot turn one bad cell into many. If there is no room for the wrong pages until then,
+// it keeps only a sum of each piece of the body, and calls write again. Each piece is then checked against its sum as it comes.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
 	var b batch
-	var wrong, holes int64
+	var holes int64
 	var sums pieceSums
 	most := s.store.space.batchPages()
+	earlier := spill{store: s.store, name: freshName(s.ID, disk.TempSuffix)}
+	defer earlier.discard()
 	err := s.wrongPages(w, head, sums.recording(write), func(at int64, right []byte) error {
 		if next, err := s.file.NextData(at); err != nil || next != at {
 			holes++
 		}
-		if wrong++; wrong <= most {
-			b = b.with(at, right)
+		if b.pages() == most {
+			earlier.add(b)
+			b = b[:0]
 		}
+		b = b.with(at, right)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	release, err := s.store.space.reserveAfresh(holes*page+batchRoom(b.pages()), forUpkeep)
+	room := holes*page + s.store.space.roomForBatch(b.pages())
+	if earlier.length > 0 || earlier.gaveUp {
+		if room = holes*page + s.store.space.roomForBatch(most); room > s.store.space.forUpkeep() {
+			earlier.discard()
+		}
+	}
+	release, err := s.store.space.reserveAfresh(room, forUpkeep)
 	if err != nil {
 		return err
 	}
 	defer release()
 	defer s.measure()
 
-	flush := func() error {
-		err := w.do(func() error { return s.overwrite(b, s.sync) })
+	flush := func(b batch) error { return w.do(func() error { return s.overwrite(b, s.sync) }) }
+	if !earlier.gaveUp {
+		err = earlier.replay(flush)
+	} else {
 		b = b[:0]
-		return err
-	}
-	if wrong > most {
-		b = b[:0]
-		err = s.wrongPages(w, head, sums.checking(write), func(at int64, right []byte) error {
-			if b = b.with(at, right); b.pages() < most {
-				return nil
+		err = s.wrongPages(w, head, sums.checking(write), func(at int64, right []byte) (err error) {
+			if b.pages() == most {
+				b, err = b[:0], flush(b)
 			}
-			return flush()
+			b = b.with(at, right)
+			return err
 		})
 	}
 	if err == nil {
-		err = flush()
+		err = flush(b)
 	}
 	if err == nil {
 		err = s.slotsIn(s.file).verify(w.place) // The shelf may not read as it did when it was compared.

@@ -171,6 +171,8 @@ type space struct {
 	limit int64
 	trash *trash
 
+	hasReserve bool // see [Options.Reserve]
+
 	// reserving is held while the trash is emptied, which is too slow for mu.
 	reserving sync.Mutex
 	untested  bool // for holes, though there is a limit
@@ -204,7 +206,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sizes: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and
@@ -241,6 +243,9 @@ func (s *space) reserveAfresh(n int64, need need) (release func(), err error) {
 // take reserves n bytes if they are free. If not, it says whether there would be
 // too few even without the trash that may give way.
 func (s *space) take(n int64, need need) (taken, hopeless bool) {
+	if n == 0 {
+		return true, false
+	}
 	onDisk := s.diskFree()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -272,10 +277,18 @@ func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 		if time.Now().Before(s.fullUntil) {
 			onDisk = min(onDisk, 0)
 		}
-	} else {
-		underLimit += s.overdraft
+	} else if underLimit += s.overdraft; s.hasReserve {
+		underLimit -= batchRoom(minBatchPages)
 	}
 	return min(underLimit, onDisk) - s.reserved
+}
+
+// forUpkeep returns the bytes that upkeep could take now, without emptying the trash.
+func (s *space) forUpkeep() int64 {
+	onDisk := s.diskFree()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.room(onDisk, s.trash.totals(), forUpkeep)
 }
 
 func (s *space) slack() int64 { return min(maxSlack, s.limit/8) }

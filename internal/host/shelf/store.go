@@ -57,6 +57,8 @@ type Options struct {
 	// damaged. Nil means tags that anybody can make.
 	Host  *identity.Self
 	Space int64 // most bytes of disk for shelves and trash; zero for no limit
+	// Reserve has the store hold 20 KiB of disk, with which it can mend slots when no block is free.
+	Reserve bool
 	// LastLimit is what [Store.LastLimit] gave before this start; zero if unknown.
 	LastLimit int64
 	// Trust tells which labels and seals are void. Nil means that none is.
@@ -85,6 +87,7 @@ type Store struct {
 	nonces    purgeNonces
 	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
 	transit pause.Mutex
+	reserve pause.Mutex // held while the file of that name is in use
 
 	lingering lingering
 
@@ -142,6 +145,9 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		}
 	}
 	_ = s.settleAll() // The next purge or untrash tries again.
+	if s.Used() > 0 {
+		s.holdReserve()
+	}
 	return s, nil
 }
 
@@ -352,6 +358,7 @@ func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh 
 		sh.wholeness.reset(true)
 	}
 	s.space.set(id, headSize)
+	s.holdReserve()
 	return err
 }
 
