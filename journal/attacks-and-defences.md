@@ -163,7 +163,7 @@ Each is open, and has a file under its number in [journal/bugs](bugs/README.md).
   until keepers pass it over, or join with new keys. And a lost catalog forgets which copies had hosts of an operator's choosing.
 - **False region labels.** Only the code's width protects against them. Since a region may have twice its share of a group's seats,
   labels do not protect against the loss of a region with over a third of the machines. `status` warns, and gives the limit.
-- **A slot whose header is destroyed, and that its shelf's log has lost too.** The host cannot tell that it keeps it, so it goes to the trash with no challenge, or is overwritten if an older log has another file there.
+- **A slot whose header is destroyed, and that its shelf's log has lost too.** If neither its packing list nor its successor names it, it goes to the trash with no challenge. It is overwritten if an older log has another file there.
   An honest keeper has had the successor prove the listed ones. If the disk gives errors there instead, the shelf stays until they pass or its volunteer deletes it.
   In a folder that has been moved under a new key no header counts, so one rotten page of an open shelf's log is enough.
 - **Someone who has a copy of a host's folder.** Its key makes tags, and those on its shelves stay good after their slots are freed. With a keeper's key too, they can forge

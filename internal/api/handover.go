@@ -22,6 +22,8 @@ var (
 	// returns once those that could be had are synced. Whole slots are not read again.
 	CopySlots = rpc.Call[CopyOrder, rpc.None]{Path: "/v1/copy", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 
+	// ListSuccessor returns its kept slots, for a host that has bytes which it cannot name.
+	ListSuccessor = rpc.Call[SuccessorRequest, group.List]{Path: "/v1/successor/slots", Class: rpc.Read, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// AskSuccessor returns the offsets of the places at which it has no such slot.
 	AskSuccessor = rpc.Call[SuccessorRequest, []int64]{Path: "/v1/successor/lacks", Class: rpc.Read}
 	// ProveSuccessor challenges it for those places. It syncs before it answers.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -114,6 +115,8 @@ type handover struct {
 	trust  *identity.Trust
 	waived group.List // slots that the network's key has purged, and nobody need prove
 	nonce  uint64     // that the purge quotes
+
+	unnamed group.List // see [shelf.Store.Unnamed]
 }
 
 func (h *Host) dropShelf(ctx context.Context, _ rpc.Caller, signed identity.Signed[api.Drop]) (api.DropReply, error) {
@@ -170,6 +173,9 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	} else if err != nil {
 		return api.DropReply{}, refusal(err)
 	}
+	if ho.unnamed, err = h.store.Unnamed(id, func() (group.List, error) { return ho.successorsSlots(ctx, h.deadline().Move()) }); err != nil {
+		return api.DropReply{}, refusal(err)
+	}
 	if err = ho.askSuccessor(ctx, kept, h.deadline().Move()); err == nil {
 		err = h.checkWaiver(ho) // here too, so that an old purge does not use up the turn
 	}
@@ -197,7 +203,7 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 		} else if err := h.checkWaiver(ho); err != nil {
 			return err
 		}
-		return h.checkSigner(ho)
+		return cmp.Or(h.checkSigner(ho), ctx.Err()) // The keeper calls a drop off if the group is no longer whole.
 	})
 	if dropped {
 		h.handovers.forget(id)
@@ -216,6 +222,27 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 type lackingError group.List
 
 func (e lackingError) Error() string { return fmt.Sprintf("the successor lacks %d slots", len(e)) }
+
+// successorsSlots returns the slots that the successor says that it keeps. One of protocol 2 names none.
+func (ho handover) successorsSlots(ctx context.Context, timeout time.Duration) (group.List, error) {
+	if ho.Successor == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	places, err := api.ListSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed})
+	if refused, ok := errors.AsType[*rpc.Error](err); ok && refused.Code == rpc.Failed {
+		return nil, nil
+	} else if err != nil {
+		return nil, ho.successorFailed(err)
+	}
+	return places, nil
+}
+
+// successorFailed drops the successor's error code, which a keeper would take for this host's own.
+func (ho handover) successorFailed(err error) error {
+	return rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
+}
 
 // askSuccessor returns nil if the successor says that it has all the kept slots.
 func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout time.Duration) error {
@@ -280,7 +307,9 @@ func (ho handover) checkInvited(owed group.List) error {
 // inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
 // [lackingError] if the successor lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
-	owed := kept.Without(ho.waived)
+	owed := append(ho.unnamed.Without(kept), kept...)
+	slices.SortFunc(owed, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
+	owed = owed.Without(ho.waived)
 	if len(owed) == 0 {
 		return nil
 	} else if ho.Successor == nil {
@@ -292,8 +321,7 @@ func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.
 	for places := range slices.Chunk(owed, api.SuccessorPlaces(owed[0].Entry.Code)) {
 		part, err := ask(places)
 		if err != nil {
-			// Drop the successor's error code, which a keeper would take for this host's own.
-			return rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
+			return ho.successorFailed(err)
 		}
 		lacking = append(lacking, part...)
 	}

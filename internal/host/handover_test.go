@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -313,4 +314,24 @@ func TestAStrayThatMustStayFreesWhatNobodyChallenged(t *testing.T) {
 		t.Errorf("%d slots are lacking, want the one that was proved", len(reply.Lacking))
 	}
 	r.wantProofs(s, "+--")
+}
+
+// B1672.
+func TestASlotThatHasLostItsHeaderAndTheLogNeedsItsSuccessorsProof(t *testing.T) {
+	for _, sound := range []bool{false, true} {
+		r := newRig(t, time.Hour)
+		s := r.stock(100_000)
+		successor := r.successorOf(s, 0)
+		successor.want("", successor.seal(s, 2, 0))
+		own, theirs := r.locate(s, 0), successor.locate(s, 0)
+		const heads = 2 * slot.Align
+		r.want("", overwrite(own.File, heads, shelf.SlotsAt+slot.Align-heads))
+		if !sound {
+			r.want("", overwrite(theirs.File, shelf.SlotsAt+slot.Align, s.Slots[0].End()-slot.Align))
+		}
+		r.restart()
+		if _, err := r.drop(s, successor.peer); r.host.store.Has(s.ID) == sound {
+			t.Errorf("the successor's slot is sound: %v; the shelf stays: %v (%v)", sound, sound, err)
+		}
+	}
 }

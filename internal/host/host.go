@@ -169,7 +169,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.vouchers.set(cfg.Vouchers)
 	h.monthMeter.month, h.taken.counted = h.state.get().Month, h.state.get().Slots
 	store, err := shelf.Open(fsys, shelf.Options{
-		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
+		Reserve: true,
+		Host:    cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
 		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
 	})
 	if err != nil {
@@ -211,6 +212,7 @@ func (h *Host) route() {
 	api.RestoreTrash.Handle(h.server, h.restoreTrash)
 	api.PurgeShelf.Handle(h.server, h.purgeShelf)
 	api.CopySlots.Handle(h.server, h.copySlots)
+	api.ListSuccessor.Handle(h.server, h.listSuccessor)
 	api.AskSuccessor.Handle(h.server, h.askSuccessor)
 	api.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	api.Inventory.Handle(h.server, h.inventory)

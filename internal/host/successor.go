@@ -53,6 +53,14 @@ func (h *Host) askSuccessor(ctx context.Context, _ rpc.Caller, req api.Successor
 	return lacking, err
 }
 
+func (h *Host) listSuccessor(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (kept group.List, err error) {
+	err = h.asSuccessor(ctx, req, func(sh *shelf.Shelf) (err error) {
+		kept, err = sh.Kept()
+		return err
+	})
+	return kept[:min(len(kept), group.MaxFiles)], err
+}
+
 // proveSuccessor fails for a shelf whose last sync has failed, even if the slots are
 // older than that. The other copy should stay until this one has been written again.
 func (h *Host) proveSuccessor(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (answer api.Answer, err error) {

@@ -479,8 +479,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
-| [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | **open** |
-| [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | **open** |
+| [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | fixed |
+| [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | fixed |
 | [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` may not warn of an old loss whose new host vanishes at once | **open** |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
@@ -501,14 +501,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
 | [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
 | [B1663](b1663-a-long-stream-is-stored-twice.md) | a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe | **open** |
-| [B1664](b1664-the-drill-failed-on-an-overloaded-machine.md) | on an overloaded machine, repairs were late, and replaced shelves went to the trash while another holder was silent | **open** |
-| [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | **open** |
+| [B1664](b1664-the-drill-failed-on-an-overloaded-machine.md) | on an overloaded machine, repairs were late, and replaced shelves went to the trash while another holder was silent | fixed |
+| [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | fixed |
 | [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | **limit** |
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | replacing a member stops stores and repairs until the other members have been restarted | **open** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
-| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **open** |
+| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | fixed |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |

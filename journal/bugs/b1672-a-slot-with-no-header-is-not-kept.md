@@ -1,15 +1,22 @@
 # B1672: a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 A model that compared the documents with the promises found it. Only [the list of attacks](../attacks-and-defences.md#limits) admitted it, against P30.
 
 ## Cause
-Nothing on the shelf names the slot any more, so the host cannot make a challenge for it. It could keep such a shelf instead, as it does when the disk gives errors there. No fix has been tried.
+Nothing on the shelf names the slot any more, so the host cannot make a challenge for it. The host did not even look in its own packing list.
+
+## Fix
+Before a handover the host looks for bytes that no header and no line of the log accounts for (`Store.Unnamed`). It names them by its packing list, or, if that is lost too, by the slots that the successor keeps.
+It then challenges the successor for those as for any other.
+
+Bytes that nobody names still go to the trash. They have no root, so no challenge of them exists, and no reader can be served from them. To keep the shelf instead would keep for good
+each one on which a power cut has left part of an unconfirmed upload, since that looks the same, and its host could never leave.
+
+## Cost
+A new call between hosts. A successor of release 0.1.0 lacks it, and names nothing. A handover reads each slot's header once more.
 
 ## Tests
-Expected failure: `TestASlotIsKeptThoughItsHeaderAndTheLogAreLost` in `host/shelf`.
-
-## Known issue
-An honest keeper has had the successor prove every listed slot, and the shelf stays in the trash for at least a day.
+`TestASlotThatHasLostItsHeaderAndTheLogNeedsItsSuccessorsProof` in `host`. It replaces an expected failure that looked only at `Shelf.Kept`.

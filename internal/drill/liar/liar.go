@@ -87,6 +87,7 @@ func New(config Config) *Host {
 	pass(h, api.OpenShelf)
 	pass(h, api.SealShelf)
 	pass(h, api.DropShelf)
+	pass(h, api.ListSuccessor)
 	pass(h, api.CopySlots)
 	pass(h, api.RestoreTrash)
 	pass(h, api.PurgeShelf)

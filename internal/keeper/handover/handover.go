@@ -107,6 +107,38 @@ func (s *Service) CheckWhole(rec *group.Record) error {
 	return nil
 }
 
+// confirmWhole is the last step before a drop is ordered, since those before it can take any time. It goes only by
+// recent news of the holders: the view stands still while this keeper, or a holder's own, is short of processor.
+func (s *Service) confirmWhole(ctx context.Context, id group.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	since := time.Now().Add(-s.Deadline.HeardLately())
+	for {
+		rec, ok := s.Catalog.Group(id)
+		if !ok {
+			return catalog.ErrConflict
+		}
+		heard := holdersHeard(s.View(), rec, since)
+		if err := s.CheckWhole(rec); err != nil || heard {
+			return err
+		} else if !pause.For(ctx, s.Deadline.BusyTick()) {
+			return errors.New("there is no recent news of a holder in its group")
+		}
+	}
+}
+
+// holdersHeard reports whether each of a group's holders has answered a ping that was sent since some time, or is known to answer late.
+func holdersHeard(v *view.View, rec *group.Record, since time.Time) bool {
+	for i, seat := range rec.Seats {
+		h := v.Host(seat.Host)
+		outdated := h.Status.Standing == api.Good && h.Status.Replies > 0 && h.StatusAt.Before(since)
+		if seats.OwesAny(rec, i) && (outdated || !h.Reachable()) {
+			return false
+		}
+	}
+	return true
+}
+
 // DropUnlabelled is [Service.DropStray] for a shelf that has lost its head, or
 // whose label was signed by a key that is no longer trusted.
 func (s *Service) DropUnlabelled(ctx context.Context, num group.HostNum, rec *group.Record, shelf group.ShelfID) error {
@@ -125,14 +157,29 @@ func (s *Service) DropUnlabelled(ctx context.Context, num group.HostNum, rec *gr
 }
 
 // HandOverShelf orders a drop. If the successor lacks some slots, it has it copy
-// them and orders the drop again. It returns those that are lacking even then.
+// them and orders the drop again. It returns those that are lacking even then. The group must be whole at each order.
 func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Record) (api.DropReply, error) {
-	drop, err := s.PrepareDrop(ctx, stray, rec)
+	return s.handOver(ctx, stray, rec, s.confirmWhole)
+}
+
+// MakeWay is [Service.HandOverShelf] in a group that only the stray's host is free to make whole.
+func (s *Service) MakeWay(ctx context.Context, stray Stray, rec *group.Record) (api.DropReply, error) {
+	return s.handOver(ctx, stray, rec, func(context.Context, group.ID) error { return nil })
+}
+
+func (s *Service) handOver(ctx context.Context, stray Stray, rec *group.Record, lastCheck func(context.Context, group.ID) error) (api.DropReply, error) {
+	drop, err := s.nameSuccessor(ctx, stray, rec)
 	if err != nil {
 		return api.DropReply{}, err
 	}
 	signed, shelf := identity.Sign(s.Self, drop), stray.Label.Shelf
-	reply, err := node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)
+	orderDrop := func() (api.DropReply, error) {
+		if err := lastCheck(ctx, rec.ID); err != nil {
+			return api.DropReply{}, err
+		}
+		return node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)
+	}
+	reply, err := orderDrop()
 	if places := s.worthCopying(stray, rec, reply.Lacking); err == nil && drop.Successor != nil && len(places) > 0 {
 		order := api.CopyOrder{Shelf: shelf, Places: places, From: stray.Host.Peer}
 		_, err = node.Ask(ctx, s.Node, s.copyTimeout(places), api.CopySlots, *drop.Successor, order)
@@ -143,7 +190,7 @@ func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Rec
 					return api.DropReply{}, err
 				}
 			}
-			reply, err = node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)
+			reply, err = orderDrop()
 		}
 	}
 	if err == nil {
@@ -175,9 +222,18 @@ func (s *Service) worthCopying(stray Stray, rec *group.Record, lacking group.Lis
 	return slices.DeleteFunc(slices.Clone(lacking), func(p group.Place) bool { return p.End() > end || p.Entry.Code != rec.Code })
 }
 
-// PrepareDrop names a shelf's successor, once that has proved its own shelf and the
-// stray can never take the seat. A seat that owes nothing has no successor.
+// PrepareDrop returns the drop of a stray whose group is whole. The caller must order it at once.
 func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Record) (api.Drop, error) {
+	drop, err := s.nameSuccessor(ctx, stray, rec)
+	if err != nil {
+		return api.Drop{}, err
+	}
+	return drop, s.confirmWhole(ctx, rec.ID)
+}
+
+// nameSuccessor names a shelf's successor, once that has proved its own shelf and the
+// stray can never take the seat. A seat that owes nothing has no successor.
+func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Record) (api.Drop, error) {
 	if s.View().Phase == view.Scanning {
 		return api.Drop{}, node.ErrTooSoon // The catalog may be wrong about who has the seat.
 	}

@@ -3,8 +3,10 @@ package handover
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -12,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -99,7 +102,7 @@ func TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat(t *testing.T) {
 					api.Describe.Handle(c.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
 						return api.Description{}, described
 					})
-					if _, err := s.HandOverShelf(t.Context(), stray, rec); c.Dropped.Load() != (described != nil) {
+					if _, err := s.MakeWay(t.Context(), stray, rec); c.Dropped.Load() != (described != nil) {
 						t.Fatalf("the successor has the other shelf: %v; dropped: %v (%v)", described == nil, c.Dropped.Load(), err)
 					}
 				}
@@ -149,4 +152,30 @@ func TestAHandoverIsCalledOffWhenItsGroupLosesASeat(t *testing.T) {
 			t.Errorf("dropped: %v, with %v", c.Dropped.Load(), err)
 		}
 	})
+}
+
+// B1664. Each change comes after the first check of the group, while the successor proves its shelf.
+func TestAGroupIsCheckedAgainJustBeforeADrop(t *testing.T) {
+	for name, change := range map[string]func(*view.Host, time.Duration){
+		"a holder falls silent":   func(h *view.Host, _ time.Duration) { h.Status.Standing = api.Silent },
+		"it has yet to be pinged": func(h *view.Host, _ time.Duration) { h.Status.Standing = "" },
+		"the news of it is old":   func(h *view.Host, grace time.Duration) { h.Status.Replies, h.StatusAt = 1, time.Now().Add(-grace/2) },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			c := keepertest.NewStray(t)
+			c.EndScan()
+			s := serviceOn(c.Swarm)
+			rec, _ := s.Catalog.Group(c.Rec.ID)
+			c.Proves(c.Server, func([][]byte) error {
+				c.EditView(func(v *view.View) {
+					v.Hosts = slices.Clone(v.Hosts)
+					change(&v.Hosts[rec.Seats[shelftest.Index+1].Host], s.Deadline.Grace())
+				})
+				return nil
+			})
+			if err := s.DropStray(t.Context(), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}, rec); err == nil || c.Dropped.Load() {
+				t.Errorf("dropped: %v, with %v", c.Dropped.Load(), err)
+			}
+		})
+	}
 }

@@ -77,7 +77,7 @@ func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) {
 	defer cancel()
 	l, err := s.handover.StrayOn(ctx, mv.to, rec, *mv.Stray)
 	if err == nil {
-		_, err = s.handover.HandOverShelf(ctx, l, rec)
+		_, err = s.handover.MakeWay(ctx, l, rec)
 	}
 	if err != nil {
 		s.Log.Info("a host keeps its stray shelf beside the one that it rebuilds", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
