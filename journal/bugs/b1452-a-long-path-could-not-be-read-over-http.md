@@ -1,6 +1,6 @@
-# B1452: an S3 front cannot serve a path whose URL has over 8 KiB
+# B1452: a long path could not be read through a gateway or an S3 front
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested limits stored a path of 2,891 bytes of Chinese. The gateway answered 431, and the S3 front 400. Another saw one key of over 4,096 bytes fail the good files beside it.
@@ -10,10 +10,8 @@ Both allowed 8 KiB of headers, and a URL takes three bytes for one. `put --name`
 
 ## Fix
 The gateway's limit follows from `client.MaxKey`. It also takes only 200 lines, so that headers need no more memory than before. `put --name` fails a long key alone.
+The front's limit follows from it too, and has room for the two keys of a copy. versitygw has no option for it, so the front reaches its server by reflection. That costs 24 KiB more for each connection.
 
 ## Tests
 `TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser` and `TestAllThatANameTakesCanBeRestored` in `e2e`.
-
-## What is left
-Only the gateway and `put` are mended. An S3 front still limits headers to 8 KiB, so it cannot serve the longest keys. versitygw fixes that size, and has no option for it.
-Every key that S3 itself allows, of up to 1,024 bytes, can be read. Use the gateway or `get --name` for longer ones. `TestAFrontAtItsBounds/long_keys` is expected to fail.
+`TestAFrontAtItsBounds/long_keys` in `s3`, which also fails if a later versitygw renames that field.

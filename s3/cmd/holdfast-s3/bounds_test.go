@@ -10,7 +10,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -88,9 +87,7 @@ func testLongKeys(t *testing.T, f server, c *client.Client) {
 	if listed != len(changes) {
 		t.Errorf("%d of %d keys were listed", listed, len(changes))
 	}
-	var refused error
 	if got := f.unsigned().do("GET /b/long/0"+strings.Repeat("%26", 4000), ""); got.status != 200 {
-		refused = fmt.Errorf("a key of 4,006 bytes got %d", got.status)
+		t.Errorf("a key of 4,006 bytes got %d", got.status)
 	}
-	knownbug.Shows(t, "B1452", refused)
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"reflect"
 	"sync"
 
 	"github.com/gofiber/fiber/v3"
@@ -30,6 +31,8 @@ const (
 	region = "us-east-1"
 	// maxParts is the limit of both S3 and [client.Join].
 	maxParts = 10_000
+	// maxHeaderBytes has room for the two keys of a copy, at three bytes for one, besides the 8 KiB that S3 allows.
+	maxHeaderBytes = 2*3*client.MaxKey + 8<<10
 )
 
 // Credentials are what a write must be signed with.
@@ -75,6 +78,7 @@ func Serve(ctx context.Context, c *client.Client, keys Credentials, addr string,
 	if err != nil {
 		return err
 	}
+	appOf(server).Server().ReadBufferSize = maxHeaderBytes
 	failed := make(chan error, 1)
 	go func() { failed <- server.ServeMultiPort([]string{addr}) }()
 	select {
@@ -83,6 +87,12 @@ func Serve(ctx context.Context, c *client.Client, keys Credentials, addr string,
 	case <-ctx.Done():
 		return server.ShutDown()
 	}
+}
+
+// appOf returns a field that versitygw does not export. It has no option for the size of headers.
+func appOf(server *s3api.S3ApiServer) *fiber.App {
+	app := reflect.ValueOf(server).Elem().FieldByName("app")
+	return reflect.NewAt(app.Type().Elem(), app.UnsafePointer()).Interface().(*fiber.App)
 }
 
 // addHeaders keeps a stored page from running scripts in a browser, and says when to try again after a 503.
