@@ -70,6 +70,7 @@ type Client struct {
 	roots      trueRoots
 	gatherer   *gather.Gatherer
 	throttle   throttle
+	received   atomic.Int64
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	extraParts *semaphore.Weighted // see maxExtraParts
 	maxConns   int
@@ -137,7 +138,7 @@ func WithKeepersOnly() Option { return func(o *options) { o.keepersOnly = true }
 
 // WithRate limits the bytes a second that all stores together send (slots, so
 // 3.84 times the files' size by default), and that all fetches together
-// deliver. Zero is no limit.
+// receive. Zero is no limit.
 func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = bytesPerSecond } }
 
 // WithMaxReadAhead lets only so many fetches at once read ahead of their writers, which takes 6 MiB
@@ -194,7 +195,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		timingOf:   timingOf,
 	}
 	c.spareSpools, c.partsAhead = semaphore.NewWeighted(maxSpools-1), o.partsAhead
-	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns})
+	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns, Watch: c.meter})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
 	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o, keepers)
@@ -248,8 +249,9 @@ func (c *Client) Ping(ctx context.Context) error {
 // questions to. A second list would not learn what this one does.
 func (c *Client) Keepers() *api.Keepers { return c.keepers }
 
-// Received returns the bytes that hosts have sent to the client's fetches so far.
-func (c *Client) Received() int64 { return c.gatherer.Received() }
+// Received returns the bytes that have arrived on the client's connections so far. They are counted as they come,
+// though on a slow link a record of TLS takes seconds to be complete.
+func (c *Client) Received() int64 { return c.received.Load() }
 
 // ask puts a question to any keeper, and again for a moment if none can answer.
 func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Reply], req Req) (Reply, error) {

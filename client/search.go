@@ -61,6 +61,9 @@ func WithoutRetries(ctx context.Context) context.Context {
 // run gives locations to read until it returns nil.
 func (s *search) run(ctx context.Context, read reader) error {
 	c := s.client
+	if !c.throttle.catchUp(ctx) {
+		return interrupted(ctx, errUnfinished)
+	}
 	c.searches.Add(1)
 	defer c.searches.Add(-1)
 	for waits := newPatience(ctx, c); ; {

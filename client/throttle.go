@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -10,7 +11,12 @@ import (
 )
 
 // throttle holds the limits of [WithRate]. Nil limiters let everything pass.
-type throttle struct{ up, down *rate.Limiter }
+type throttle struct {
+	up, down *rate.Limiter
+	// wire is charged for every byte that arrives, with padding, proofs and look-ups. It holds back only reads that have
+	// yet to begin, since a host whose connection was held back would seem slow.
+	wire *rate.Limiter
+}
 
 func newThrottle(bytesPerSecond int64) throttle {
 	if bytesPerSecond <= 0 {
@@ -20,7 +26,30 @@ func newThrottle(bytesPerSecond int64) throttle {
 	return throttle{
 		up:   rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
 		down: rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+		wire: rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
 	}
+}
+
+// meter has what arrives on a connection counted and charged.
+func (c *Client) meter(conn net.Conn) net.Conn { return meteredConn{conn, c} }
+
+type meteredConn struct {
+	net.Conn
+	client *Client
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.client.received.Add(int64(n))
+	for wire, left := c.client.throttle.wire, n; wire != nil && left > 0; left -= wire.Burst() {
+		wire.ReserveN(time.Now(), min(left, wire.Burst()))
+	}
+	return n, err
+}
+
+// catchUp waits until the rate has allowed for all that has arrived so far. It reports false if ctx ends first.
+func (t throttle) catchUp(ctx context.Context) bool {
+	return t.wire == nil || pause.For(ctx, t.wire.ReserveN(time.Now(), 0).Delay())
 }
 
 // A turn at the limiter is for this share of a second's bytes, or this many bytes.

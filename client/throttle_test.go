@@ -1,12 +1,10 @@
 package client
 
 import (
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -19,10 +17,18 @@ func TestTinyFilesKeepToTheRate(t *testing.T) {
 		for range 200 {
 			wantCode(t, c.Get(t.Context(), cid, io.Discard), "")
 		}
-		var over error
 		if took := time.Since(began); float64(c.Received()) > rate*(took.Seconds()+1) {
-			over = fmt.Errorf("%d bytes came in %v", c.Received(), took)
+			t.Errorf("%d bytes came in %v", c.Received(), took)
 		}
-		knownbug.Shows(t, "B1456", over)
+	})
+}
+
+// B767. A restore goes by this count, and must not take a link for idle while a record is on its way.
+func TestBytesAreCountedBeneathTLS(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := startSwarm(t, 1, testN).client(patient)
+		if wantCode(t, c.Echo(t.Context()), ""); c.Received() < 500 {
+			t.Errorf("a handshake and an answer came to %d bytes", c.Received())
+		}
 	})
 }

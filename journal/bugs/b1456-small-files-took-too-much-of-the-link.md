@@ -1,6 +1,6 @@
-# B1456: restores of small files take too much of the link
+# B1456: restores of small files took too much of the link
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 Models that tested the clients saw `get --name` read 3,118 MB to restore 30 MB, and `get --rate 4mbit` of files of 2,000 bytes take 22 Mbit/s.
@@ -9,10 +9,8 @@ Models that tested the clients saw `get --name` read 3,118 MB to restore 30 MB, 
 A name was restored in the order of its keys, which goes round more packs than the cache holds. The rate counts only the bytes that are delivered, and not padding, look-ups or spare requests.
 
 ## Fix
-The files of one pack are restored together. The rate is not fixed: it has to be counted on the connections, without hosts then seeming slow.
+The files of one pack are restored together. Every byte that arrives on a connection is charged to the rate, and a read waits before it begins until the rate has allowed for those.
+To hold back the connections themselves would make hosts seem slow. The same restore then put 4.2 Mbit/s on the loopback, which counts packets' headers and both directions too.
 
 ## Tests
-`TestTheFilesOfOnePackAreRestoredTogether` in `internal/keeper`. `TestTinyFilesKeepToTheRate` in `client` is expected to fail.
-
-## Known issue
-`get --rate` counts only the files' own bytes, so files of a few kB take several times the rate. Give a lower one for those.
+`TestTheFilesOfOnePackAreRestoredTogether` in `internal/keeper`, and `TestTinyFilesKeepToTheRate` in `client`.
