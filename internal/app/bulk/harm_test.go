@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // store returns the lines of the files that were stored, and the paths of those that failed.
@@ -229,9 +228,11 @@ func TestRemoveFinishesWhatAKilledRunSetAside(t *testing.T) {
 		items, failed := store(t, &Store{Sink: &memory{}, Remove: true}, dir)
 		if wantTree(t, dir, tree{}); len(items) != 1 || items[0].Path != name || len(failed) > 0 {
 			return fmt.Errorf("stored %v, and failed %v", items, failed)
+		} else if left, err := os.ReadDir(dir); len(left) > 0 || err != nil {
+			return fmt.Errorf("the folder still has %v (%v)", left, err)
 		}
 		return nil
 	}
 	check(t, afterAKill("a b.xdr"))
-	knownbug.Shows(t, "B1523", afterAKill(strings.Repeat("a", 220)))
+	check(t, afterAKill(strings.Repeat("a", 220)))
 }

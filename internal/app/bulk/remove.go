@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
@@ -93,6 +95,7 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 	if err != nil {
 		return err
 	}
+	defer removeFolderOf(root, aside)
 	if err = untouched(aside); err == nil {
 		err = root.Remove(aside)
 	}
@@ -102,18 +105,30 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 	return err
 }
 
-// setAside renames a file that is about to be removed. The new name has the old one in it, if that fits.
+// setAside renames a file that is about to be removed, so that its new path says what its name was. A long name gets a folder
+// of its own. Only if a full disk has no room for that is the name given up.
 func setAside(root *os.Root, name string) (aside string, err error) {
-	for _, old := range []string{"." + name, ""} {
-		aside = ".holdfast-" + rand.Text() + old + ".removing"
-		if err = root.Rename(name, aside); err == nil {
-			break
-		}
+	hidden := ".holdfast-" + rand.Text()
+	if aside = hidden + "." + name + ".removing"; root.Rename(name, aside) == nil {
+		return aside, nil
+	}
+	if aside = hidden + ".removing"; root.Mkdir(aside, 0o700) == nil {
+		aside = filepath.Join(aside, name)
+	}
+	if err = root.Rename(name, aside); err != nil {
+		removeFolderOf(root, aside)
 	}
 	return aside, err
 }
 
-var asideName = regexp.MustCompile(`(?s)^\.holdfast-[A-Z2-7]{26,}\.(.+)\.removing$`)
+// removeFolderOf removes the folder that [setAside] made for a file, if it made one and that is empty.
+func removeFolderOf(root *os.Root, aside string) {
+	if folder := filepath.Dir(aside); folder != "." {
+		_ = root.Remove(folder)
+	}
+}
+
+var asideName = regexp.MustCompile(`(?s)^\.holdfast-[A-Z2-7]{26,}(?:\.(.+))?\.removing$`)
 
 // readFolder first gives their names back to any files that a killed run had set aside, if this run removes files too.
 // One whose name has been taken since is stored as it is.
@@ -128,8 +143,16 @@ func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
 	}
 	defer root.Close()
 	for _, entry := range entries {
-		if old := asideName.FindStringSubmatch(entry.Name()); old != nil && entry.Type().IsRegular() {
+		switch old := asideName.FindStringSubmatch(entry.Name()); {
+		case old == nil:
+		case old[1] != "" && entry.Type().IsRegular():
 			_ = disk.RenameNew(root, entry.Name(), old[1])
+		case old[1] == "" && entry.IsDir():
+			inside, _ := fs.ReadDir(root.FS(), entry.Name())
+			for _, file := range inside {
+				_ = disk.RenameNew(root, filepath.Join(entry.Name(), file.Name()), file.Name())
+			}
+			_ = root.Remove(entry.Name())
 		}
 	}
 	return os.ReadDir(folder)
