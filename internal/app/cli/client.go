@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
@@ -67,24 +65,6 @@ func (f *transferFlags) run(cmd *cobra.Command, transfer func(context.Context, *
 	}
 	defer c.Close()
 	return transfer(limitTime(cmd, f.timeout), c)
-}
-
-// outputGrace is how long a command that has been ended waits for a pipe to take its last lines.
-const outputGrace = 2 * time.Second
-
-// limitTime returns a context that ends with the timeout, if there is one, and keeps the
-// command's output from holding it up after that. The context lasts beyond the command's
-// work, as its error is still to be printed.
-func limitTime(cmd *cobra.Command, timeout unit.Duration) context.Context {
-	ctx := cmd.Context()
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(timeout))
-		context.AfterFunc(cmd.Context(), cancel)
-	}
-	cmd.SetOut(bulk.Output(ctx, outputGrace, cmd.OutOrStdout()))
-	cmd.SetErr(bulk.Output(ctx, outputGrace, cmd.ErrOrStderr()))
-	return ctx
 }
 
 func addSourceFlag(cmd *cobra.Command) *netip.Addr {

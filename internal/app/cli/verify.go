@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -91,11 +92,20 @@ func namedFiles(ctx context.Context, cmd *cobra.Command, list, name string, ids 
 	return files, nil
 }
 
+// lineTime is kept out of a timeout for each line of JSON, since files that there was no time for are listed too.
+// It is twice what a line takes.
+const lineTime = 10 * time.Microsecond
+
 func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
 	items := files.Items
 	stored := make([]client.Stored, len(items))
 	for i, item := range items {
 		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
+	}
+	if deadline, ok := ctx.Deadline(); ok && wantsJSON(cmd) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Duration(len(items))*lineTime))
+		defer cancel()
 	}
 	var failed failures
 	tellBadLines(cmd, files, &failed)
