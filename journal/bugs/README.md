@@ -254,7 +254,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
 | [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
-| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **partly fixed** |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | files on very slow hosts can hold up the rest of a list, if they are large or keepers are far away | **partly fixed** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
@@ -264,7 +264,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ends after its timeout | **partly fixed** |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ended after its timeout | fixed |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
@@ -287,7 +287,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | fixed |
 | [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md) | a restore crowded a slow link whose router has a short queue | fixed |
 | [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md) | once the keepers answer 50 ms slower, files on silent hosts stop a restore again | fixed |
-| [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a busy link, or with a paused keeper, crowds a slow link to its end | **open** |
+| [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a slow link while that is busy crowds it to its end | **partly fixed** |
 | [B768](b768-a-restore-that-times-out-prints-every-file-left.md) | a restore that runs out of time prints a line for every file that is left | fixed |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
@@ -448,11 +448,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1449](b1449-shipped-settings-cut-off-large-stores.md) | the shipped nginx settings and image cut off large stores | fixed |
 | [B1450](b1450-nodes-passed-their-bounds-on-memory.md) | a gateway passed 512 MiB on an object of 10,000 parts | fixed |
 | [B1451](b1451-put-remove-outlasted-sigterm.md) | `put --remove` outlasted SIGTERM by minutes | fixed |
-| [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | an S3 front cannot serve a path whose URL has over 8 KiB | **partly fixed** |
+| [B1452](b1452-a-long-path-could-not-be-read-over-http.md) | a long path could not be read through a gateway or an S3 front | fixed |
 | [B1453](b1453-repeated-complete-denied.md) | a repeated Complete denied a stored upload | fixed |
 | [B1454](b1454-a-host-passed-its-space.md) | a host passed `--space` on XFS, and stayed over a lowered one | fixed |
 | [B1455](b1455-a-full-disk-deleted-a-download.md) | a full disk deleted a download that could be resumed | fixed |
-| [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files take too much of the link | **partly fixed** |
+| [B1456](b1456-small-files-took-too-much-of-the-link.md) | restores of small files took too much of the link | fixed |
 | [B1500](b1500-a-long-page-got-500.md) | a page of an S3 listing with long keys got 500 | fixed |
 | [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) | a sync kept stale bytes after a slow copy, or behind a proxy that buffers | fixed |
 | [B1502](b1502-a-keys-date-went-back.md) | `wget -N` stayed stale, and the gateway spliced, after a slow upload replaced a quick one | fixed |
@@ -461,9 +461,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
-| [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasts `--timeout` | **open** |
+| [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
 | [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | **open** |
-| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stores a file whose name has over 209 bytes a second time, as `.removing` | **partly fixed** |
+| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored a file a second time, as `.removing` | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
 | [B1526](b1526-rclone-emptied-a-folder-with-a-colon.md) | `rclone sync` from the gateway emptied a folder with a colon in its name | fixed |

@@ -53,10 +53,9 @@ type fetchWindow struct {
 
 	halfTime time.Time     // of the timeout; zero if there is none
 	stuck    time.Duration // after that, it opens fully if no fetch has ended for this long
-	ended    time.Time     // when one last did
+	ended    time.Time     // when one last did, other than by giving way
 
-	received    time.Time     // when the link was last in use
-	flowed      time.Time     // when it last brought more than a trickle
+	flowed      time.Time     // when the link last brought more than a trickle
 	longestFind time.Duration // that succeeded
 	finding     []*finding    // of the fetches that may give way, oldest first
 	waiting     atomic.Int64  // files whose turn has yet to come
@@ -106,7 +105,7 @@ func promptLimit(ctx context.Context, echo func(context.Context) error) time.Dur
 			return min(time.Since(began)+queueDelay, promptAnswer)
 		}
 	}
-	return promptAnswer
+	return 2 * queueDelay // A restore that is too narrow is only slow while its hosts are. One that is too wide stays slow.
 }
 
 // probe times a keeper's answer every second while the window holds fetches back, until ctx ends.
@@ -114,6 +113,7 @@ func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) erro
 	for echo != nil && pause.For(ctx, time.Second) {
 		if began := time.Now(); w.holdsBack() && echo(ctx) == nil {
 			took := time.Since(began)
+			limit = min(limit, took+queueDelay) // The link may have been busy at the start.
 			w.mu.Lock()
 			w.prompt, w.heard = w.prompt || took < limit, w.heard || took < promptAnswer
 			w.mu.Unlock()
@@ -124,16 +124,16 @@ func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) erro
 func (w *fetchWindow) holdsBack() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.width <= w.inFlight && (w.inFlight < restoreWidth || w.stalledFor(w.flowed) > 0)
+	return w.width <= w.inFlight && (w.inFlight < restoreWidth || w.stalledFor() > 0)
 }
 
 // stalledFor returns how long files have waited behind a full window in which nothing began since the link was last
 // busy, beyond what the slowest hosts so far have needed. The caller holds the lock.
-func (w *fetchWindow) stalledFor(busy time.Time) time.Duration {
+func (w *fetchWindow) stalledFor() time.Duration {
 	if w.inFlight < restoreWidth || w.waiting.Load() == 0 {
 		return 0
 	}
-	return min(time.Since(w.entered), time.Since(busy)) - w.longestFind
+	return min(time.Since(w.entered), time.Since(w.flowed)) - w.longestFind
 }
 
 // observe sets the width by the bytes of the last second. If the fetches have stalled though a keeper answers
@@ -142,13 +142,10 @@ func (w *fetchWindow) observe(bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
-	if bytes >= idleLink {
-		w.received = time.Now()
-	}
 	if bytes >= trickle {
 		w.flowed = time.Now()
 	}
-	if w.heard && w.stalledFor(w.received) >= stallTime || w.prompt && w.stalledFor(w.flowed) >= stallTime {
+	if w.heard && w.stalledFor() >= stallTime {
 		w.giveWay()
 	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
@@ -191,7 +188,9 @@ func (w *fetchWindow) through(fetch func() error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
-	w.ended = time.Now()
+	if !errors.Is(err, errGaveWay) {
+		w.ended = time.Now()
+	}
 	if w.inFlight--; err == nil && time.Since(began) < quick {
 		w.width, w.quick = min(w.width+1, restoreWidth), true
 	}

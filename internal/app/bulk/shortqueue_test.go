@@ -14,9 +14,9 @@ import (
 )
 
 // crowdBehind restores 20 files over a thin link, which takes them 100 s. While there are fetches, its
-// router delays a keeper's answer by queue. The keeper is paused for away at the start.
+// router delays a keeper's answer by queue. The keeper is paused for away at the start, and others fill the link for busy.
 // It returns an error if more were in flight than the link bears.
-func crowdBehind(t *testing.T, queue, timeout, away time.Duration) error {
+func crowdBehind(t *testing.T, queue, timeout, away, busy time.Duration) error {
 	const files, roundTrip, each = 20, 20 * time.Millisecond, 10 * time.Second
 	m, began := &memory{}, time.Now()
 	var items []Item
@@ -38,7 +38,7 @@ func crowdBehind(t *testing.T, queue, timeout, away time.Duration) error {
 		}),
 		Received: func() int64 { return int64(time.Since(began).Seconds()) * thinLinkRate },
 		Echo: func(ctx context.Context) error {
-			if pause.For(ctx, max(away-time.Since(began), 0)+roundTrip); inFlight.Load() > 0 {
+			if pause.For(ctx, max(away-time.Since(began), 0)+roundTrip); inFlight.Load() > 0 || time.Since(began) < busy {
 				pause.For(ctx, queue)
 			}
 			return ctx.Err()
@@ -52,15 +52,21 @@ func crowdBehind(t *testing.T, queue, timeout, away time.Duration) error {
 }
 
 func TestARestoreStaysNarrowBehindAShortQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 150*time.Millisecond, time.Hour, 0)) })
+	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 150*time.Millisecond, time.Hour, 0, 0)) })
 }
 
 func TestARestoreThatGetsOnStaysNarrowUntilItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 2*promptAnswer, 2*time.Minute, 0)) })
+	synctest.Test(t, func(t *testing.T) { check(t, crowdBehind(t, 2*promptAnswer, 2*time.Minute, 0, 0)) })
 }
 
 func TestARestoreStaysNarrowThoughItsFirstAnswerWasLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, "B767", crowdBehind(t, 150*time.Millisecond, time.Hour, 2*time.Second))
+		check(t, crowdBehind(t, 150*time.Millisecond, time.Hour, 2*time.Second, 0))
+	})
+}
+
+func TestARestoreStaysNarrowThoughItsLinkWasBusyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, "B767", crowdBehind(t, 150*time.Millisecond, time.Hour, 0, 2*time.Second))
 	})
 }

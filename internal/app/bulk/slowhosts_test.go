@@ -112,7 +112,9 @@ func TestManyFilesOnSlowHostsStopNoOther(t *testing.T) {
 func TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		list := stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 25, laterEcho: 100 * time.Millisecond, timeout: 30 * time.Second}
-		knownbug.Shows(t, "B696", list.restore(t, 30*time.Second))
+		check(t, list.restore(t, 30*time.Second))
+		list.timeout = time.Hour
+		knownbug.Shows(t, "B696", list.restore(t, time.Minute))
 	})
 }
 
