@@ -29,6 +29,9 @@ func (h *Host) month() traffic.Month {
 // room returns how many more bytes of slots the host would take, and whether it is the
 // budget of traffic that sets that, and not the disk.
 func (h *Host) room() (bytes int64, byBudget bool) {
+	if h.writes.failing.Load() {
+		return 0, false
+	}
 	bytes = h.store.Free() - h.rebuilder.Owed()
 	if h.cfg.Traffic > 0 {
 		h.taken.mu.Lock()

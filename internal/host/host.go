@@ -94,6 +94,7 @@ type Host struct {
 
 	monthMeter monthMeter
 	taken      taken
+	writes     writeCheck
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
@@ -148,6 +149,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		disk:      newDiskTurns(),
 		roster:    loadRoster(fsys, cfg.Self.Trust()),
 		notes:     &noteFiles{fs: fsys},
+		writes:    writeCheck{fs: fsys, due: make(chan struct{}, 1)},
 		rebuilt:   make(chan rebuiltShelf, maxRebuiltShelves),
 		locates:   newLocateLimiter(),
 		uploads:   newUploadLimiter(),
@@ -240,7 +242,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
 		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints, h.expirePermits,
-		h.indexShelves, h.fetchCommitNotes,
+		h.indexShelves, h.fetchCommitNotes, h.checkWrites,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}
@@ -276,6 +278,7 @@ func (h *Host) save() {
 	}
 	if err := h.state.save(); err != nil {
 		h.log.Warn("cannot save the host's state", "error", err)
+		signal(h.writes.due)
 	}
 }
 

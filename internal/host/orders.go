@@ -46,7 +46,11 @@ func (h *Host) openShelf(_ context.Context, _ rpc.Caller, signed identity.Signed
 	if err := h.acceptLabel(signed); err != nil && !h.trashedUnder(signed) {
 		return rpc.None{}, err
 	}
-	return rpc.None{}, refusal(h.store.Create(signed))
+	err := h.store.Create(signed)
+	if err != nil {
+		signal(h.writes.due)
+	}
+	return rpc.None{}, refusal(err)
 }
 
 // trashedUnder reports whether a shelf in the trash has that very label. It may come back under it, though

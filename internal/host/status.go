@@ -31,6 +31,8 @@ type Status struct {
 	Down     Flow  `json:"down"`
 	// NoHoles means that it takes nothing new, as it could not keep to its limit without sparse files.
 	NoHoles bool `json:"no_sparse_files,omitempty"`
+	// Unwritable means that it takes nothing new, as it can make no file in its folder.
+	Unwritable bool `json:"unwritable,omitempty"`
 	// Overstayed shelves keep their room in the trash after their first day, since the swarm may lack their slots.
 	Overstayed int `json:"shelves_needed_in_trash"`
 	// Estimated means that the totals are not the system's count, and err on the high side.
@@ -58,7 +60,7 @@ func (h *Host) Status() Status {
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()
 	s.Stuck = len(slices.DeleteFunc(h.handovers.stuck(), func(id group.ShelfID) bool { return !h.store.Has(id) }))
-	s.NoHoles, s.Estimated = h.store.NoHoles(), !traffic.Counted
+	s.NoHoles, s.Unwritable, s.Estimated = h.store.NoHoles(), h.writes.failing.Load(), !traffic.Counted
 	if h.store.TrashMayGo() { // or the keepers have not been asked
 		s.Overstayed = h.store.Overstayed()
 	}

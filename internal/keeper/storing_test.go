@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"io/fs"
 	"net/netip"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // newSwarmOnMachines returns a swarm with a host on each of the numbered machines.
@@ -91,5 +93,34 @@ func TestAGroupIsOpenedThoughMostInvitedHostsRefuse(t *testing.T) {
 		for range 4 {
 			s.put(ownGroup)
 		}
+	})
+}
+
+// B1980.
+func TestStatusKnowsThatHostsCannotMakeShelves(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		folder := s.hosts[0].memory.files
+		folder.SetHook(func(op disktest.Op) error {
+			if op == disktest.Name {
+				return fs.ErrPermission
+			}
+			return nil
+		})
+		if s.byHand(s.operator).beginStore(1000) != nil {
+			t.Fatal("a store was taken with three hosts of four")
+		}
+		for _, wait := range []time.Duration{s.deadline.Beat() / 2, s.deadline.Grace(), 2 * time.Duration(s.deadline)} {
+			time.Sleep(wait)
+			if r := s.anyStatus(); r.Storing {
+				t.Errorf("after %v more, status says storing: %v, and warns %q", wait, r.Storing, r.Warnings)
+			}
+		}
+		folder.SetHook(nil)
+		time.Sleep(s.deadline.Grace())
+		if r := s.anyStatus(); !r.Storing {
+			t.Errorf("the folder is mended, and status warns %q", r.Warnings)
+		}
+		s.put(1000)
 	})
 }

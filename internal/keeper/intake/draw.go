@@ -233,12 +233,6 @@ func (s *Service) draw(v *view.View, key placement.Key, w constraints) ([]placem
 	return s.choose(v, key, w, nil, w.code.N, nil)
 }
 
-// EnoughHosts reports whether a group could be opened now.
-func (s *Service) EnoughHosts(v *view.View) bool {
-	_, worst := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: slot.Align})
-	return worst != unusableHost
-}
-
 // avoidsAny reports whether a draw has a host that the operator would avoid.
 func (w constraints) avoidsAny(v *view.View, hosts []placement.Host) bool {
 	return slices.ContainsFunc(hosts, func(h placement.Host) bool { return w.avoids(v.Host(h.Num)) })

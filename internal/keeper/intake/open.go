@@ -227,13 +227,8 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 // The record comes first, so that no shelf is ever made that the catalog could
 // not account for.
 func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constraints, hosts []placement.Host, g *openGroup) (*group.Record, error) {
-	if hosts == nil {
-		return nil, s.TooFewHosts(v, w.room)
-	}
-	for _, h := range hosts { // Every try leaves a record, and no operator is charged for one that fails here.
-		if time.Since(s.hostChecks.refused.Get(h.Num)) < s.Deadline.Beat() {
-			return nil, s.busy("host " + s.HostName(h.Num) + " has just failed to make a shelf, and no other can take its seat")
-		}
+	if err := s.checkDraw(v, hosts, w.room); err != nil {
+		return nil, err
 	}
 	rec := &group.Record{ID: g.id, Code: w.code, Owner: g.session, Checked: true}
 	for _, h := range hosts {
@@ -317,7 +312,7 @@ func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraint
 			hosts, _ = s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
 		}
 		if hosts == nil {
-			return s.TooFewHosts(v, w.room)
+			return s.tooFewHosts(v, w.room)
 		}
 		rec.Seats[i] = group.Seat{Host: hosts[0].Num, Since: rec.Version}
 	}

@@ -3,15 +3,36 @@ package intake
 import (
 	"fmt"
 	"math"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// TooFewHosts returns the refusal of a store for which no group can be opened. It names the rule that the
+// CheckHosts says why no group could be opened now, if none could.
+func (s *Service) CheckHosts(v *view.View) error {
+	hosts, _ := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: slot.Align})
+	return s.checkDraw(v, hosts, slot.Align)
+}
+
+// checkDraw says why a draw opens no group, if it does not. The store and `status` both go by it.
+func (s *Service) checkDraw(v *view.View, hosts []placement.Host, room int64) error {
+	if hosts == nil {
+		return s.tooFewHosts(v, room)
+	}
+	for _, h := range hosts { // Every try leaves a record, and no operator is charged for one that fails here.
+		if time.Since(s.hostChecks.refused.Get(h.Num)) < s.Deadline.Beat() {
+			return s.busy("host " + s.HostName(h.Num) + " has just failed to make a shelf, and no other can take its seat")
+		}
+	}
+	return nil
+}
+
+// tooFewHosts returns the refusal of a store for which no group can be opened. It names the rule that the
 // swarm cannot meet. room is the bytes that the store needs on each host.
-func (s *Service) TooFewHosts(v *view.View, room int64) error {
+func (s *Service) tooFewHosts(v *view.View, room int64) error {
 	code, members := s.CodeForNewFiles(), v.Shape()
 	invited, invitedSeats := placement.WithoutGuests(members), placement.InvitedSeats(code)
 	if len(members) < code.N && (len(invited) == len(members) || len(invited) >= invitedSeats) {
@@ -49,7 +70,7 @@ func (s *Service) TooFewHosts(v *view.View, room int64) error {
 	return s.busy(why)
 }
 
-// EnoughHostsButForRoom is [Service.EnoughHosts] as if every host had room.
+// EnoughHostsButForRoom reports whether a group could be filled if every host had room.
 func (s *Service) EnoughHostsButForRoom(v *view.View) bool {
 	_, worst := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: math.MinInt64})
 	return worst != unusableHost

@@ -76,9 +76,9 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s: %v, %d times since it started; please report the stack that is in its log", s.ID().Short(), guard.ErrPanic, n))
 	}
 	aboutKeepers := len(r.Warnings)
-	r.Storing = s.intake.EnoughHosts(v)
-	if !r.Storing {
-		r.Warnings = append(r.Warnings, s.intake.TooFewHosts(v, slot.Align).Error())
+	lackOfHosts := s.intake.CheckHosts(v)
+	if r.Storing = lackOfHosts == nil; !r.Storing {
+		r.Warnings = append(r.Warnings, lackOfHosts.Error())
 	}
 	reportVersions(v, &r)
 	s.countLosses(v, &r)
@@ -104,7 +104,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts, room or faster links")
 	}
 
-	if r.StormHeal > r.Deadline && s.intake.EnoughHosts(v) {
+	if r.StormHeal > r.Deadline && lackOfHosts == nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("if a twentieth of the hosts left now, their slots would not heal in time: "+
 			"it would take %.1f times the deadline", r.StormHeal/r.Deadline))
 	}
