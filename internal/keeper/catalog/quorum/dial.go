@@ -106,9 +106,17 @@ func (l *clientConn) dial(ctx context.Context, _ string) (conn net.Conn, err err
 	return nil, err
 }
 
+func (c Config) dialer() *net.Dialer {
+	d := &net.Dialer{Timeout: c.Deadline.Election()}
+	if c.Listen.IsValid() {
+		d.LocalAddr = &net.TCPAddr{IP: c.Listen.AsSlice(), Zone: c.Listen.Zone()}
+	}
+	return d
+}
+
 func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: l.cfg.Deadline.Election()},
+		NetDialer: l.cfg.dialer(),
 		Config: keepersOnly(l.cfg.Self, func(holder identity.Holder) error {
 			if id := holder.ID; id != m.Peer.ID {
 				return fmt.Errorf("%s is keeper %v, not %v", m.ClientAddr, id, m.Peer.ID)
@@ -117,9 +125,6 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 		}),
 	}
 	requireProtocol(dialer.Config)
-	if source := l.cfg.Listen; source.IsValid() {
-		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
-	}
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
 	if errors.As(err, new(rpc.OldPeerError)) {
 		l.warnOfVersion.Do(func() {

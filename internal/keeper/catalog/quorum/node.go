@@ -20,6 +20,7 @@ type Node struct {
 	disk    disk
 	process uint64 // see [status]
 
+	fallback      fallback
 	warnOfMembers sync.Once
 	warnOfVersion sync.Once
 	fatal         *fatalErrors
@@ -50,12 +51,14 @@ func New(cfg Config) (*Node, error) {
 		disk:    disk{dir: cfg.Dir, intact: cfg.Intact},
 		process: newNonce(),
 
-		fatal: newFatalErrors(),
+		fallback: newFallback(cfg),
+		fatal:    newFatalErrors(),
 	}, nil
 }
 
 // Run keeps this member in the quorum until ctx ends, or there is a [Node.Failure].
 func (n *Node) Run(ctx context.Context) (err error) {
+	defer n.fallback.client.Close()
 	if n.index < 0 {
 		n.runFormer(ctx)
 		return nil
@@ -66,6 +69,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.peers.close()
+	defer n.serveFallback(ctx)()
 	if n.clients, err = listen(n.cfg, me.ClientAddr, true); err != nil {
 		return err
 	}

@@ -48,7 +48,8 @@ type port struct {
 	listener   net.Listener
 	forClients bool // and not for the other members' etcd
 	current    atomic.Pointer[portListener]
-	guests     sync.Map // *guest to identity.Holder
+	calls      *portListener // of the peer port; see fallback.go
+	guests     sync.Map      // *guest to identity.Holder
 }
 
 func listen(cfg Config, addr string, forClients bool) (*port, error) {
@@ -59,12 +60,12 @@ func listen(cfg Config, addr string, forClients bool) (*port, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a port for etcd: %w", err)
 	}
-	p := &port{self: cfg.Self, listener: listener, forClients: forClients}
+	p := &port{self: cfg.Self, listener: listener, forClients: forClients, calls: newPortListener(listener.Addr())}
 	go p.accept()
 	return p, nil
 }
 
-func (p *port) close() { _ = p.listener.Close() }
+func (p *port) close() { _, _ = p.listener.Close(), p.calls.Close() }
 
 func (p *port) accept() {
 	for {
@@ -75,26 +76,38 @@ func (p *port) accept() {
 			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
 			continue
 		}
-		g := &trackedConn{conn, p}
-		limited, lift := rpc.LimitHandshake(g)
-		config := keepersOnly(p.self, func(holder identity.Holder) error {
-			p.guests.Store(g, holder)
-			lift()
-			return nil
-		})
-		if p.forClients {
-			requireProtocol(config)
-		}
-		if d := p.current.Load(); d == nil || !d.admit(tls.Server(limited, config)) {
-			_ = conn.Close()
+		go func() {
+			if !p.admit(conn) {
+				_ = conn.Close()
+			}
+		}()
+	}
+}
+
+func (p *port) admit(conn net.Conn) bool {
+	if !p.forClients {
+		peeked, forCalls, err := readPreface(conn)
+		if conn = peeked; err != nil || forCalls {
+			return forCalls && p.calls.admit(conn)
 		}
 	}
+	g := &trackedConn{conn, p}
+	limited, lift := rpc.LimitHandshake(g)
+	config := keepersOnly(p.self, func(holder identity.Holder) error {
+		p.guests.Store(g, holder)
+		lift()
+		return nil
+	})
+	if p.forClients {
+		requireProtocol(config)
+	}
+	d := p.current.Load()
+	return d != nil && d.admit(tls.Server(limited, config))
 }
 
 // open returns the listener for one run of etcd.
 func (p *port) open() net.Listener {
-	d := &portListener{addr: p.listener.Addr(), conns: make(chan net.Conn)}
-	d.open, d.shut = context.WithCancel(context.Background())
+	d := newPortListener(p.listener.Addr())
 	p.current.Store(d)
 	return d
 }
@@ -124,6 +137,12 @@ type portListener struct {
 	conns chan net.Conn
 	open  context.Context
 	shut  context.CancelFunc
+}
+
+func newPortListener(addr net.Addr) *portListener {
+	l := &portListener{addr: addr, conns: make(chan net.Conn)}
+	l.open, l.shut = context.WithCancel(context.Background())
+	return l
 }
 
 func (l *portListener) admit(conn net.Conn) bool {

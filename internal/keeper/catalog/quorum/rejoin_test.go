@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
@@ -30,8 +29,7 @@ func TestAMemberThatReachesOnlyTheOthersEtcdGetsItsVoteBackAfterARestart(t *test
 	cut[1].Peer.Addr, cut[2].Peer.Addr = closedPort, closedPort
 	c.Configs[0].Members = cut
 	c.Start(0)
-	time.Sleep(3 * quorumtest.Deadline.Grace())
-	knownbug.Shows(t, "B1661", votes(t.Context()))
+	retry(t, "vote while the main ports are closed", votes)
 
 	c.Stop(0)
 	c.Configs[0].Members = members

@@ -67,11 +67,13 @@ func (n *Node) askEach(ctx context.Context, keepers []rpc.Peer, except ...int) v
 }
 
 func (n *Node) ask(ctx context.Context, keeper rpc.Peer) status {
-	s, err := askStatus.Do(ctx, n.cfg.Client, keeper, rpc.None{})
+	client, at, unanswered := n.route(keeper)
+	s, err := askStatus.Do(ctx, client, at, rpc.None{})
 	if errors.As(err, new(rpc.OldPeerError)) {
 		n.warnOfVersion.Do(func() { n.log.Error("ignoring a member that is too old; upgrade all keepers together", "error", err) })
 	}
 	if err != nil {
+		unanswered()
 		return status{}
 	}
 	if s.MembersHash != n.cfg.membersHash() {
@@ -158,7 +160,8 @@ func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest, cha
 	stall := time.AfterFunc(n.cfg.Deadline.FoundingWait(), cancel)
 	defer stall.Stop()
 
-	body, err := askCopy.Do(ctx, n.cfg.Client, from, req)
+	client, at, _ := n.route(from)
+	body, err := askCopy.Do(ctx, client, at, req)
 	if err != nil {
 		return err
 	}
