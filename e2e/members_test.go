@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,4 +65,37 @@ func TestANeedlessRestoreIsRefused(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// B1669. The keepers run from copies of their folders, which nobody touches again.
+func TestMembersChangeWithNoStepOnTheirMachines(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(16)
+	admin := filepath.Join(root, "network")
+	handOut := func(name string) string {
+		check(t, os.CopyFS(filepath.Join(root, name), os.DirFS(filepath.Join(admin, name))))
+		return filepath.Join(root, name)
+	}
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", "--members", "1", loopback(port), loopback(port+3), loopback(port+6), loopback(port+9))
+	folders := []string{handOut("keeper-1"), handOut("keeper-2"), handOut("keeper-3"), handOut("keeper-4")}
+	stop1 := start(t, "keeper", folders[0])
+	start(t, "keeper", folders[3])
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+12), "--count", "4")
+	want(t, done, "operator", "add", "--dir", admin, "--quota", "1MiB", "alice")
+	alice, files := operator{t, filepath.Join(admin, "alice.toml")}, someFiles(26, 600<<10, 1000, 2000, 600<<10)
+	alice.awaitStoring(2, 4)
+	alice.put(files[0])
+
+	want(t, done, "keeper", "members", "--dir", admin, "3") // while the new members are down
+	start(t, "keeper", folders[1])
+	start(t, "keeper", folders[2])
+	alice.awaitStoring(4, 4)
+
+	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2") // which goes on running
+	alice.put(files[1])
+	alice.awaitStoring(3, 4)
+	stop1()
+	alice.awaitStoring(2, 4) // The fourth keeper votes.
+	alice.put(files[2])
+	alice.tryPut(denied, files[3:]) // The shelves know nothing of quotas, so the catalog has been carried over.
 }

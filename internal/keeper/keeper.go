@@ -57,6 +57,9 @@ const IndexDir = "index"
 // caller must replace the process.
 var ErrRestart = fitness.ErrRestart
 
+// MembersChangedError is how [Keeper.Run] ends when the caller must make the keeper again, with the set in the error.
+type MembersChangedError = node.MembersChangedError
+
 // Readings is what a keeper shows to monitoring.
 type Readings = report.Readings
 
@@ -147,8 +150,8 @@ func (k *Keeper) countStrays() members.StrayCounts {
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 // It may be called once.
 //
-// A keeper that conflicts with the newest set leaves etcd for good, which ends its session and
-// its work. It still says where files are, hands that set on, and tells status why it has stopped.
+// A keeper that conflicts with the newest set leaves etcd, which ends its session and its work. If it can follow that set, Run
+// returns a [MembersChangedError]. If not, it still says where files are, hands that set on, and tells status why it has stopped.
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	n := k.node
 	defer n.Client.Close()
@@ -178,8 +181,11 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		defer stopVoting()
 		k.trust.AwaitConflict(ctx)
 		leave()
-		pause.For(ctx, 2*n.Deadline.Retry()) // The others take one of these to stop writing, and may be removed before they hand that on.
-		return nil
+		// The others take one of these to stop writing, and may be removed before they hand that on.
+		if pause.For(ctx, 2*n.Deadline.Retry()); ctx.Err() != nil {
+			return nil
+		}
+		return n.MembersChanged()
 	})
 	if k.quorum != nil {
 		g.Go(func() error { return k.quorum.Run(voting) })

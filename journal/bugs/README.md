@@ -498,14 +498,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
 | [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
-| [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarts gets no vote while it cannot call the other keepers' main port | **open** |
+| [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarted got no vote while it could not call the other keepers' main port | fixed |
 | [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
 | [B1663](b1663-a-long-stream-is-stored-twice.md) | a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe | **open** |
 | [B1664](b1664-the-drill-failed-on-an-overloaded-machine.md) | on an overloaded machine, repairs were late, and replaced shelves went to the trash while another holder was silent | fixed |
 | [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | fixed |
 | [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | **limit** |
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
-| [B1669](b1669-replacing-a-member-stops-stores.md) | replacing a member stops stores and repairs until the other members have been restarted | **open** |
+| [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members stops stores for up to 40 seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | fixed |
@@ -536,3 +536,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk is missing can start as a new host in an empty folder | **open** |
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
+| [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |

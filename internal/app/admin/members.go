@@ -37,7 +37,7 @@ func (n *Network) CheckHandedOver(ctx context.Context, i int) error {
 		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, "the members have changed, and have no quorum yet, so %s may have the only copy of the catalog's last writes. "+
-		"Nothing has changed: first take that change's four steps, or stop this keeper to do without those writes", k.folder())
+		"Nothing has changed: first start the old and new members, or stop this keeper to do without those writes", k.folder())
 }
 
 func anyAnswers[Reply any](ctx context.Context, n *Network, call rpc.Call[rpc.None, Reply], keepers ...rpc.Peer) bool {
@@ -103,6 +103,24 @@ func (r *record) noteFormer(last, next identity.Set) {
 		add(next.Number, len(old), func(k rpc.Peer) bool { return slices.Contains(old, k.ID) })
 	}
 	r.Former = all
+}
+
+// describeFormer returns what a set must say for keepers to follow a change of members by themselves.
+func (r record) describeFormer() (addrs []string, all []identity.FormerMembers) {
+	named := 0
+	for _, f := range r.Former {
+		former := identity.FormerMembers{Until: f.Until, Count: f.Count}
+		for i, k := range r.Keepers {
+			if slices.Contains(f.Keepers, k.Peer) {
+				former.Left, named = append(former.Left, uint(i)), max(named, r.Members, i+1)
+			}
+		}
+		all = append(all, former)
+	}
+	for _, k := range r.Keepers[:named] {
+		addrs = append(addrs, k.Addr)
+	}
+	return addrs, all
 }
 
 // rewrite makes r the record, and writes its set and each keeper's settings. A

@@ -72,6 +72,7 @@ func (n *Network) signAfter(number uint64) {
 	set := n.describeSet()
 	set.Number = number + 1
 	n.record.noteFormer(n.currentSet(), set)
+	set.Addrs, set.Former = n.record.describeFormer()
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
 

@@ -48,6 +48,14 @@ func newKeeper() *cobra.Command {
 		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
 		log := newLog(cmd)
 		err = runKeeper(cmd.Context(), *dir, settings, *restored, metricsAddr, log)
+		for changed := new(keeper.MembersChangedError); errors.As(err, changed); {
+			if cmd.Context().Err() != nil {
+				return nil
+			}
+			log.Info("starting again, since the members have changed")
+			settings.Set = changed.Set // in case its disk has refused it
+			err = runKeeper(cmd.Context(), *dir, settings, false, metricsAddr, log)
+		}
 		if errors.Is(err, keeper.ErrRestart) && cmd.Context().Err() == nil {
 			log.Error("starting again", "err", err)
 			return errors.Join(err, restartKeeper(*restored))

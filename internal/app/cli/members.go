@@ -18,8 +18,8 @@ func newKeeperRemove() *cobra.Command {
 		Long: `Take a keeper out of the network. KEEPER is its folder's name, its address or its ID.
 
 This signs a set of keepers without it, and tells the swarm, which then refuses its
-key. If it is a member, the first plain keeper takes its place, and this prints what
-to do on the keepers' machines. If its key may have been stolen, see the runbook.`,
+key. If it is a member, the first plain keeper takes its place by itself.
+If its key may have been stolen, see the runbook.`,
 		Example: "  holdfast keeper remove --dir network k2.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -89,11 +89,9 @@ always the earliest made. Three members survive the loss of one, and five of two
 
 // reseating is what the admin must do after a change of members.
 const reseating = `
-The members have changed. Stores and repairs wait from now until step 3; fetches need any one keeper.
-  1. Copy each keeper.toml above over the one on its machine. Open the two ports after a new member's own.
-  2. Stop all the members, old and new.
-  3. Start them again, even those that are members no longer: the new members get the catalog from the old.
-  4. Restart the plain keepers, one at a time.
+The members have changed. The keepers follow by themselves, and stores wait under a minute for that.
+The two ports after a new member's own must be open to the other keepers. Start any member that is down, old or new:
+the new members get the catalog from a majority of the old, and status names those that are awaited.
 `
 
 func keeperLines(network *admin.Network) (lines []keeperLine) {

@@ -27,8 +27,19 @@ type Set struct {
 	Closed bool `cbor:"7,keyasint,omitempty"`
 	// RevokedInvitations is in rising order. Their hosts are guests.
 	RevokedInvitations []InvitationID `cbor:"8,keyasint,omitempty"`
+	// Addrs and Former are there once the members have changed, so that keepers can follow the change with their old settings.
+	// Addrs are those of the first Keepers, as far as any is or was a member.
+	Addrs  []string        `cbor:"9,keyasint,omitempty"`
+	Former []FormerMembers `cbor:"10,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
+}
+
+// FormerMembers are the members that a network had before some change.
+type FormerMembers struct {
+	Until uint64 `cbor:"1,keyasint"` // the number of the set that made the change
+	Count int    `cbor:"2,keyasint"` // how many they were
+	Left  []uint `cbor:"3,keyasint"` // those that are still keepers, as indexes of [Set.Keepers]
 }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.
@@ -92,6 +103,10 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	}
 	if set.Members < 0 || set.Members > len(set.Keepers) {
 		return Set{}, fmt.Errorf("a set of %d keepers cannot have %d members", len(set.Keepers), set.Members)
+	}
+	lacksAddr := func(f FormerMembers) bool { return len(f.Left) > 0 && slices.Max(f.Left) >= uint(len(set.Addrs)) }
+	if n := len(set.Addrs); n > len(set.Keepers) || n > 0 && n < set.Members || slices.ContainsFunc(set.Former, lacksAddr) {
+		return Set{}, errors.New("a set's addresses do not match its present and former members")
 	}
 	if len(set.RevokedInvitations) > MaxRevokedInvitations || !slices.IsSorted(set.RevokedInvitations) {
 		return Set{}, fmt.Errorf("a set lists at most %d revoked invitations, in rising order", MaxRevokedInvitations)

@@ -18,7 +18,7 @@ type Service struct {
 
 // New adopts the set on the keeper's disk. It fails if the keeper may not run under that set.
 func New(n *node.Node) (*Service, error) {
-	sets, err := openSetStore(n.Config)
+	sets, err := openSetStore(&n.Config)
 	if err != nil {
 		return nil, err
 	}

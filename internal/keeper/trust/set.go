@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -35,8 +36,8 @@ type setStore struct {
 	saved identity.SignedSet
 }
 
-// openSetStore adopts the saved set, and checks that the keeper may run under it.
-func openSetStore(cfg node.Config) (*setStore, error) {
+// openSetStore adopts the saved set, gives cfg its members, and checks that the keeper may run under it.
+func openSetStore(cfg *node.Config) (*setStore, error) {
 	s, trust := &setStore{fs: cmp.Or(cfg.FS, disk.Dir(cfg.DataDir)), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
 	var err error
 	if s.saved, err = disk.ReadFile(s.fs, setFile, maxSetFile); err == nil {
@@ -50,6 +51,9 @@ func openSetStore(cfg node.Config) (*setStore, error) {
 		return nil, errors.New("a keeper needs the network's signed set")
 	case set.Deadline != cfg.Settings.Deadline:
 		return nil, fmt.Errorf("this keeper's deadline is not that of the network's set %d: copy its keeper.toml from the network's folder again", set.Number)
+	}
+	if err := cfg.FollowSet(); err != nil {
+		return nil, err
 	}
 	return s, cfg.CheckSet()
 }
@@ -104,10 +108,34 @@ func (s *Service) announceSet(ctx context.Context, _ rpc.Caller, signed identity
 // AwaitConflict returns once [node.Config.CheckSet] fails, or ctx ends.
 func (s *Service) AwaitConflict(ctx context.Context) {
 	for pause.For(ctx, s.Deadline.Retry()) {
+		if s.View().Session == 0 {
+			s.askMembersForSet()
+		}
 		if err := s.CheckSet(); err != nil {
-			s.Log.Error("this keeper has stopped its work", "why", err)
+			if s.MembersChanged() == nil {
+				s.Log.Error("this keeper has stopped its work", "why", err)
+			}
 			return
 		}
+	}
+}
+
+var askForSetTask = &task.Kind{Name: "ask a member for the set", Limit: 5}
+
+// askMembersForSet is for a keeper with no session, which hears no gossip and may know no host. The members may
+// have changed, and be waiting for this very keeper.
+func (s *Service) askMembersForSet() {
+	for _, m := range s.Members {
+		s.Tasks.Start(askForSetTask, m.Peer.ID, func(ctx context.Context) error {
+			if pause.For(ctx, s.Deadline.Election()) && m.Peer.ID != s.ID() && s.View().Session == 0 {
+				ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
+				defer cancel()
+				if welcome, err := api.Hello.Do(ctx, s.Client, m.Peer, rpc.None{}); err == nil {
+					s.HearSet(welcome.Set)
+				}
+			}
+			return nil
+		})
 	}
 }
 
