@@ -189,3 +189,24 @@ func TestTheLatestVersionNeedsNoKeeperOnceAllItsHostsHaveBeenReplaced(t *testing
 		s.wantWithNoKeeper("@1", "a")
 	})
 }
+
+// B1504. The keepers have yet to find the loss, and n other hosts would take the version.
+func TestAJoinedContentWithALostPartIsNotWritten(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.addHosts(s.code.N)
+		s.write(s.name("n"), contents{"a": "sound"})
+		change := s.change("a", string(random(ownGroup)))
+		for _, h := range s.awaitWhole(file{cid: change.Content.Stored().CID})[1:] {
+			h.stop()
+			s.erase(h)
+			s.start(h)
+		}
+		change.Content = client.Join(change.Content)
+		n, err := s.client.OpenName("n") // by the client that stored it
+		s.must(err)
+		if _, err := s.apply(n, change); err == nil || !strings.Contains(err.Error(), "cannot be read") {
+			t.Errorf("the write: %v", err)
+		}
+	})
+}
