@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -28,11 +27,7 @@ func TestALostCatalogThatIsFullStillSaysWhereAFileIs(t *testing.T) {
 
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
 			defer cancel()
-			if err := s.client.Get(ctx, s.f.cid, io.Discard); full {
-				knownbug.Shows(t, "B1660", err)
-			} else {
-				s.must(err)
-			}
+			s.must(s.client.Get(ctx, s.f.cid, io.Discard))
 		})
 	}
 }

@@ -48,6 +48,7 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	}
 
 	v, locations := s.View(), 0
+	var doubtful []slot.ContentID
 	for i, cid := range req.CIDs {
 		if req.Fresh || len(found[i]) == 0 {
 			all := s.findAnywhere(cid)
@@ -55,11 +56,15 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 				miss := judged()
 				reply[i].Never, reply[i].Loss = miss.Never, miss.Loss
 			}
+			if !reply[i].Never && req.From == nil && req.Root == nil {
+				doubtful = append(doubtful, cid)
+			}
 			found[i], reply[i].Next = page(all, req)
 		}
 		locations += len(found[i])
 	}
 	knowsAll := req.Fresh && judged().KnowsAll
+	onHosts := s.askHosts(ctx, v, doubtful)
 	for i := range reply {
 		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
 		for _, c := range s.healthiestFirst(v, found[i]) {
@@ -71,6 +76,7 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 			sources = sources[:min(len(sources), maxSources/locations)]
 			reply[i].Locations = append(reply[i].Locations, api.Location{Group: c.record.ID, Place: c.place, Sources: sources})
 		}
+		reply[i].Locations = withClaims(reply[i].Locations, onHosts[req.CIDs[i]])
 	}
 	return reply, nil
 }

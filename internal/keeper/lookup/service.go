@@ -20,6 +20,8 @@ type Service struct {
 	members *members.Service
 	intake  *intake.Service
 	repair  *repair.Service
+
+	asking chan struct{} // full while hosts are being asked
 }
 
 // Deps are the services that this one calls.
@@ -35,6 +37,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node:   n,
 		groups: deps.Groups, members: deps.Members, intake: deps.Intake, repair: deps.Repair,
+		asking: make(chan struct{}, 1),
 	}
 }
 

@@ -115,7 +115,8 @@ func (s *Service) record(applicant catalog.Host, called answer, starting bool) e
 		done <- guard.Do(func() error {
 			defer end()
 			// Before anything is written, so that a catalog that is behind knows it first.
-			if s.generation.CheckMark(ctx, applicant, called.reply) != nil || s.enrol(ctx, applicant, starting) != nil {
+			recorded := s.generation.CheckMark(ctx, applicant, called.reply) == nil && s.enrol(ctx, applicant, starting) == nil
+			if s.noteRecorded(applicant.Peer, recorded); !recorded {
 				return s.Unavailable()
 			}
 			s.Log.Info("host joined", "host", applicant.Peer.ID.Short(), "addr", called.peer.Addr, "alt", called.peer.Alt, "region", applicant.Region)

@@ -44,6 +44,7 @@ type Service struct {
 
 	complaints  savedComplaints
 	failedJoins failedJoins
+	unrecorded  unrecorded
 
 	countTook time.Duration // the last count of hosts; only the tick uses it
 
