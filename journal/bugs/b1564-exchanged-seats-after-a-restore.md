@@ -1,6 +1,6 @@
-# B1564: after a restore, two hosts that had exchanged seats rebuild their old shelves
+# B1564: after a restore, two hosts that had exchanged seats rebuilt their old shelves
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 50269 at 2e387c5, first listed under [B1315](b1315-rare-mixes-of-faults.md). Two honest hosts had each other's seats for under three minutes.
@@ -8,8 +8,8 @@ Found by the simulator: seed 50269 at 2e387c5, first listed under [B1315](b1315-
 ## Cause
 They had exchanged seats since the backup to which the catalog went back. A host that has a seat in a group can win no other, so both rebuilt in place, and the ring was then undone.
 
-## Tests
-Expected failure: `TestAScanGivesAHostTheSeatThatItHasMovedTo` in `keeper/recovery`.
+## Fix
+In a recovery scan, a forgotten assignment that is later than the host's own seat can win its seat like any other. The seat that the host leaves becomes vacant, with that host as a source, and the other host then takes it.
 
-## Known issue
-It costs two needless rebuilds. No file is at risk, and the seats are put right without help.
+## Tests
+`TestAScanGivesAHostTheSeatThatItHasMovedTo` in `keeper/recovery`.

@@ -67,6 +67,10 @@ func Reconcile(rec *group.Record, e Evidence) (*group.Record, Action) {
 		// A sample is enough where nobody is displaced, and an open group has no list to prove.
 		old := rec.Seats[index].Host
 		rec = rec.Clone()
+		if other := rec.IndexOf(e.Host.Num); other >= 0 {
+			rec.Seats[other].Host = group.Vacant
+			seats.AddSource(rec, other, e.Host.Num, e.UnixMS) // It may not have handed that shelf over.
+		}
 		seats.Restore(rec, e.Host.Num, *e.Shelf, slices.Concat(e.Shelf.Lacking(e.List), e.Unproved).Offsets(), e.UnixMS)
 		if len(e.Unproved) > 0 {
 			seats.AddSource(rec, index, old, e.UnixMS)
@@ -109,7 +113,7 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 	label := e.Shelf.Label
 	fenced := e.isFenced(rec)
 	switch {
-	case !label.Assigned || e.Host.Standing == api.Banned || rec.IndexOf(e.Host.Num) >= 0:
+	case !label.Assigned || e.Host.Standing == api.Banned || e.keepsOtherSeat(rec):
 		return false // It never had the seat, or its host may not take one.
 	case rec.Seats[label.Shelf.Index].Host == group.Vacant:
 		return !fenced && !e.FailedSample && !e.contradictsList() // Nobody is displaced.
@@ -132,6 +136,13 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 		return !fenced // The holder's assignment never reached it, but the record has the swap.
 	}
 	return label.Compare(e.Holder.Label) > 0
+}
+
+// keepsOtherSeat reports whether the host has a seat in the group, and nothing shows that it moved from there in lost history.
+func (e Evidence) keepsOtherSeat(rec *group.Record) bool {
+	other := rec.IndexOf(e.Host.Num)
+	return other >= 0 && !(e.Scanning && e.isForgotten() && !e.Shelf.SignerRemoved && e.Shelf.Label.Order >= rec.Seats[other].Since &&
+		rec.Seats[e.Shelf.Label.Shelf.Index].Host != group.Vacant)
 }
 
 // holderCameFirst reports whether the holder has the seat only because this scan heard it first, with an

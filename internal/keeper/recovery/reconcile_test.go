@@ -1,14 +1,12 @@
 package recovery
 
 import (
-	"errors"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -219,9 +217,11 @@ func TestAScanGivesAHostTheSeatThatItHasMovedTo(t *testing.T) {
 	s := newStory()
 	inAnotherSeat(s)
 	proved(s)
-	var err error
-	if rec, _ := Reconcile(s.rec, s.Evidence); rec.Seats[0].Host != stray {
-		err = errors.New("the host keeps a seat for which it has no shelf")
+	if rec, _ := Reconcile(s.rec, s.Evidence); rec.Seats[0].Host != stray || rec.Seats[1].Host != group.Vacant || !seats.IsSource(rec, 1, stray) {
+		t.Errorf("the seats are %+v", rec.Seats)
 	}
-	knownbug.Shows(t, "B1564", err)
+	s.rec.Seats[1].Since = s.Shelf.Label.Order + 1
+	if rec, _ := Reconcile(s.rec, s.Evidence); rec.Seats[1].Host != stray {
+		t.Error("the host has gone back to a seat that it had before")
+	}
 }
