@@ -38,7 +38,7 @@ clients: build
 # Every usual fault of hosts, liars and clients, with three keepers and then with one,
 # on a swarm that two cores can carry. Each of the two seeds takes under three minutes.
 promises: build
-	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4 --known B1601 --parallel $$(($(CORES) < 4 ? 1 : 2))
+	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4 --parallel $$(($(CORES) < 4 ? 1 : 2))
 
 # Every node as its own process, judged from outside against docs/guarantees.md.
 # It needs Linux and root, and a run takes two cores. See check/README.md.

@@ -31,5 +31,5 @@ A write needs half of a short list of hosts to save a mark. Belief needs a quoru
 ## What is left
 - The admin can run `end-wait` at new keepers while the old ones still have their quorum ([B21](bugs/b21-second-catalog.md)), or put the witnesses' disks back too (B55).
 - With up to 2(n−k)+1 witnesses, the quorums may share one host, so one that lies or has an old disk can hide a loss. The shares by seats had a sixth to spare.
-- The old witnesses are told of a new list just after it is written, and not in the same step. A version can be read between its commit and its mark.
+- A version can be read between its commit and its mark.
 - A host of protocol 2 answers without saving the mark, and is counted.

@@ -72,9 +72,6 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	// --keep lets a seed that passed be studied. It is off because the records fill the disk. Turn it on to compare a pass with
 	// a failure. The gain was not measured. No journal entry covers it.
 	f.BoolVar(&batch.Keep, "keep", false, "keep the records of seeds that pass, too")
-	// --known keeps a race that shows an open bug from failing CI at random. It is off because a broken promise is a failure.
-	// Turn it on only in a gate. See journal/taking-back-excuses.md.
-	f.StringSliceVar(&batch.Known, "known", nil, "print the cases of these open `bugs`, and fail no seed for them")
 	f.StringVar(&faults, "faults", "", "inject only these `kinds`, or families such as liar (default: the usual ones; see --list)")
 	f.IntVar(&o.Swarm.Hosts, "hosts", o.Swarm.Hosts, "number of hosts")
 	f.IntVar(&o.Swarm.Keepers, "keepers", 0, "number of keepers (default: one for every fourth seed, else three)")

@@ -10,7 +10,7 @@ import (
 var (
 	// Ping is the heartbeat. Keepers call hosts, not the reverse, since a host
 	// that cannot be called is no use to readers either.
-	Ping = rpc.Call[PingRequest, PingReply]{Path: "/v1/ping", From: identity.Keeper, Class: rpc.Control, Limit: withRevoked, ReplyLimit: maxPingReply, Direct: true}
+	Ping = rpc.Call[PingRequest, PingReply]{Path: "/v1/ping", From: identity.Keeper, Class: rpc.Control, Limit: withRevoked + maxChargeBytes, ReplyLimit: maxPingReply, Direct: true}
 	// PingForMark is a Ping whose request has AskMark, and whose reply may so be large.
 	PingForMark = rpc.Call[PingRequest, PingReply]{Path: Ping.Path, From: Ping.From, Class: Ping.Class, Limit: Ping.Limit, Direct: true}
 	// LinkTest is a Ping whose request is a [LinkTestPing], and whose reply is as large.

@@ -21,7 +21,8 @@ type PingRequest struct {
 	// Keep is the free bytes that uploads must leave for repairs. Only the host's own keeper gives it.
 	Keep *int64 `cbor:"6,keyasint,omitempty"`
 	// SaveMark makes the ping fail unless the host has that mark, or a later one, on its disk.
-	SaveMark *identity.Signed[group.Mark] `cbor:"20,keyasint,omitempty"`
+	SaveMark *identity.Signed[group.Mark]  `cbor:"20,keyasint,omitempty"`
+	Charges  []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"` // to be saved with it
 }
 
 // PaddedPing fills a packet each way. A path that drops only large packets
@@ -77,10 +78,11 @@ type PingReply struct {
 	Padding []byte `cbor:"14,keyasint,omitempty"` // the request's
 
 	// On request: the highest mark on any label, seal or news that it has seen, and the last tally.
-	Mark    *SignedMark        `cbor:"15,keyasint,omitempty"`
-	Tally   *SignedTally       `cbor:"16,keyasint,omitempty"`
-	Set     identity.SignedSet `cbor:"17,keyasint,omitempty"`
-	Revoked identity.Revoked   `cbor:"18,keyasint,omitempty"`
+	Mark    *SignedMark                   `cbor:"15,keyasint,omitempty"`
+	Tally   *SignedTally                  `cbor:"16,keyasint,omitempty"`
+	Set     identity.SignedSet            `cbor:"17,keyasint,omitempty"`
+	Revoked identity.Revoked              `cbor:"18,keyasint,omitempty"`
+	Charges []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"`
 }
 
 // SignedTally is a tally, as hosts are sent it and keep it.

@@ -2,7 +2,9 @@ package host
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -27,6 +29,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 		h.store.KeepForRepairs(*req.Keep)
 	}
 	if req.SaveMark != nil {
+		h.state.keepCharges(req.Charges)
 		if err := h.state.saveMark(ctx, req.SaveMark); err != nil {
 			return api.PingReply{}, refusal(err)
 		}
@@ -48,6 +51,9 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 		}
 		trust, memory := h.cfg.Self.Trust(), h.state.get()
 		reply.Mark, reply.Tally, reply.Set, reply.Revoked = memory.Mark, memory.Tally, trust.SignedSet(), trust.Revocations()
+		for _, number := range slices.Sorted(maps.Keys(memory.Charges)) {
+			reply.Charges = append(reply.Charges, memory.Charges[number])
+		}
 	}
 	return reply, nil
 }

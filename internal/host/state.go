@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -44,6 +45,8 @@ type state struct {
 	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group; the oldest first
 
 	Ordered []group.ShelfID `cbor:"14,keyasint,omitempty"` // that keepers want scrubbed, in turn; the first is being read
+
+	Charges map[uint8]identity.Signed[api.ChargePage] `cbor:"30,keyasint,omitempty"` // if it has been a witness; never changed in place
 
 	// For the host's owner.
 	Month   traffic.Month `cbor:"20,keyasint,omitzero"`
@@ -176,6 +179,27 @@ func (m *savedState) keepTally(signed *api.SignedTally) {
 	if _, ok := signed.Open(m.trust); ok {
 		m.update(func(r *state) { r.Tally = signed })
 		signal(m.urgent)
+	}
+}
+
+// keepCharges replaces each page that is older than a keeper's, or whose signer is no keeper any more.
+func (m *savedState) keepCharges(pages []identity.Signed[api.ChargePage]) {
+	for _, signed := range pages[:min(len(pages), api.ChargePages)] {
+		page, err := signed.Open(m.trust)
+		if err != nil {
+			continue
+		}
+		m.update(func(r *state) {
+			old, _ := r.Charges[page.Number].Peek()
+			if page.Changed.Compare(old.Changed) <= 0 {
+				if _, err := r.Charges[page.Number].Open(m.trust); err == nil {
+					return
+				}
+			}
+			all := map[uint8]identity.Signed[api.ChargePage]{}
+			maps.Copy(all, r.Charges)
+			all[page.Number], r.Charges = signed, all
+		})
 	}
 }
 

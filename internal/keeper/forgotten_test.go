@@ -2,17 +2,16 @@ package keeper_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -88,24 +87,31 @@ func TestNoLabelGivesAHostTheAgeThatItEarnedAsAGuest(t *testing.T) {
 	})
 }
 
+// B1601.
 func TestAQuotaOutlastsTheCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 3 * slot.Align}))
+		operator := s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 3 * slot.Align})
+		c := s.clientOf(operator)
 		put := func() error {
 			_, err := c.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
 			return err
 		}
 		s.must(put())
-		if err := put(); client.CodeOf(err) != client.Denied {
-			t.Fatalf("a store beyond the quota: %v", err)
+		wantDenied := func(when string) {
+			if err := put(); client.CodeOf(err) != client.Denied {
+				t.Fatalf("a store beyond the quota, %s: %v", when, err)
+			}
 		}
+		wantDenied("at first")
 		s.loseCatalogWithout()
-		var broken error
-		if err := put(); client.CodeOf(err) != client.Denied {
-			s.must(err)
-			broken = errors.New("an operator whose quota is used up has stored another file")
-		}
-		knownbug.Shows(t, "B1601", broken)
+		wantDenied("after a loss")
+
+		_, err := api.SetQuota.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), api.Quota{Operator: operator.ID(), Bytes: 5 * slot.Align})
+		s.must(err)
+		time.Sleep(2 * s.deadline.Beat())
+		s.loseCatalogWithout()
+		s.must(put())
+		wantDenied("after it was raised, and a second loss")
 	})
 }

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -48,7 +50,10 @@ func (s *swarm) catalogAnswers() string {
 	names, listErr := s.client.Names(s.Context())
 	_, missErr := s.client.Stat(s.Context(), client.ContentID{1})
 	r := s.anyStatus()
-	return fmt.Sprintf("latest %d, %v\nnames %v, %v\nunknown ID: %v\nsure %v, lost %v", version, nameErr, names, listErr, missErr, r.Complete, r.CatalogLost)
+	operators, err := api.ListOperators.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), rpc.None{})
+	s.must(err)
+	charges, _ := json.Marshal(operators)
+	return fmt.Sprintf("operators %s\nlatest %d, %v\nnames %v, %v\nunknown ID: %v\nsure %v, lost %v", charges, version, nameErr, names, listErr, missErr, r.Complete, r.CatalogLost)
 }
 
 // rollBackBriefly has the keeper's disk go back to before some writes, of which no host has saved a mark. Those of release 0.1.0 do not.
@@ -88,6 +93,20 @@ func TestAPlainRestartChangesNoAnswer(t *testing.T) {
 			s.start(s.keeper)
 		},
 		func(s *swarm) { s.endWait() },
+		func(s *swarm) { // A backup is restored, as the runbook says.
+			restore := s.backup(s.keeper)
+			s.put(10)
+			s.keeper.stop()
+			restore()
+			s.keeper.restored = true
+			s.start(s.keeper)
+			s.keeper.restored = false
+		},
+		func(s *swarm) { s.revoke(s.network.Operator().ID()) },
+		func(s *swarm) {
+			_, err := api.SetQuota.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), api.Quota{Operator: s.operator.ID(), Bytes: 1 << 30})
+			s.must(err)
+		},
 		func(s *swarm) {
 			_, err := s.name("n").Resume(s.Context())
 			s.must(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -104,6 +106,31 @@ func TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog(t *testing.T) {
 			t.Error("the keeper goes on, and its catalog does not count as lost")
 		}
 		s.awaitSure()
+		s.put(10)
+	})
+}
+
+// B1900. The first hosts answer, but no mark gets through to them. A backup that asked only them would deny the file.
+func TestNewWitnessesDoNotStandInForOldOnesThatWereNeverTold(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 3)
+		time.Sleep(s.deadline.Grace())
+		var deaf atomic.Bool
+		for _, h := range s.hosts {
+			front := s.putFrontOn(h)
+			api.Ping.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
+				if deaf.Load() && req.SaveMark != nil {
+					<-ctx.Done()
+				}
+				return api.PingForMark.Do(ctx, front.client, front.real, req)
+			})
+		}
+		time.Sleep(s.deadline.Grace())
+		deaf.Store(true)
+		s.addHosts(8)
+		time.Sleep(s.deadline.Grace())
+		s.wantNoAcknowledgement()
+		deaf.Store(false)
 		s.put(10)
 	})
 }

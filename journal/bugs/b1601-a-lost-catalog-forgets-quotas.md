@@ -1,6 +1,6 @@
-# B1601: after a lost catalog, an operator can use its whole quota again
+# B1601: after a lost catalog, an operator could use its whole quota again
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 The drill found it, once its excuse for this was taken back: a store over quota was taken after every keeper had lost its disk (P62).
@@ -8,12 +8,15 @@ The drill found it, once its excuse for this was taken back: a store over quota 
 ## Cause
 What each operator has used is only in the catalog. A shelf does not say who stored its files, so a recovery cannot count them again.
 
-## What was considered
-Nothing was built. The operator could be named in each row of a packing list, but files of open groups would still go free, and readers would learn who stored what.
-The witnesses could save the counts with each mark, but that is 150 KB at 3,000 operators, in a file that is synced for every batch.
+## Fix
+The [witnesses](../witnesses-of-each-write.md) keep a copy of each operator's count and quota, signed by a keeper. A lost catalog takes the highest count, and the latest quota, that any host shows.
+All counts are 150 KB at 3,000 operators, so they are cut into 64 pages, and a store's mark carries only those that have changed. A change of quota follows within a beat.
+
+To name the operator in each row of a packing list was considered. Files of open groups would still go free, and readers would learn who stored what.
+
+## Cost
+A witness checks one more signature for each batch of stores. The file that it syncs grows by about 50 bytes for each operator. Witnesses see how much each key has stored.
+A page holds 200 operators, so beyond about 10,000 in all the smallest users are left out.
 
 ## Tests
-`TestAQuotaOutlastsTheCatalog` in `internal/keeper` is an expected failure, and `make promises` expects it too.
-
-## Known issue
-A lost catalog forgets what operators have used, and any quota that was changed. Set lower quotas after a recovery, if that matters.
+`TestAQuotaOutlastsTheCatalog` in `internal/keeper`. The drill's excuse for this bug, and its option `--known`, are gone.

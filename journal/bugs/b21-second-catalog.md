@@ -1,6 +1,6 @@
 # B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files
 
-Status: partly fixed. Effect: wrong answer.
+Status: limit.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -26,7 +26,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
 - The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more.
 - Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
 
-## What is left
+## Why the rest cannot be fixed
 The admin may run `end-wait` at the new keepers while the old ones run with a quorum of their witnesses. And new keepers that have an empty catalog, and that
 meet no host of the old ones in their first scan, know of no rival, so they take stores. A client that reaches only the old keepers is then told `not_found` of the new files.
 
@@ -59,7 +59,7 @@ A fourth, who wrote none of the witnesses' code, found four cases on fake time. 
 A fifth went from three members to one on real processes, while the other two were cut off from it, with clients storing and reading on both sides. In three runs each side had all 14 hosts, seven, or two and twelve.
 No file was denied. After the network healed all 643 were read and verified. The word was not given in those runs.
 
-## Known issue
+## What to do
 If you replace keepers that are only cut off, with most hosts on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
 run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.

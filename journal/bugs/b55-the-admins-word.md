@@ -1,6 +1,6 @@
 # B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found`
 
-Status: partly fixed. Effect: wrong answer.
+Status: limit.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
@@ -28,9 +28,11 @@ P16 and P17 cannot both hold after a loss, and P16 wins: [only a catalog that wa
 For case 2, a store is acknowledged only once [witnesses](../witnesses-of-each-write.md) have saved a mark of it. So it is no longer enough that the hosts were off since the backup, or that the backup is seconds old
 (`TestNothingIsAcknowledgedWithoutTheWitnesses`, `TestWitnessesShowThatADiskLacksOnlyTheLastWrite`).
 
-## What is left
+## Why the rest cannot be fixed
 The witnesses' disks may go back together with the keepers', while every host that knows better is away.
-No running machine then differs from one in a healthy network after a restart, so the only cure is the admin's word at each start. Nobody but its author has tried to break this argument.
+No running machine then differs from one in a healthy network after a restart, so any rule that ever says `not_found` after a restart says it here.
+To want the admin's word at each start would only move the mistake: an admin who has left out `--restored` gives the word as at any restart.
+Seeds 51688 and 24152 of the simulator are this case: all keepers go back, with 9 hosts of 10 and with all 21. In the first, the tenth had been banned before the backup.
 
 Founding has the same limit. If the keepers start from the folders that `init` made, without `--restored`, and meet only new hosts, the admin's folder alone knows of the earlier catalog.
 It does not if it is a copy from before the first `end-wait`, or that was never run.
@@ -54,6 +56,6 @@ A model that tested recovery, and wrote none of this, reran B20's three cases of
 With 24,000 small files, a removed keeper and a lost catalog, none of 200 files drawn after the word was denied. But after the word a file could stay denied though its hosts came back, if a keeper's key
 had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 
-## Known issue
+## What to do
 If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
 Nothing is deleted. Always start restored keepers with `--restored`.

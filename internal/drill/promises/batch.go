@@ -31,9 +31,8 @@ type Batch struct {
 	Args     []string // that make this program run one seed, once InsideFlag is added
 	Seeds    []uint64
 	Parallel int
-	Dir      string   // gets a folder for each seed; if empty, a temporary one
-	Keep     bool     // the records of seeds that pass
-	Known    []string // open bugs, whose cases are printed and fail no seed
+	Dir      string // gets a folder for each seed; if empty, a temporary one
+	Keep     bool   // the records of seeds that pass
 }
 
 // ParseSeeds reads a list of seeds and ranges, such as "1-50,77".
@@ -71,11 +70,6 @@ func (b Batch) Run(ctx context.Context, out io.Writer) (err error) {
 		v, err := b.runSeed(ctx, seed, dir)
 		mu.Lock()
 		defer mu.Unlock()
-		if v != nil {
-			for _, known := range v.SetAside(b.Known) {
-				fmt.Fprintf(out, "seed %d expected failure %s: %s\n", seed, known.Bug, known.Account)
-			}
-		}
 		total.add(seed, v)
 		switch {
 		case err != nil:

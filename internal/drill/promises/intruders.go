@@ -176,9 +176,8 @@ func (s *strike) storeOverQuota() error {
 		return err
 	}
 	defer endpoint.Close()
-	began := record.Now()
 	if s.clients.Store(s.ctx, endpoint, record.Guest, load.NewFile(s.rng.Uint64(), quota)) {
-		s.wantDenied(record.Probe{What: "over quota", Charged: began}, endpoint, s.guests.frugal)
+		s.wantDenied(record.Probe{What: "over quota"}, endpoint, s.guests.frugal)
 	}
 	return nil
 }

@@ -172,8 +172,6 @@ type Probe struct {
 	Store bool `json:",omitempty"`
 	// Revoked is when the revocation of the key that was used was confirmed, if that is why it must be refused.
 	Revoked Time `json:",omitempty"`
-	// Charged is when the store began that used up the key's quota, if that is why it must be refused.
-	Charged Time `json:",omitempty"`
 	// FromCatalog is whether the refusal rests on what a keeper wrote down during the span,
 	// which a fault of the keepers, or of too many hosts, may prevent or undo.
 	FromCatalog bool `json:",omitempty"`

@@ -186,7 +186,6 @@
 //   - A store with no key, over quota, or a grace after its key was revoked ends in denied, and gets no
 //     ticket, unless some host runs, and every node in reach has lost its disk since the revocation and has
 //     not heard of it again.
-//   - If the catalog has been lost since the quota was used up, the violation is marked as the open bug B1601.
 //   - A keeper and a host that are in touch for a grace tell each other.
 //   - Hosts refuse orders and tickets from a stranger, an operator and another network's keeper, and etcd
 //     refuses them all.

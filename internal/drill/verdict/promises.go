@@ -57,7 +57,6 @@ type Finding struct {
 type Violation struct {
 	record.Span
 	Account string
-	Bug     string // the open bug that it is a case of, if the record shows that
 }
 
 func (f *Finding) violate(when record.Span, format string, args ...any) {
@@ -111,20 +110,4 @@ func (v *Verdict) Broken() (names []string) {
 		}
 	}
 	return names
-}
-
-// SetAside takes the violations that are cases of some open bugs out of the verdict, and returns them.
-func (v *Verdict) SetAside(bugs []string) (known []Violation) {
-	for i := range v.Findings {
-		var others []Violation
-		for _, violation := range v.Findings[i].Violations {
-			if violation.Bug != "" && slices.Contains(bugs, violation.Bug) {
-				known = append(known, violation)
-			} else {
-				others = append(others, violation)
-			}
-		}
-		v.Findings[i].Violations = others
-	}
-	return known
 }

@@ -390,8 +390,6 @@ func checkDenied(h *history, f *Finding) {
 		switch {
 		case p.FromCatalog && !h.undisturbed(p.Span), p.Revoked != 0 && h.allForgot(p.Revoked, p.Span):
 			continue
-		case p.OK() && p.Charged != 0 && h.catalogLost(record.Span{From: p.Charged, To: p.To}):
-			f.Violations = append(f.Violations, Violation{Span: p.Span, Account: p.What + " was allowed after the catalog was lost", Bug: "B1601"})
 		case p.OK():
 			f.violate(p.Span, "%s was allowed", p.What)
 		case p.Code == record.Denied || !p.Store:

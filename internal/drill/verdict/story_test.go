@@ -174,9 +174,9 @@ func (s *story) dropAfterErasure(t float64) *story {
 	return s
 }
 
-// overQuota has a store that began at 20 s use up a quota, and another be taken all the same.
+// overQuota has a store be taken beyond a quota.
 func (s *story) overQuota() *story {
-	s.Probes = []record.Probe{{Span: span(25, 26), Store: true, Charged: at(20)}}
+	s.Probes = []record.Probe{{Span: span(25, 26), Store: true}}
 	return s
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -149,12 +148,6 @@ func (p *commitPlan) write(t *txn, self identity.ID) {
 	}
 	p.writeHeads(t)
 	for operator, bytes := range p.charged {
-		key, used := usageKey(operator.ID, self), p.state.usage[operator.ID][self]
-		if operator.Quota > 0 { // Other keepers may be charging it too.
-			t.require(clientv3.Compare(clientv3.ModRevision(usagePrefix(operator.ID)), "<", p.state.revision+1).WithPrefix())
-		} else {
-			t.require(stillAt(key, used.revision))
-		}
-		t.do(put(key, used.value+bytes))
+		p.state.charge(t, operator.ID, self, bytes, operator.Quota > 0)
 	}
 }

@@ -46,6 +46,8 @@ type Generation struct {
 	// History is the whole catalog's: each generation hands it on to the next.
 	History  History `cbor:"15,keyasint,omitempty"`
 	LastLoss Loss    `cbor:"30,keyasint,omitzero"` // handed on likewise
+	// Former has the last list of witnesses, until they have been told that it has changed. A backup from before would ask only them.
+	Former group.Holders `cbor:"32,keyasint,omitempty"`
 	// CastingVote is the last [Generation.Origin] since which over half of the witnesses have vouched for the catalog, and saved its mark.
 	CastingVote uint64 `cbor:"31,keyasint,omitempty"`
 }
@@ -164,7 +166,7 @@ func (g Generation) next(signed identity.SignedSet, set uint64, m Memory) Genera
 	if g.lacks(m.Tally) {
 		next.Wait.Tally, next.Forgotten = m.Tally, m.Tally.Hosts()
 		if list := m.Tally.WitnessesOrHolders(); len(list) > 0 {
-			next.Witnesses = list
+			next.Witnesses, next.Former = list, nil
 		}
 	}
 	return next

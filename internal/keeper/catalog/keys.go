@@ -24,6 +24,7 @@ const (
 	kindRoll        = "j" // how many hosts have ever joined
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease. Keeper ID, number: a postPart, likewise
 	kindGeneration  = "n" // a generationRecord
+	kindQuotaDate   = "o" // operator ID: the Unix time, in milliseconds, at which its quota was overruled
 	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
 	kindQuota       = "q" // operator ID: the bytes that overrule the quota in its key
 	kindRevocations = "r" // an identity.Revoked

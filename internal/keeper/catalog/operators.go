@@ -5,6 +5,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -44,21 +47,37 @@ func (c *Catalog) QuotaOf(operator identity.ID, granted int64) int64 {
 // SetQuota overrules the quota in an operator's key.
 func (c *Catalog) SetQuota(ctx context.Context, quota api.Quota) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
-		t.do(put(kindQuota+string(quota.Operator[:]), quota.Bytes))
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		c.state.putQuota(t, quota.Operator, quota.Bytes, max(time.Now().UnixMilli(), c.state.quotaDates[quota.Operator].value+1))
 		return nil
 	})
+}
+
+func (s *state) putQuota(t *txn, operator identity.ID, bytes, unixMS int64) {
+	dateKey := kindQuotaDate + string(operator[:])
+	t.require(stillAt(dateKey, s.quotaDates[operator].revision))
+	t.do(put(dateKey, unixMS))
+	t.do(put(kindQuota+string(operator[:]), bytes))
+}
+
+// charge adds to a keeper's count for an operator. With alone, it fails if any other keeper has charged that operator meanwhile.
+func (s *state) charge(t *txn, operator, keeper identity.ID, bytes int64, alone bool) {
+	key, used := usageKey(operator, keeper), s.usage[operator][keeper]
+	if alone {
+		t.require(clientv3.Compare(clientv3.ModRevision(usagePrefix(operator)), "<", s.revision+1).WithPrefix())
+	} else {
+		t.require(stillAt(key, used.revision))
+	}
+	t.do(put(key, used.value+bytes))
 }
 
 // Operators returns those that have been charged or given a quota, in no order.
 func (c *Catalog) Operators() []api.OperatorUsage {
 	return read(c, func(s *state) (all []api.OperatorUsage) {
-		for id, quota := range s.quotas {
-			all = append(all, api.OperatorUsage{ID: id, Used: s.used(id), Quota: &quota})
-		}
-		for id := range s.usage {
-			if _, listed := s.quotas[id]; !listed {
-				all = append(all, api.OperatorUsage{ID: id, Used: s.used(id)})
-			}
+		for id := range s.operators {
+			line := s.chargeOf(id)
+			all = append(all, api.OperatorUsage{ID: id, Used: line.Used, Quota: line.Quota})
 		}
 		return all
 	})
@@ -77,11 +96,10 @@ func (c *Catalog) ChargeUncommitted(ctx context.Context, id group.ID, costs map[
 			return errDone
 		}
 		rec.Uncommitted += unlisted
+		c.mu.RLock()
+		defer c.mu.RUnlock()
 		for _, operator := range operators[:min(len(operators), maxCharges)] {
-			key := usageKey(operator, c.opts.Self.ID)
-			used := read(c, func(s *state) versioned[int64] { return s.usage[operator][c.opts.Self.ID] })
-			t.require(stillAt(key, used.revision))
-			t.do(put(key, used.value+costs[operator]))
+			c.state.charge(t, operator, c.opts.Self.ID, costs[operator], false)
 		}
 		return nil
 	})

@@ -51,6 +51,8 @@ type state struct {
 	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	quotas      map[identity.ID]int64
+	quotaDates  map[identity.ID]versioned[int64]
+	chargedAt   [api.ChargePages]int64                         // the revision at which each page last changed
 	heads       map[identity.ID]map[string]versioned[NameHead] // by owner, then label
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
@@ -81,6 +83,7 @@ func newState() *state {
 		starts:       make(map[identity.ID][]int64),
 		heads:        make(map[identity.ID]map[string]versioned[NameHead]),
 		quotas:       make(map[identity.ID]int64),
+		quotaDates:   make(map[identity.ID]versioned[int64]),
 		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
 	}
 }
@@ -162,8 +165,12 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[Host]) { n.hosts = append(n.hosts, s.setHost(v)) })
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
+		s.noteCharge(operator, ch.revision)
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindQuotaDate && len(name) == nodeID:
+		return decode(ch, func(v versioned[int64]) { s.quotaDates[identity.ID([]byte(name))] = v })
 	case kind == kindQuota && len(name) == nodeID:
+		s.noteCharge(identity.ID([]byte(name)), ch.revision)
 		return decode(ch, func(v versioned[int64]) { s.quotas[identity.ID([]byte(name))] = v.value })
 	case kind == kindHead && len(name) > nodeID:
 		of := slot.Name{Owner: identity.ID([]byte(name)), Label: name[nodeID:]}

@@ -58,9 +58,18 @@ func (g *Generation) giveWord() { g.WentBack, g.Wait.Over, g.Word = false, true,
 // SetWitnesses replaces a generation's witnesses, unless they are no longer the old ones.
 // It is an [ErrConflict] if another generation has begun since.
 func (c *Catalog) SetWitnesses(ctx context.Context, number uint64, old, next group.Holders) error {
+	return c.setWitnesses(ctx, number, old, next, nil)
+}
+
+// BeginReplacingWitnesses is [Catalog.SetWitnesses], but keeps the old ones as [Generation.Former] until that is called.
+func (c *Catalog) BeginReplacingWitnesses(ctx context.Context, number uint64, old, next group.Holders) error {
+	return c.setWitnesses(ctx, number, old, next, old)
+}
+
+func (c *Catalog) setWitnesses(ctx context.Context, number uint64, old, next, former group.Holders) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
 		stands := slices.Equal(g.Witnesses, old)
-		g.Witnesses = next
+		g.Witnesses, g.Former = next, former
 		return stands
 	})
 }

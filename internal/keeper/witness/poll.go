@@ -16,11 +16,13 @@ import (
 
 // contact is what this keeper has itself heard from a witness. It makes one call to each at a time.
 type contact struct {
-	calling    bool
-	answeredAt time.Time // when the last call that succeeded was sent
-	failedAt   time.Time
-	refusedAt  time.Time // when it last answered that it could not save a mark
-	saved      group.Mark
+	calling     bool
+	answeredAt  time.Time // when the last call that succeeded was sent
+	failedAt    time.Time
+	refusedAt   time.Time // when it last answered that it could not save a mark
+	told, saved group.Mark
+	charges     pageMarks // that it has saved; only the call uses this and boot
+	boot        uint64
 }
 
 // poll is a question to the witnesses.
@@ -91,22 +93,22 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	if save {
 		if req.SaveMark = new(identity.Sign(s.Self, mark)); scanned != mark.Generation {
 			// The host's own mark may be the only sign of a loss, and ours would overwrite it.
-			err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
+			_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
 		}
 	}
 	if err == nil {
-		err = s.ping(ctx, api.Ping, h, req)
+		err = s.pingWithCharges(ctx, h, c, req)
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, refused := errors.AsType[*rpc.Error](err); refused && save {
-		c.refusedAt = time.Now()
+		c.told, c.refusedAt = mark, time.Now()
 	}
 	if err != nil {
 		c.failedAt = time.Now()
 	} else if c.answeredAt = sent; save {
-		c.saved, c.refusedAt = mark, time.Time{}
+		c.told, c.saved, c.refusedAt = mark, mark, time.Time{}
 	}
 }
 
@@ -118,10 +120,10 @@ func (s *Service) endCall(c *contact) {
 }
 
 // ping begins a generation, before it returns, if the host has heard from a catalog that came further than this one.
-func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.PingReply], h catalog.Host, req api.PingRequest) error {
+func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.PingReply], h catalog.Host, req api.PingRequest) (api.PingReply, error) {
 	reply, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), call, h.Peer, req)
 	if err != nil {
-		return err
+		return reply, err
 	}
-	return s.generation.CheckMark(ctx, h, reply)
+	return reply, s.generation.CheckMark(ctx, h, reply)
 }

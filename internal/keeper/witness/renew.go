@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 var renewTask = &task.Kind{Name: "record the witnesses", Limit: 1}
@@ -25,10 +26,16 @@ func (s *Service) Tick(v *view.View) {
 	old, lately := v.Generation.Witnesses, s.lately()
 	s.forgetAllBut(old)
 	s.tellOfTakeover(v)
-	if !v.Ours(group.ID{}) || !s.CanWrite(v) || len(old) > 0 && !s.IsWitnessed(v) {
+	if !v.Ours(group.ID{}) || !s.CanWrite(v) {
+		return
+	} else if len(v.Generation.Former) > 0 {
+		s.Tasks.Start(renewTask, nil, s.finishReplacing)
+		return
+	} else if len(old) > 0 && !s.IsWitnessed(v) {
 		return
 	}
 	s.seekCastingVote(v.Generation)
+	s.tellOfCharges()
 	due := s.SteadyTime()-s.chosen >= s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
 	if !due && !slices.ContainsFunc(old, s.hasLeft) {
 		return
@@ -106,16 +113,44 @@ func (s *Service) forgetAllBut(list group.Holders) {
 }
 
 // replace does nothing unless the old witnesses answer now: those that have just been cut off answered lately too.
-// It then tells them, since a backup from before the change would ask only them.
 func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
 	if !s.haveAnswered(ctx, g, time.Now()) {
 		return nil
 	}
-	err := s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses, next)
-	if err == nil {
-		s.saveMark(ctx, g)
+	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, g.Witnesses, next); err != nil {
+		return err
 	}
-	return err
+	return s.finishReplacing(ctx)
+}
+
+// finishReplacing goes back to the former list if that cannot be told of the change.
+func (s *Service) finishReplacing(ctx context.Context) error {
+	g := s.Catalog.Generation()
+	list := g.Witnesses
+	if len(g.Former) == 0 {
+		return nil
+	} else if !s.tellFormer(ctx, g) {
+		list = g.Former
+	}
+	return s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses, list)
+}
+
+// tellFormer gives the catalog's mark to [catalog.Generation.Former], if there are any. One whose disk refuses it counts too,
+// or such hosts could never be replaced. It has the mark until it restarts, and its disk has then gone back.
+func (s *Service) tellFormer(ctx context.Context, g catalog.Generation) bool {
+	if g.Witnesses = g.Former; len(g.Former) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
+	defer cancel()
+	mark := s.Catalog.Mark()
+	p := poll{list: g.Former, quorum: s.quorumOf(g).Write, save: true, counts: func(_ *view.Host, c *contact) bool { return c.told.Compare(mark) >= 0 }}
+	for !s.poll(ctx, p) {
+		if !pause.For(ctx, s.Deadline.Retry()) {
+			return false
+		}
+	}
+	return true
 }

@@ -14,6 +14,7 @@ package witness
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -32,7 +33,10 @@ type Service struct {
 	contacts map[identity.ID]*contact
 	answered chan struct{} // closed, and replaced, when any call ends
 
-	chosen time.Duration // a steady time; only the tick uses it
+	pages       chargePages
+	chargesTold atomic.Pointer[pageMarks]
+
+	chosen, chargesDue time.Duration // steady times; only the tick uses them
 }
 
 // New returns the service. It starts nothing.
@@ -46,9 +50,11 @@ func (s *Service) Record(ctx context.Context) error {
 	if v := s.View(); len(s.Catalog.Generation().Witnesses) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
-	if g := s.Catalog.Generation(); len(g.Witnesses) == 0 || !s.saveMark(ctx, g) {
+	g, charges := s.Catalog.Generation(), s.Catalog.ChargesChanged()
+	if len(g.Witnesses) == 0 || !s.saveMark(ctx, g) || !s.tellFormer(ctx, g) {
 		return node.ErrNoWitnesses
 	}
+	s.chargesTold.Store(&charges)
 	return nil
 }
 

@@ -79,7 +79,30 @@ func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingR
 	defer cancel()
 	s.trust.HearSet(reply.Set)
 	s.Self.Trust().Revoke(reply.Revoked...) // false or old lists change nothing
-	memory := s.memoryOf(reply)
+	if err := s.catchUpWith(ctx, h, s.memoryOf(reply)); err != nil {
+		return err
+	}
+	return s.restoreCharges(ctx, reply.Charges)
+}
+
+// restoreCharges takes back what a lost catalog had counted. A removed keeper's pages count as its marks do: see [Service.memoryOf].
+func (s *Service) restoreCharges(ctx context.Context, pages []identity.Signed[api.ChargePage]) error {
+	for _, signed := range pages[:min(len(pages), api.ChargePages)] {
+		g := s.Catalog.Generation()
+		if !g.History.Lost() {
+			break
+		}
+		page, removed, err := signed.OpenPast(s.Self.Trust())
+		if err != nil || !g.Forgot(page.Changed) || removed && s.View().Phase != view.Scanning {
+			continue
+		} else if err := s.Catalog.RestoreCharges(ctx, page.Charges); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) catchUpWith(ctx context.Context, h catalog.Host, memory catalog.Memory) error {
 	if s.Catalog.Generation().AccountsFor(memory) {
 		return nil
 	}
