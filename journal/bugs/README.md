@@ -27,7 +27,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **partly fixed** |
+| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **limit** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -62,7 +62,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **partly fixed** |
+| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **limit** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
@@ -478,7 +478,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hides how long the hosts have been away | **open** |
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
-| [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuild their old shelves | **open** |
+| [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuilt their old shelves | fixed |
 | [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | fixed |
 | [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | fixed |
 | [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` may not warn of an old loss whose new host vanishes at once | **open** |
@@ -490,14 +490,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1585](b1585-an-old-keeper-undoes-a-resume.md) | one keeper of 779d6422 made resumed names unavailable | fixed |
 | [B1586](b1586-status-omits-skipped-versions.md) | `status` did not tell of a version that a resume had passed over | fixed |
 | [B1587](b1587-an-old-client-blames-its-connection.md) | after a resume, a client of 779d6422 was told to check its connection | fixed |
-| [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator can use its whole quota again | **open** |
+| [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator could use its whole quota again | fixed |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
 | [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **limit** |
 | [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` called a readable file `lost` while keepers were cut off from most of its hosts | fixed |
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
 | [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
-| [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers cannot say where a file is while their catalog is both lost and full | **open** |
+| [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers could not say where a file was while their catalog was both lost and full | fixed |
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarted got no vote while it could not call the other keepers' main port | fixed |
 | [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
 | [B1663](b1663-a-long-stream-is-stored-twice.md) | a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe | **open** |
@@ -536,4 +536,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk is missing can start as a new host in an empty folder | **open** |
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
+| [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
