@@ -256,11 +256,9 @@ func TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate(t *testing.T) {
 				return slices.ContainsFunc(s.anyStatus().Hosts, func(h api.HostReport) bool { return h.ID == slow.self.ID() && h.Shelves > 0 })
 			}
 			if restarts {
-				var late error
 				if !s.restartKeeperUntil(trueDeadline, moved) {
-					late = errors.New("the seat has not moved after a deadline")
+					t.Error("the seat has not moved after a deadline")
 				}
-				knownbug.Shows(t, "B278", late)
 			} else if time.Sleep(trueDeadline); !moved() {
 				t.Error("the seat has not moved after a deadline")
 			}

@@ -126,7 +126,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B275](b275-a-proof-ended-a-loss-that-reads-had-shown.md) | a host that failed its readers got its seat back by a proof, which hid the loss and its age | fixed |
 | [B276](b276-restarts-hid-a-stallers-other-shelves.md) | while keepers kept restarting, a staller with many shelves lost only a few at a time | fixed |
 | [B277](b277-keepers-that-restart-in-turn-never-end-a-scan.md) | after the catalog had gone back, keepers that restarted in turn never ended its scan | fixed |
-| [B278](b278-the-only-free-host-is-slow.md) | a lost shelf is not rebuilt if the only free host answers minutes late | **partly fixed** |
+| [B278](b278-the-only-free-host-is-slow.md) | a lost shelf is not rebuilt if the only free host answers minutes late | fixed |
 | [B279](b279-a-return-hides-a-loss.md) | a host that comes back and fails its readers ends its loss in `status` | fixed |
 | [B280](b280-the-trash-and-a-backup.md) | a file in the trash was lost if a backup of the catalog had its group empty | fixed |
 | [B281](b281-struck-out-and-in-the-trash.md) | a file that was struck out was not listed again from the trash | fixed |

@@ -17,3 +17,4 @@ The wrong pages are written three times. A host that has no room for them still 
 
 ## Tests
 `TestAHostWithRoomFetchesADamagedSlotOnce` in `host/shelf`. In `TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell` the room now runs out midway.
+On real processes the case above was whole after 35 s.

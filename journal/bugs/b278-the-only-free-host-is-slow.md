@@ -1,6 +1,6 @@
 # B278: a lost shelf is not rebuilt if the only free host answers minutes late
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 73047 at the commit that fixed B276, traced by a developer who wrote none of the code at fault. The keepers kept restarting, and every free host sat on its moves
@@ -14,20 +14,20 @@ And such a move takes three answers, the order, a poll and the proof, so a keepe
 ## Fix
 A host that counts as slow has a grace for each poll, as a holder that repairs in place already had (`awaitRebuild` in `keeper/repair/rebuild.go`).
 
-## Cost
-If a slow host hangs in a move, that is noticed up to a grace later. The seat's steps start other hosts meanwhile, as before.
+For the restarts, a move now needs only one round of answers in a keeper's life.
+- A slow host is saved among those that were tried as soon as it is asked. The next keeper may ask it again, as a last resort, before its first ping is answered (`shortOfRoom`).
+- A slow host that has been asked before gets its challenge together with the order, and takes the seat if it passes (`proveEarly`). If not, the move goes on as usual.
 
-## What was tried
-Nothing was built for the restarts. The next keeper would have to take a move up at its proof, with no new order.
+A keeper that never lives for one answer of a host cannot use it at all.
+
+## Cost
+If a slow host hangs in a move, that is noticed up to a grace later. The seat's steps start other hosts meanwhile, as before. A move to a slow host takes one more write, and perhaps a needless challenge.
 
 ## Tests
-`TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper`. Its case with restarts is an expected failure.
+`TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper`.
 
 ## Attacked
 Briefly, by a model that wrote none of it, on real processes at a deadline of 60 s. The only free host ran for 0.1 s in every 4 s, and a dead holder's seat moved in 15 s, twice. With two such hosts, one of which
 then stopped for good, it moved in 19 s and 23 s. These runs were not repeated without the fix, and no keeper restarted.
 
 A second model made both free hosts run for 0.15 s in every 3 s, at a deadline of 120 s, and paused the first that began the shelf. The file was whole on the other 27 s and 32 s after its holder's death.
-
-## Known issue
-If the only free host takes minutes for each answer, a lost shelf may not be rebuilt until it is quicker, above all if the keepers keep restarting. Add a host.

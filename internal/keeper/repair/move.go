@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -32,6 +33,8 @@ type move struct {
 	list     group.List
 	ordered  *group.Record // the group's record at that time
 
+	earlyProof <-chan seats.Rebuilt // see [Service.proveEarly]; nil if none was asked for
+
 	checked        group.BlockSums // as of the last check of its progress that passed
 	showedWrongSum atomic.Bool     // so it gets no more checks, or it could guess until it passed
 }
@@ -52,6 +55,8 @@ var (
 // Only a verdict ends the host's rebuild: the shelf has its seat, or is not wanted, or its host has failed.
 // After trouble of the keeper's own the order stands, and this keeper or the next resumes it.
 func (s *Service) move(ctx context.Context, mv *move) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err := s.order(ctx, mv)
 	if mv.answered != nil {
 		mv.answered()
@@ -91,6 +96,15 @@ func (s *Service) excuseHost(err error) error {
 
 // rebuildAndSeat takes a move from its order to the swap, and returns the new host's last report.
 func (s *Service) rebuildAndSeat(ctx context.Context, mv *move) (api.Progress, error) {
+	if mv.earlyProof != nil {
+		select {
+		case built, passed := <-mv.earlyProof:
+			if passed {
+				return api.Progress{Done: true}, s.seat(ctx, mv, mv.ordered, built)
+			}
+		case <-time.After(s.Deadline.Prompt()): // It was sent with the order, which has been answered.
+		}
+	}
 	report, err := s.awaitRebuild(ctx, mv)
 	if err != nil {
 		return report, err

@@ -56,6 +56,9 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	if !rec.Rescue {
 		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
 	}
+	if mv.MayBeDone {
+		mv.earlyProof = s.proveEarly(ctx, mv, rec)
+	}
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),

@@ -33,7 +33,24 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 	} else if len(holes) == 0 {
 		s.scheduler.noteProved(mv)
 	}
-	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
+	return s.seat(ctx, mv, rec, built)
+}
+
+// proveEarly asks for the first proof together with the order, and yields the shelf if it passes. In turn, the order, a poll and the
+// proof are three answers, and a keeper that keeps restarting would never have them all from a slow host.
+func (s *Service) proveEarly(ctx context.Context, mv *move, rec *group.Record) <-chan seats.Rebuilt {
+	proved := make(chan seats.Rebuilt, 1)
+	s.Tasks.Go(func(context.Context) {
+		defer close(proved)
+		if built, err := s.prove(ctx, mv, rec, nil); err == nil {
+			proved <- built
+		}
+	})
+	return proved
+}
+
+// seat tries [Service.swap] a few times, since any change to either host's record fails it.
+func (s *Service) seat(ctx context.Context, mv *move, rec *group.Record, built seats.Rebuilt) error {
 	for tries := 1; ; tries++ {
 		if err := s.swap(ctx, mv, rec.Seats[built.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == maxSwapTries {
 			return err

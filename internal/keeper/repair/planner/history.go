@@ -48,7 +48,11 @@ func (r *round) shareTried(h *history, rec *group.Record) {
 		}
 		h.loaded, h.failures = true, max(h.failures, len(saved))
 	}
-	if hosts := seats.Untold(rec, h.need, h.triedHosts); len(hosts) > 0 && r.SaveTried != nil && (!r.storm || h.need.Endangered) {
+	r.saveTried(h, rec, h.triedHosts...)
+}
+
+func (r *round) saveTried(h *history, rec *group.Record, tried ...group.HostNum) {
+	if hosts := seats.Untold(rec, h.need, tried); len(hosts) > 0 && r.SaveTried != nil && (!r.storm || h.need.Endangered) {
 		r.SaveTried(h.need, hosts)
 	}
 }

@@ -50,6 +50,8 @@ type Move struct {
 	// Resumed means that the host was not drawn now. It had already begun, under an earlier order that is
 	// still valid.
 	Resumed bool
+	// MayBeDone means that the host answers late and has been asked before, so its proof is worth asking for with the order.
+	MayBeDone bool
 	// Stray is another shelf of the group, which the host must hand over first.
 	Stray *group.ShelfID
 	// Extra means that a step of the seat's clock began the move.

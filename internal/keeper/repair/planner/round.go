@@ -141,6 +141,10 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 	if mv.To == h.finishedBy {
 		h.finishedBy = group.Vacant
 	}
+	if to := r.host(mv.To); (to.Slow || to.unheard()) && mv.Reason == seats.Lost && mv.To != mv.Holder {
+		mv.MayBeDone = mv.Resumed || h.tried(mv.To)
+		r.saveTried(h, rec, mv.To) // It may outlast this keeper.
+	}
 	r.assign(mv, mv.To == begun)
 	r.start(h, mv)
 	r.started = append(r.started, mv)

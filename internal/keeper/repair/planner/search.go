@@ -124,6 +124,7 @@ func (s *search) maySeat(num group.HostNum) bool {
 
 // shortOfRoom returns the hosts that have no room for a whole shelf, but may have some of this one already: from
 // a rebuild that was interrupted, as a stray, or in the trash. Only such a host can tell whether the rest fits.
+// So it is with one whose room is unknown: keepers that keep restarting have no time to wait for a slow host's first ping.
 func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	if s.need.Reason == seats.Misplaced {
 		return nil
@@ -134,7 +135,8 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	}
 	for _, num := range nums {
 		h := s.host(num)
-		if h.Free < s.need.Bytes && s.mayComplete(h) && s.tried(num) == tried && s.isIdle(h.Host) {
+		available := h.answering() && s.isIdle(h.Host) || h.unheard() && tried && s.need.Reason == seats.Lost
+		if h.Free < s.need.Bytes && available && s.mayComplete(h) && s.tried(num) == tried {
 			hosts = append(hosts, h.Host)
 		}
 	}
@@ -144,7 +146,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 
 // mayComplete reports whether a host that may have some of the shelf can be asked for the rest, whatever room it has.
 func (s *search) mayComplete(h Host) bool {
-	return h.answering() && !h.Shedding && s.inTier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
+	return !h.Shedding && s.inTier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 
 // preferred reports whether a host is not slow, not in a failing region and not backed off.
@@ -165,7 +167,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	}
 	best := func(h placement.Host) bool { return fits(h) && s.preferred(h) }
 	n, short := s.rec.Code.N, s.shortOfRoom(tried)
-	resumable := s.mayComplete(s.host(s.begun))
+	resumable := s.host(s.begun).answering() && s.mayComplete(s.host(s.begun))
 	for range n + 1 {
 		if resumable && limits.Admits(s.seated, s.host(s.begun).Host) {
 			return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false

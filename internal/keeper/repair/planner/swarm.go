@@ -87,6 +87,7 @@ func (o Order) StandsIn(rec *group.Record) bool {
 }
 
 func (h Host) answering() bool { return h.Member && h.Reachable }
+func (h Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
 func (h Host) helps() bool     { return h.answering() && !h.Slow }
 
 // hasPriority reports whether this planner has the first use of the capacity in a host's latest status.
