@@ -1,12 +1,9 @@
 package keeper_test
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -33,24 +30,91 @@ func TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting(t *testing.T) {
 		s.awaitWhole(s.put(1000))
 		stop(s.hosts...)
 		s.restartKeeperUntil(trueDeadline+s.deadline.Move(), func() bool { return false })
-		var unwarned error
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
-			unwarned = fmt.Errorf("after a deadline the oldest loss is %.0f s old", r.OldestLoss)
+			t.Errorf("after a deadline the oldest loss is %.0f s old", r.OldestLoss)
 		}
-		knownbug.Shows(t, "B1561", unwarned)
+
+		for _, h := range s.hosts {
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace())
+		stop(s.hosts...)
+		s.restartKeeperUntil(s.deadline.Grace(), func() bool { return false })
+		if r := s.anyStatus(); r.OldestLoss > s.deadline.Grace().Seconds() {
+			t.Errorf("a new outage is %.0f s old", r.OldestLoss)
+		}
 	})
 }
 
+// B1561: no prober confirms its silences, so it has no downtime to date them by.
+func TestALossAgesWhileTheOnlyHostIsMostlyDownAndTheKeeperKeepsRestarting(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		host := s.awaitWhole(s.put(1000))[0]
+		others := s.hostsBut(host)
+		stop(others...)
+		for began := time.Now(); time.Since(began) < trueDeadline; s.goAndCome(host) {
+			stop(s.keeper, host)
+			s.start(s.keeper)
+		}
+		stop(s.keeper, host)
+		for _, n := range append(others, s.keeper) {
+			s.start(n)
+		}
+		s.goAndCome(host)
+		if r := s.anyStatus(); !warns(r, "oldest loss") {
+			t.Errorf("the oldest loss is %.0f s old", r.OldestLoss)
+		}
+	})
+}
+
+// B1311: each run of the keeper began the grace again.
 func TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		f := s.put(1000)
 		dead := s.awaitWhole(f)[0]
 		dead.stop()
-		var late error
 		if !s.restartKeeperUntil(2*s.deadline.Grace(), func() bool { return s.isWholeWithout(f, dead) }) {
-			late = errors.New("the host has its seat after two graces")
+			t.Error("the host has its seat after two graces")
 		}
-		knownbug.Shows(t, "B1311", late)
 	})
+}
+
+func TestTwoSilencesWithAnUnseenReturnBetweenThemAreNotTakenForOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		host := s.holders[0]
+		host.stop()
+		time.Sleep(s.deadline.Grace() * 4 / 5)
+		s.keeper.stop()
+		s.start(host)
+		time.Sleep(s.deadline.Unobserved())
+		host.stop()
+		s.start(s.keeper)
+		time.Sleep(s.deadline.Grace() * 4 / 5)
+		s.start(host)
+		s.must(s.keepsSeat(s.f, host, s.deadline.Grace()))
+	})
+}
+
+// B1567: the new holder had never been down, so the loss was dated from its silence.
+func TestALossKeepsItsDateIfItsNewHolderVanishesAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, stays := range map[string]time.Duration{"at once": 0, "but not after a grace": settings.DefaultDeadline.Grace()} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 5, settings.DefaultDeadline, false)
+			f := s.put(1000)
+			holders := s.awaitWhole(f)
+			spare, lost := s.hostsBut(holders...)[0], time.Now()
+			holders[0].stop()
+			s.must(s.refilledInTime(f, lost, holders[0]))
+			time.Sleep(stays)
+			spare.stop()
+			time.Sleep(time.Until(lost.Add(s.deadline.LossLimit() + s.deadline.Move())))
+			if r := s.anyStatus(); warns(r, "oldest loss") != (stays == 0) {
+				t.Errorf("%v after the first loss, the oldest is %.0f s old", time.Since(lost), r.OldestLoss)
+			}
+		})
+	}
 }

@@ -19,6 +19,7 @@ func TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent(t *testing
 		for began := time.Now(); time.Since(began) < s.deadline.VerdictLimit(); s.start(s.keeper) {
 			time.Sleep(s.deadline.Grace() * 4 / 5) // too short for a verdict
 			s.keeper.stop()
+			time.Sleep(s.deadline.Unobserved()) // so that the grace begins again
 		}
 		for began := time.Now(); time.Since(began) < 2*s.deadline.Prompt(); time.Sleep(time.Second) {
 			if r := s.anyStatus(); r.VerdictsWithheld != 1 || r.OldestLoss < s.deadline.VerdictLimit().Seconds() {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,11 +103,14 @@ func TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting(t *testing.T
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		s.awaitWhole(s.put(1000))[0].stop()
-		warned := func() bool {
-			return slices.ContainsFunc(s.anyStatus().Warnings, func(w string) bool { return strings.Contains(w, "have not been declared gone") })
+		for range 2 {
+			s.keeper.stop()
+			time.Sleep(s.deadline.Unobserved()) // so that the grace begins again
+			s.start(s.keeper)
+			time.Sleep(s.deadline.Grace() * 7 / 10)
 		}
-		if !s.restartKeeperUntil(2*s.deadline.Grace(), warned) {
-			t.Errorf("after two graces the warnings are %q", s.anyStatus().Warnings)
+		if r := s.anyStatus(); !warns(r, "have not been declared gone") {
+			t.Errorf("after two graces the warnings are %q", r.Warnings)
 		}
 	})
 }

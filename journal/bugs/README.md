@@ -399,7 +399,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1302](b1302-a-young-swarm-did-not-pace-a-flood.md) | a swarm paced no stores until it had sealed a group | fixed |
 | [B1303](b1303-several-fetches-found-each-silent-host.md) | when several hosts went silent, many fetches had to find that out | fixed |
 | [B1310](b1310-a-move-onto-the-seats-own-shelf-lost-its-assignment.md) | a move that was called off left the seat's own shelf without its assignment | fixed |
-| [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline | **open** |
+| [B1311](b1311-restarts-and-a-scan-add-up.md) | under a keeper that keeps restarting, a silence and a recovery scan added up to over a deadline | fixed |
 | [B1312](b1312-a-slot-that-is-erased-before-its-host-vanishes.md) | a slot that is erased shortly before its host vanishes is dated from the silence | fixed |
 | [B1313](b1313-a-second-loss-goes-by-the-first-waits-tally.md) | if the catalog is lost again before `end-wait`, stores wait for hosts whose seats have since moved | fixed |
 | [B1314](b1314-a-moving-seat-counted-twice.md) | in a network's first day, one seat's move held up the rest of its group | fixed |
@@ -475,13 +475,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1545](b1545-a-killed-operator-add-left-an-unrecorded-key.md) | a killed `operator add` could not be run again, and left a key with no record | fixed |
 | [B1546](b1546-names-of-a-successors-id-passed-on-nothing.md) | `--names-of` with a successor's ID passed on no names | fixed |
 | [B1560](b1560-a-shelf-being-built-was-no-source.md) | a group below k did not use the shelves that a stopped keeper had had rebuilt | fixed |
-| [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hides how long the hosts have been away | **open** |
+| [B1561](b1561-restarts-hide-the-age-of-an-outage.md) | while no host answers, each restart of the keepers hid how long the hosts had been away | fixed |
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuilt their old shelves | fixed |
 | [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | fixed |
 | [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | fixed |
-| [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` may not warn of an old loss whose new host vanishes at once | **open** |
+| [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` did not warn of an old loss whose new host vanished at once | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
 | [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **limit** |

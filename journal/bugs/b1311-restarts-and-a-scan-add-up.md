@@ -1,6 +1,6 @@
-# B1311: under a keeper that keeps restarting, a silence and a recovery scan can add up to over a deadline
+# B1311: under a keeper that keeps restarting, a silence and a recovery scan added up to over a deadline
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Found by the simulator: seed 28345, just before b11e632, broke `repaired` (P4) by two minutes. The only keeper restarted every three or four minutes, so a dead host was declared gone only after 13 minutes ([B37](b37-restarting-keepers.md)).
@@ -8,15 +8,17 @@ A minute before that, a mark that a stolen key had signed began a recovery scan.
 
 The 13 minutes alone broke `repaired` in seed 50834 at 2e387c5. Four of a group's six hosts were liars, one died, and the last lost its disk before the dead one was given up. The files could still be read.
 
-## Why it stays
-The keeper cannot tell that mark from a true sign that its catalog has gone back. A scan may end early only once no hosts have come back for a whole grace, and a keeper that has not listened for so long does not know that.
-A shorter scan would take seats from slow hosts that hold them rightly.
+## Cause
+Each run of a keeper began a silent host's grace again, so only its downtime ended it, after two and a half graces.
 
-Nothing was built for the silence. The next keeper could go on from its saved length. But the host may have come and gone while no keeper ran, and two short silences would then cost it its seats (P33).
-Only the keepers' wall clocks could show that the gap was too short for that.
+## Fix
+The host's record has the length of its confirmed silence, and when that was saved. A keeper that takes the host over within 75 s goes on from there (`ResumeSilence` in `keeper/judge`).
+That is the break that a running keeper already allows itself. After a longer one the grace begins again: the host may have come and gone, and two short silences must not cost it its seats (P33).
+
+The scan is as long as it was. A shorter one would take seats from slow hosts that hold them rightly.
+
+## Cost
+The break is measured by the wall clock. One that is wrong costs the old delay or, if it hides a long break, joins two confirmed silences into one. So does a return that lies wholly within a break of under 75 s. Neither blames the host.
 
 ## Tests
-Expected failure: `TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` in `internal/keeper`.
-
-## Known issue
-If every keeper restarts every few minutes, a dead host is given up after about 13 minutes, and not 5. A recovery of the catalog at the same time can then make its repair late.
+`TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` and `TestTwoSilencesWithAnUnseenReturnBetweenThemAreNotTakenForOne` in `internal/keeper`.

@@ -78,14 +78,14 @@ type Record struct {
 	Losses []Loss `cbor:"35,keyasint,omitempty"`
 }
 
-// Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder. Most losses need none.
+// Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder.
 type Loss struct {
 	Index  int   `cbor:"1,keyasint"`
 	UnixMS int64 `cbor:"2,keyasint"` // its date
 	// Tried has the hosts that have failed to rebuild the shelf, or have been late with it.
 	Tried []HostNum `cbor:"3,keyasint,omitempty"`
-	// SeatedMS is when the seat went to a host that had lately been down, if it did. The loss ends only if that host stays up.
-	SeatedMS int64 `cbor:"4,keyasint,omitempty"`
+	// EndsMS is set once the seat has a new holder. The loss is over if that host stays up until then.
+	EndsMS int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Redraw is what one order to untrash has asked of a group's seats.

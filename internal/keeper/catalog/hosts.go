@@ -50,6 +50,11 @@ type Host struct {
 	KeeperRested bool `cbor:"44,keyasint,omitempty"`
 	// Doubt is [judge.Host.DoubtAge], saved only now and then.
 	Doubt time.Duration `cbor:"43,keyasint,omitempty"`
+	// Spell dates the host's absences, whether or not they count as downtime.
+	Spell judge.Spell `cbor:"60,keyasint,omitzero"`
+	// Silence is [judge.Host.ConfirmedSilence] as it was at SilenceAtMS, in Unix time.
+	Silence     time.Duration `cbor:"61,keyasint,omitempty"`
+	SilenceAtMS int64         `cbor:"62,keyasint,omitempty"`
 	// GivenUp was set by release 0f04413, if the host was away when the admin ended a wait. It is only read, at the upgrade.
 	GivenUp bool `cbor:"25,keyasint,omitempty"`
 	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.

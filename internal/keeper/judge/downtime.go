@@ -3,9 +3,9 @@ package judge
 import "time"
 
 // downtime is the balance of the time for which a host has been down, less the time for which it
-// has answered since. A single silence moves shelves only if it lasts a grace, under one keeper.
+// has answered since. A single silence moves shelves only if it lasts a grace.
 // The balance finds a host that returns for a moment in each grace, and, since the catalog saves
-// it, one whose keepers never run for a whole grace.
+// it, one whose keepers have a long break in each grace.
 //
 // A slow host is silent for most of the time too, and is not down. So a silence stays in the balance
 // only if the host then answered promptly. While it lasts, it counts once a ping has failed. Probers must

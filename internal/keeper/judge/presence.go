@@ -9,8 +9,8 @@ import (
 )
 
 // Host is the history of one host, as its keeper has seen it. A keeper that takes a host over
-// starts a new history: the grace begins again, and every shelf is due for a proof.
-// [Host.Resume], [Host.ResumeDowntime], [Host.SetDoubt] and [Silence] carry over what must outlive a change of keeper.
+// starts a new history: every shelf is due for a proof. [Host.Resume], [Host.ResumeSilence],
+// [Host.ResumeDowntime], [Host.SetDoubt] and [Silence] carry over what must outlive a change of keeper.
 type Host struct {
 	num      group.HostNum
 	deadline settings.Deadline
@@ -43,6 +43,7 @@ type presence struct {
 	answered    time.Duration // fair time at which the latest ping that it has answered was sent
 	excused     time.Duration // fair time before which nothing counts
 	lateUntil   time.Duration // real
+	carried     time.Duration // of the present silence, from earlier keepers
 }
 
 // ProbeResult is what a ping probe has found of a host that the keeper cannot reach.
@@ -82,7 +83,7 @@ func (h *Host) Ping(now Time) bool {
 func (h *Host) Heard(now, asked Time) {
 	prompt := now.Fair-asked.Fair <= h.deadline.Prompt()
 	h.settleDowntime(h.endSilence(now), prompt)
-	h.met, h.answered, h.probeResult = true, max(h.answered, asked.Fair), NotAsked
+	h.met, h.answered, h.probeResult, h.carried = true, max(h.answered, asked.Fair), NotAsked, 0
 	if !prompt {
 		h.lateUntil = now.Real + h.deadline.SlowFor()
 		h.AnsweredLate(now)
@@ -90,7 +91,7 @@ func (h *Host) Heard(now, asked Time) {
 }
 
 // AnsweredLate records that the host has answered a keeper, but later than an ordinary probe would wait.
-func (h *Host) AnsweredLate(now Time) { h.lateAnswer, h.reachedAt = now.Fair, now.Fair }
+func (h *Host) AnsweredLate(now Time) { h.lateAnswer, h.reachedAt, h.carried = now.Fair, now.Fair, 0 }
 
 // OnlySlow reports whether the host has answered late within a grace, so that its silence
 // may be no more than the wait for its next answer.
@@ -117,7 +118,7 @@ func (h *Host) Met() bool { return h.met }
 func (h *Host) NoteProbe(asked Time, t ProbeResult) {
 	if h.latest.includes(asked) && asked.Fair >= h.probedAt {
 		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
-			h.reachedAt = max(h.reachedAt, asked.Fair)
+			h.reachedAt, h.carried = max(h.reachedAt, asked.Fair), 0
 		}
 		if t == Missed || t == Reached {
 			h.countSilence(asked)
@@ -132,7 +133,24 @@ func (h *Host) ProbeResult() ProbeResult { return h.probeResult }
 func (h *Host) probed() bool { return h.probeResult == Missed || h.probeResult == Reached }
 
 // Excuse starts the grace afresh, for the host's silence and its open challenges.
-func (h *Host) Excuse(now Time) { h.excused = now.Fair }
+func (h *Host) Excuse(now Time) { h.excused, h.carried = now.Fair, 0 }
+
+// ResumeSilence carries on from a [Host.ConfirmedSilence] that was saved some time ago. A change of keeper is a break
+// like any other: after a long one the grace begins again, since the host could have come and gone unseen.
+func (h *Host) ResumeSilence(saved, ago time.Duration) {
+	if 0 <= ago && ago <= h.deadline.Unobserved() {
+		h.carried = saved
+	}
+}
+
+// ConfirmedSilence returns for how long neither keepers nor probers have reached the host. This keeper's
+// part counts only once a ping has failed, since a slow host may answer none of many brief keepers.
+func (h *Host) ConfirmedSilence() time.Duration {
+	if !h.pingFailed || h.probeResult != Missed {
+		return h.carried
+	}
+	return h.carried + max(0, h.probedAt-max(h.latest.since.Fair, h.excused, h.reachedAt))
+}
 
 // Gone reports whether the host's shelves should move. A probe must have missed the host a grace
 // after anyone last reached it. A host that others can reach gets a second grace, and no more:
@@ -145,6 +163,9 @@ func (h *Host) Gone(now Time) bool {
 	silentWhenAsked := h.probedAt - max(h.latest.since.Fair, h.excused)
 	grace := h.deadline.GoneAfter()
 	unreached := min(silentWhenAsked, h.probedAt-h.reachedAt)
+	if h.pingFailed {
+		unreached += h.carried
+	}
 	return h.probed() && (unreached >= grace || silentWhenAsked >= 2*grace)
 }
 

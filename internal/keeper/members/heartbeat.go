@@ -131,6 +131,21 @@ func (m *Monitor) updateStatus(now judge.Time, p *view.Status) {
 	}
 }
 
+// noteSpell adds the present silence to the host's spell once it is long. That is sooner for a keeper
+// that has never heard of the host, since it may be one that keeps restarting.
+func (m *Monitor) noteSpell(h *host, now judge.Time) {
+	if !m.history.Silent(now) || m.history.OnlySlow(now) {
+		return
+	}
+	since, long := cmp.Or(m.heardAt, h.statusAt), m.deadline.Recheck()
+	if since.IsZero() {
+		since, long = time.UnixMilli(h.status.SilentMS), m.deadline.Move()/2
+	}
+	if time.Since(since) > long {
+		h.status.Spell.Away(since.UnixMilli())
+	}
+}
+
 // pingHosts pings those of this keeper's hosts that are due, and judges their silences.
 func (s *Service) pingHosts(v *view.View) {
 	t := &s.table
@@ -292,9 +307,6 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	last := cmp.Or(w.heardAt, h.statusAt) // or as its last keeper said
 	w.heardAt = time.Now()
 	p.Spell.Heard(s.Deadline, last, w.heardAt)
-	if saved := h.record; last.IsZero() && saved.Downtime > s.Deadline.Recheck() && saved.DownSinceMS != 0 { // A restart has lost its spell.
-		p.Spell = view.Spell{SinceMS: max(saved.DownSinceMS, saved.SinceMS), BackMS: w.heardAt.UnixMilli(), Again: true}
-	}
 	if sent.Before(h.statusAt) {
 		return false
 	}

@@ -158,6 +158,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 		if h := t.hosts[w.num]; h.monitor == w {
 			w.carryDowntime(h, s.Deadline.DowntimeLimit())
 			w.updateStatus(now, &h.status)
+			w.noteSpell(h, now)
 		}
 	}
 	return now
@@ -236,6 +237,11 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if starting || h.status.Proved == 0 {
 			h.status.Proved = max(h.status.Proved, proved)
 		}
+		if saved := h.record.Spell; h.status.Standing == "" && h.status.Replies == 0 {
+			if h.status.Spell = saved; saved.SinceMS != 0 {
+				h.status.Spell.SinceMS = max(saved.SinceMS, h.record.SinceMS) // It may have been gone and come back since.
+			}
+		}
 		// A retired host with no shelves is not pinged. If it comes back, it will join.
 		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
 			h.monitor = nil
@@ -245,6 +251,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 			h.monitor.history.SetDoubt(h.record.Doubt)
 			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
 			h.monitor.history.ResumeDowntime(h.record.Downtime, h.monitor.steady(h.record.DownSinceMS), h.retired())
+			h.monitor.history.ResumeSilence(h.record.Silence, wall.Sub(time.UnixMilli(h.record.SilenceAtMS)))
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)

@@ -39,12 +39,12 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			w.history.SetDoubt(max(w.history.DoubtAge(), s.Deadline.LongDoubt()))
 			s.passToKeeper(record, identity.First(record.Peer.ID[:], v.Working), w.history)
 		} else {
-			s.saveDowntime(record, w.history, now)
+			s.saveAbsence(h, now)
 		}
 	case api.Banned:
 		w.returning, w.interrupted = false, false // if it is unbanned, it must prove its shelves afresh
 	case api.Gone:
-		s.saveDowntime(record, w.history, now)
+		s.saveAbsence(h, now)
 		// Proofs cannot restore a host that was dismissed for failing its readers, until it could join again.
 		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed {
 			w.returning, w.interrupted = false, false
@@ -93,18 +93,29 @@ func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
 
 var downtimeTask = &task.Kind{Name: "save a host's downtime", Limit: 16}
 
-// saveDowntime writes down a host's downtime and doubt for its next keeper, if they have changed enough.
-func (s *Service) saveDowntime(seen catalog.Host, history *judge.Host, now judge.Time) {
-	if history.DowntimeUnsaved(now, seen.Downtime) || history.DoubtUnsaved(now, seen.Doubt) {
-		save := s.timersOf(history)
-		s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error { return s.updateSeen(ctx, seen, save) })
+// saveAbsence writes down a host's timers and spell for its next keeper, if they have changed enough.
+func (s *Service) saveAbsence(h *host, now judge.Time) {
+	seen, history, spell := h.record, h.monitor.history, h.status.Spell
+	outdated := !h.retired() && (spell.Unsaved(seen.Spell) || seen.Silence > 0 && history.ConfirmedSilence() == 0)
+	if !history.DowntimeUnsaved(now, seen.Downtime) && !history.DoubtUnsaved(now, seen.Doubt) && !outdated {
+		return
 	}
+	saveTimers := s.timersOf(history)
+	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
+		return s.updateSeen(ctx, seen, func(h *catalog.Host) {
+			saveTimers(h)
+			h.Spell = spell
+		})
+	})
 }
 
-// timersOf returns a change that gives a host's record the downtime and doubt that its history has now.
+// timersOf returns a change that gives a host's record the downtime, doubt and silence that its history has now.
 func (s *Service) timersOf(history *judge.Host) func(*catalog.Host) {
 	downtime, sinceMS, doubt := history.Downtime(), s.DateMS(history.DownSince()), history.DoubtAge()
-	return func(h *catalog.Host) { h.Downtime, h.DownSinceMS, h.Doubt = downtime, sinceMS, doubt }
+	silence, atMS := history.ConfirmedSilence(), time.Now().UnixMilli()
+	return func(h *catalog.Host) {
+		h.Downtime, h.DownSinceMS, h.Doubt, h.Silence, h.SilenceAtMS = downtime, sinceMS, doubt, silence, atMS
+	}
 }
 
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {

@@ -142,8 +142,8 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			}
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
-		if swapped, err = seats.Swap(rec, built, need); swapped && successor.Downtime > 0 {
-			seats.KeepDate(rec, need, time.Now().UnixMilli())
+		if swapped, err = seats.Swap(rec, built, need); swapped {
+			seats.KeepDate(rec, need, s.Deadline, time.Now())
 		}
 		return err
 	}, unchanged...)

@@ -2,8 +2,10 @@ package seats
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
 // maxTried bounds what hosts that fail a rebuild can add to a record, and so the writes that they can cause.
@@ -58,18 +60,22 @@ func AddTried(rec *group.Record, need Need, hosts []group.HostNum) bool {
 	return true
 }
 
-// KeepDate has a loss keep its date, unless the host that has just taken the seat stays up.
-func KeepDate(rec *group.Record, need Need, nowMS int64) {
+// KeepDate has a loss keep its date, unless the host that has just taken the seat stays up. It forgets the dates
+// that other seats have kept for a deadline: a holder that has been away since then is an old loss by its own date.
+func KeepDate(rec *group.Record, need Need, d settings.Deadline, now time.Time) {
+	rec.Losses = slices.DeleteFunc(rec.Losses, func(l group.Loss) bool {
+		return len(l.Tried) == 0 && now.Sub(time.UnixMilli(l.EndsMS)) > time.Duration(d)
+	})
 	if need.Reason == Lost && need.SinceMS != 0 {
 		endLoss(rec, need.Shelf.Index)
-		rec.Losses = append(rec.Losses, group.Loss{Index: need.Shelf.Index, UnixMS: need.SinceMS, SeatedMS: nowMS})
+		rec.Losses = append(rec.Losses, group.Loss{Index: need.Shelf.Index, UnixMS: need.SinceMS, EndsMS: now.Add(d.Unobserved()).UnixMilli()})
 	}
 }
 
 // dateOfAbsence returns the date of a loss whose holder has been away, on and off, since some time. The seat's holes
-// may be older. So may the loss that it had before, if it went to this holder in the course of that absence.
+// may be older. So may the loss that it had before, if it went to this holder during that absence or just before it.
 func dateOfAbsence(rec *group.Record, t group.Fault, sinceMS int64) int64 {
-	if l := lossAt(rec, t.Index); sinceMS < l.SeatedMS {
+	if l := lossAt(rec, t.Index); sinceMS < l.EndsMS {
 		sinceMS = l.UnixMS
 	}
 	if len(t.Holes) > 0 {

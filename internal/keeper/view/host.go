@@ -28,7 +28,7 @@ type Status struct {
 	InDoubt      bool            `cbor:"31,keyasint,omitempty"` // see [judge.Host.InDoubt]
 	LongInDoubt  bool            `cbor:"32,keyasint,omitempty"` // and for so long that its shelves are at risk
 	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
-	Spell        Spell           `cbor:"41,keyasint"`
+	Spell        judge.Spell     `cbor:"41,keyasint"`
 	Scanned      uint64          `cbor:"6,keyasint"`            // the generation in which its inventory was last taken
 	Heard        uint64          `cbor:"7,keyasint"`            // the same, unless it had lost its disk
 	Void         bool            `cbor:"37,keyasint,omitempty"` // at that inventory, a removed key had signed a shelf that has a seat
@@ -121,10 +121,12 @@ func (h *Host) Standing() api.Standing {
 }
 
 // Silence reports whether the host's keeper finds it silent, and since when. Until a keeper that has
-// just started has pinged the host, the downtime that the catalog has saved stands for that.
+// just started has pinged the host, what the catalog has saved stands for that.
 func (h *Host) Silence() (sinceMS int64, silent bool) {
 	if h.Status.Standing == "" && h.Record.Downtime > 0 {
 		return h.Record.DownSinceMS, h.Record.DownSinceMS != 0
+	} else if h.Status.Standing == "" {
+		return h.Status.Spell.SinceMS, h.Status.Spell.Silent()
 	}
 	return h.Status.SilentMS, h.Status.Standing == api.Silent
 }
