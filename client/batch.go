@@ -42,7 +42,7 @@ type batch struct {
 // storeInBatch gets a small file acknowledged, in a batch if it can.
 func (s *store) storeInBatch(ctx context.Context) error {
 	file := s.files[0]
-	if file.bodies == nil || s.options.version != nil {
+	if file.bodies == nil || s.options.version != nil || s.options.following() > 0 {
 		return s.offerUntilStored(ctx)
 	}
 	b, first := s.client.batcher.join(file)

@@ -25,7 +25,8 @@ type Name struct {
 	client *Client
 	id     slot.Name
 	pinned pin
-	writes writeQueue
+	// A call with a deadline waits out a busy swarm, and one without does not. So they neither share versions nor queue together.
+	patient, impatient writeQueue
 
 	mu     sync.Mutex
 	latest *Snapshot // the highest head that has been read or written here
@@ -45,7 +46,7 @@ func (c *Client) OpenName(text string) (*Name, error) {
 	rest, version, isPinned := strings.Cut(text, "@")
 	label, owner, hasOwner := strings.Cut(rest, "~")
 	n := &Name{client: c, id: slot.Name{Owner: c.succession.Owner, Label: label}}
-	n.writes.writer = rand.Uint64() | 1
+	n.patient.writer, n.impatient.writer = rand.Uint64()|1, rand.Uint64()|1
 	err := slot.CheckLabel(label)
 	if err == nil && hasOwner {
 		n.id.Owner, err = identity.ParseID(owner)
@@ -91,6 +92,20 @@ func (n *Name) Base(ctx context.Context) (*Snapshot, error) {
 	return n.readLatest(ctx, api.NameRequest{Name: n.id, ToWrite: true})
 }
 
+// Confirm is [Name.Snapshot] for a writer that will leave out what the name has already. It counts as
+// a write of all that the version has, but makes no new one: no call that was abandoned before it lands after it.
+func (n *Name) Confirm(ctx context.Context) (*Snapshot, error) {
+	fence := &api.Fence{Writer: rand.Uint64() | 1, Succession: n.client.succession.Signature}
+	for tries := 0; ; tries++ {
+		s, err := n.readLatest(ctx, api.NameRequest{Name: n.id, Fence: fence})
+		if !errors.Is(err, api.ErrOvertaken) || tries == maxOvertaken {
+			return s, err
+		} else if tries == 0 {
+			defer n.takeTurn(ctx, fence.Writer, nil).end()
+		}
+	}
+}
+
 // Skipped returns the versions that the name was resumed without, and that hosts do have. They can be read as NAME@N.
 func (n *Name) Skipped(ctx context.Context) ([]VersionRange, error) {
 	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id, Skipped: true})
@@ -106,15 +121,15 @@ func (n *Name) readLatest(ctx context.Context, req api.NameRequest) (*Snapshot, 
 	case state.Loss != nil:
 		return nil, n.lossError(*state.Loss)
 	case known != nil && state.Head == known.ref:
-		return known, nil
+		return n.remember(*known, state.Fences), nil
 	case known != nil && state.Head.Number <= known.ref.Number:
 		return nil, rpc.Errorf(Unavailable, "a keeper says that %v is at version %d, but another version %d has been seen; try again later", n, state.Head.Number, known.ref.Number)
 	}
 	s, err := n.client.snapshotAt(ctx, n.id, state.Head)
-	if err == nil {
-		n.remember(s)
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	return n.remember(*s, state.Fences), nil
 }
 
 func (n *Name) known() *Snapshot {
@@ -123,12 +138,13 @@ func (n *Name) known() *Snapshot {
 	return n.latest
 }
 
-func (n *Name) remember(s *Snapshot) {
+func (n *Name) remember(s Snapshot, fences uint64) *Snapshot {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.latest == nil || s.ref.Number > n.latest.ref.Number {
-		n.latest = s
+	if s.fences = fences; n.latest == nil || s.ref.Number > n.latest.ref.Number || s.ref == n.latest.ref {
+		n.latest = &s
 	}
+	return &s
 }
 
 func (n *Name) lossError(loss api.NameLoss) error {

@@ -107,6 +107,8 @@ type write struct {
 	rowBytes int
 	unstored int // bytes
 
+	mayLandIn atomic.Uint64 // the last version that it was decided for
+
 	done    chan struct{} // closed once these are set:
 	version uint64
 	err     error
@@ -118,8 +120,8 @@ func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
 		c.Object = Object{Key: c.Key}
 	}
 	c.Content.pieces = slices.Clone(c.Content.pieces)
-	if c.MD5 == c.listedMD5 { // It describes the content that was read, which the caller may have replaced.
-		c.MD5 = [16]byte{}
+	if c.Content.MD5() != c.listedMD5 {
+		c.dropSumsOf(Attributes{MD5: c.listedMD5, Checksum: c.listedChecksum})
 	}
 	for i, p := range c.Content.pieces {
 		if p.Version > 0 && *p.name != n.id { // A row can point only into the versions of its own name.
@@ -192,8 +194,12 @@ type writeQueue struct {
 }
 
 func (n *Name) submit(w *write) (uint64, error) {
-	if n.writes.add(w) {
-		go n.serveWrites()
+	queue := &n.impatient
+	if _, ok := w.ctx.Deadline(); ok {
+		queue = &n.patient
+	}
+	if queue.add(w) {
+		go n.serveWrites(queue)
 	}
 	select {
 	case <-w.done:
@@ -201,13 +207,22 @@ func (n *Name) submit(w *write) (uint64, error) {
 		select { // A batch ends with its last caller, and knows better why it got no further.
 		case <-w.done:
 		case <-time.After(n.client.timing().pause):
-			return 0, interrupted(w.ctx, errVersionPending)
+			return 0, w.abandon()
 		}
 	}
 	if w.ctx.Err() == context.DeadlineExceeded && errors.Is(w.err, context.Canceled) {
-		return 0, interrupted(w.ctx, errVersionPending)
+		return 0, w.abandon()
 	}
 	return w.version, w.err
+}
+
+// abandon returns the error of a write that its batch may go on with.
+func (w *write) abandon() error {
+	err := interrupted(w.ctx, errVersionPending)
+	if version := w.mayLandIn.Load(); version > 0 {
+		return &UnsureError{version, err}
+	}
+	return err
 }
 
 var errVersionPending = rpc.Errorf(Busy, "the version was still on its way")
@@ -246,10 +261,10 @@ func (q *writeQueue) next() (batch []*write) {
 }
 
 // serveWrites makes one version after another. It never waits to fill a batch: those who come during one version share the next.
-func (n *Name) serveWrites() {
-	for batch := n.writes.next(); len(batch) > 0; batch = n.writes.next() {
+func (n *Name) serveWrites(q *writeQueue) {
+	for batch := q.next(); len(batch) > 0; batch = q.next() {
 		ctx, cancel := contextOfAll(n.client.life, batch)
-		b := &versionBatch{name: n, writes: batch}
+		b := &versionBatch{name: n, writer: q.writer, writes: batch}
 		err := guard.Do(func() error { return b.commit(ctx) })
 		cancel()
 		for _, w := range batch {

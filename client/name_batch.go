@@ -22,6 +22,8 @@ const (
 	// packBytes of small files are stored together. That is within one stripe, the least that a fetch reads,
 	// and with its head it fills slots of 40 KiB under the default code.
 	packBytes = 237 << 10
+	// packPadding is about what a quota counts for a pack beyond its bytes.
+	packPadding = 20 << 10
 	// maxInlineRows is the bytes of rows that may have their files in the version itself. Those rows cannot enter the tree until the next one.
 	maxInlineRows = 64 << 10
 	// maxOvertaken is how often a batch with no deadline is made again for other writers' versions.
@@ -33,6 +35,7 @@ const (
 // versionBatch makes one version out of some writes.
 type versionBatch struct {
 	name   *Name
+	writer uint64
 	writes []*write
 
 	turn    *turn // nil until it needs one
@@ -65,7 +68,7 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		} else if (b.turn == nil || b.turn.ctx.Err() != nil) && (raced || next.hasNodes()) {
-			b.turn = n.takeTurn(ctx, b.turn)
+			b.turn = n.takeTurn(ctx, b.writer, b.turn)
 			defer b.turn.end()
 		} else if err := b.store(ctx, next); !errors.Is(err, api.ErrOvertaken) {
 			return err
@@ -97,6 +100,13 @@ func (b *versionBatch) storePacks(ctx context.Context, changes []*Change) error 
 		pack, pieces = nextPack(pieces)
 		packs = append(packs, pack)
 	}
+	if len(packs) > 1 { // The first goes alone, so that a quota with no room for them all and their version is not used up.
+		rest := int64(size-len(packs[0])+(len(packs)-1)*packPadding) + 2*int64(rowBytes) + maxInlineRows
+		if err := b.name.client.putSmallFiles(ctx, packs[:1], b.turn, func(o *putOptions) { o.following = func() int64 { return rest } }); err != nil {
+			return err
+		}
+		packs = packs[1:]
+	}
 	return b.name.client.putSmallFiles(ctx, packs, b.turn)
 }
 
@@ -114,12 +124,13 @@ func nextPack(pieces []*piece) (pack []byte, rest []*piece) {
 }
 
 // putSmallFiles stores packs or nodes. One that the swarm had already is read back, as the caller may delete what is in it.
-func (c *Client) putSmallFiles(ctx context.Context, files [][]byte, t *turn) error {
+func (c *Client) putSmallFiles(ctx context.Context, files [][]byte, t *turn, opts ...PutOption) error {
+	opts = append(opts, WithReadBack(), WithProgress(t.noteProgress))
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.SetLimit(smallFilesAtOnce)
 	for _, file := range files {
 		storing.Go(func() error {
-			_, err := c.Put(ctx, bytes.NewReader(file), int64(len(file)), WithReadBack(), WithProgress(t.noteProgress))
+			_, err := c.Put(ctx, bytes.NewReader(file), int64(len(file)), opts...)
 			return err
 		})
 	}
@@ -133,6 +144,7 @@ func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string
 	changes := map[string]*Change{}
 	for _, w := range b.writes {
 		own := overlay{base, map[string]*Change{}}
+		before := w.mayLandIn.Swap(base.Version() + 1) // first, so that a caller who gives up either is left out or sees it
 		switch {
 		case w.ctx.Err() != nil:
 			w.err = interrupted(w.ctx, errVersionPending)
@@ -144,6 +156,8 @@ func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string
 		if w.err == nil {
 			maps.Copy(changes, own.changes)
 			accepted = true
+		} else {
+			w.mayLandIn.Store(before)
 		}
 	}
 	return changes, accepted
@@ -158,7 +172,7 @@ type overlay struct {
 // add decides some changes in order. What it keeps shares their pieces, so that those are packed only once.
 func (o overlay) add(ctx context.Context, changes []Change) error {
 	for _, c := range changes {
-		if c.If != nil || c.From != "" || c.Describe != nil {
+		if c.If != nil || c.From != "" || c.Describe != nil || c.Checksum != "" || c.MD5 != c.Content.MD5() {
 			if err := o.resolve(ctx, &c); err != nil {
 				return err
 			}
@@ -177,6 +191,9 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 	}
 	attributes := c.Attributes
 	if source != nil {
+		if !slices.Equal(source.Content.Pieces(), c.Content.Pieces()) {
+			err = o.base.client.proveBorrowed(ctx, []Change{{Object: *source}})
+		}
 		c.Content, attributes.MD5 = source.Content, [16]byte{}
 	}
 	if err == nil && c.Describe != nil {
@@ -189,6 +206,8 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 		return err
 	} else if c.From != "" && source == nil {
 		return rpc.Errorf(NotFound, "the name has no key %q to copy", c.From)
+	} else if current != nil && current.Content.Sum() != c.Content.Sum() {
+		attributes.dropSumsOf(current.Attributes)
 	}
 	return c.setAttributes(attributes)
 }
@@ -211,7 +230,7 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 
 // draft makes the version that follows base, and stores its packs.
 func (b *versionBatch) draft(ctx context.Context, base *Snapshot, changes map[string]*Change) (draft, error) {
-	next := draft{number: base.Version() + 1, base: base, turn: b.turn}
+	next := draft{number: base.Version() + 1, base: base, turn: b.turn, writer: b.writer}
 	sorted := slices.SortedFunc(maps.Values(changes), func(a, b *Change) int { return strings.Compare(a.Key, b.Key) })
 	if err := b.storePacks(ctx, sorted); err != nil {
 		return next, err
@@ -236,6 +255,7 @@ func (b *versionBatch) store(ctx context.Context, next draft) error {
 // draft is a version that has yet to be stored.
 type draft struct {
 	abandons slot.VersionRef // see [api.Advance]
+	writer   uint64          // likewise
 
 	number uint64
 	base   *Snapshot

@@ -19,6 +19,7 @@ type versionStore struct {
 	statement slot.VersionStatement
 	writer    uint64          // see [api.Advance]; zero if the version is committed already, and only needs acknowledging
 	abandons  slot.VersionRef // likewise
+	fences    uint64          // likewise
 
 	ref       slot.VersionRef // once it is encoded
 	contended bool            // see [api.CommitReply]
@@ -36,14 +37,14 @@ func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 	if _, err := listing.DecodeVersion(encoded, d.number, Root{1}); err != nil { // No later version could be built on it.
 		return false, err
 	}
-	v := &versionStore{statement: n.id.Version(d.number), writer: n.writes.writer, abandons: d.abandons}
+	v := &versionStore{statement: n.id.Version(d.number), writer: d.writer, abandons: d.abandons, fences: d.base.fences}
 	v.statement.Parent, v.statement.Nonce, v.statement.Succession = d.base.ref, rand.Uint64(), c.succession.Signature
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
 		return false, err
 	}
 	c.names.versions.add(Stored{v.statement.ID(), v.ref.Root}, encoded, cap(encoded))
 	if s, err := c.snapshotAt(ctx, n.id, v.ref); err == nil {
-		n.remember(s)
+		n.remember(*s, 0)
 	}
 	return v.contended, nil
 }
@@ -122,7 +123,7 @@ func (s *store) encode(ctx context.Context, entry slot.Entry, file io.ReaderAt) 
 // advance returns what the store's offers say of a name, if anything.
 func (s *store) advance() *api.Advance {
 	if v := s.options.version; v != nil && v.writer != 0 {
-		return &api.Advance{Head: s.files[0].head, Writer: v.writer, Abandons: v.abandons}
+		return &api.Advance{Head: s.files[0].head, Writer: v.writer, Abandons: v.abandons, Fences: &v.fences}
 	}
 	return nil
 }

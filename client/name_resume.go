@@ -64,7 +64,7 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 		return Resumed{}, err
 	}
 	n.client.trust().Revoke(revoked...)
-	next := draft{number: state.Loss.ResumeAt, abandons: state.Head}
+	next := draft{number: state.Loss.ResumeAt, abandons: state.Head, writer: n.patient.writer}
 	if from.number > 0 {
 		next.base, err = history{name: n}.snapshot(ctx, from)
 	} else {

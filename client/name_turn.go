@@ -28,12 +28,12 @@ func (t *turn) noteProgress(done, size int64) {
 // takeTurn joins the name's queue at every keeper, since another writer may use any, and waits until one says that it is the
 // first. It does not wait for keepers that cannot say. Nor does it wait for over a grace.
 // If an earlier turn has run out, this one is twice as patient.
-func (n *Name) takeTurn(ctx context.Context, earlier *turn) *turn {
+func (n *Name) takeTurn(ctx context.Context, writer uint64, earlier *turn) *turn {
 	c, patience := n.client, n.client.timing().limit/2 // Other writers outlast that.
 	if earlier != nil {
 		patience = 2 * earlier.patience
 	}
-	req := api.QueueRequest{Name: n.id, Writer: n.writes.writer, SinceMS: time.Now().UnixMilli()}
+	req := api.QueueRequest{Name: n.id, Writer: writer, SinceMS: time.Now().UnixMilli()}
 	queued, leave := context.WithCancel(ctx)
 	waiting, stopWaiting := context.WithTimeout(queued, c.timing().call)
 	defer stopWaiting()

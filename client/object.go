@@ -20,20 +20,32 @@ type Object struct {
 	IsPrefix bool // see [ListOptions]
 	Attributes
 
-	listedMD5 [16]byte // the MD5 with which it was read from a name
+	listedMD5      [16]byte // with which it was read from a name
+	listedChecksum string   // likewise
 }
 
-// Attributes are kept with an object for its readers. Nothing checks them against its bytes.
+// Attributes are kept with an object for its readers. Nothing checks them against its bytes. But new bytes do not
+// inherit the MD5 or Checksum of those that the object was read with, or that they replace.
 type Attributes struct {
 	Modified time.Time // [Name.Apply] sets it to the present if it is zero
-	// MD5 is that of the bytes, or for content joined from Parts, that of their MD5s. If it is zero, or is
-	// still the one that the object was read with, [Name.Apply] takes both from the content.
+	// MD5 is that of the bytes, or for content joined from Parts, that of their MD5s. If it is zero,
+	// [Name.Apply] takes both from the content.
 	MD5   [16]byte
 	Parts int
 	// These three are UTF-8, and have at most 16 KiB together.
 	ContentType string
 	Meta        map[string]string
 	Checksum    string // an algorithm, a colon and a value
+}
+
+// dropSumsOf clears those of a's sums that it shares with the attributes of other bytes.
+func (a *Attributes) dropSumsOf(other Attributes) {
+	if a.MD5 == other.MD5 {
+		a.MD5 = [16]byte{}
+	}
+	if a.Checksum == other.Checksum {
+		a.Checksum = ""
+	}
 }
 
 // ETag returns the object's entity tag as S3 has it, without quotes.
@@ -49,7 +61,7 @@ func objectOf(name *slot.Name, r listing.Row) Object {
 	for i, extent := range r.Extents {
 		content.pieces[i] = piece{Extent: extent, name: name}
 	}
-	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, Attributes: Attributes{
+	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, listedChecksum: r.Checksum, Attributes: Attributes{
 		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,
 	}}
 }

@@ -17,6 +17,7 @@ type Snapshot struct {
 	name   slot.Name
 	ref    slot.VersionRef
 	record listing.Record
+	fences uint64 // see [api.NameState]
 }
 
 // Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.

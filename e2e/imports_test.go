@@ -25,7 +25,7 @@ var order = strings.Fields(`
 	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
-	app/plan app/bulk app/conditional app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli
+	app/plan app/conditional app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli
 	cmd/holdfast
 `)
 

@@ -31,6 +31,15 @@ type NameRequest struct {
 	EvenIfUnsure bool `cbor:"4,keyasint,omitempty"`
 	// ToResume asks for [NameState.Loss] beside a head, which the owner has found to be lost.
 	ToResume bool `cbor:"10,keyasint,omitempty"`
+	// Fence has every version refused that was decided before this call, as if the caller had overtaken it. It
+	// waits its turn as a version does. A caller that is not the name's owner shows its Succession.
+	Fence *Fence `cbor:"11,keyasint,omitempty"`
+}
+
+// Fence is for [NameRequest].
+type Fence struct {
+	Writer     uint64   `cbor:"1,keyasint"`
+	Succession [64]byte `cbor:"2,keyasint,omitzero"`
 }
 
 // NameState is what the keepers know of a name. It has either a head or a loss, unless both were asked for.
@@ -44,6 +53,8 @@ type NameState struct {
 	Skipped []VersionRange `cbor:"4,keyasint,omitempty"`
 	// PartialList is set on each name of a list that may lack others: see [ErrPartialList].
 	PartialList bool `cbor:"10,keyasint,omitempty"`
+	// Fences counts those since the head was committed: see [NameRequest.Fence].
+	Fences uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // NameLoss says that the catalog may have forgotten a name's latest version.
@@ -82,6 +93,8 @@ type Advance struct {
 	Writer uint64 `cbor:"2,keyasint"` // random, and the same for all of one writer's versions; see [CommitReply.Contended]
 	// Abandons is the head that this version passes over because it is lost, if any.
 	Abandons slot.VersionRef `cbor:"10,keyasint,omitzero"`
+	// Fences, unless it is nil, must still be [NameState.Fences].
+	Fences *uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 var (

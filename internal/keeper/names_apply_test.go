@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -52,7 +53,7 @@ func TestACancelledWriteDoesNotLandOnALaterOne(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		n, elsewhere := s.name("n"), s.name("n")
-		ctx, cancel := context.WithCancel(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // like the others, so as to share their version
 		defer cancel()
 		overtake := sync.OnceFunc(func() {
 			cancel()
@@ -150,6 +151,83 @@ func TestALargeBatchPaysForNoLostRace(t *testing.T) {
 		_, err := s.name("n").Apply(t.Context(), changes...)
 		if others.Wait(); err != nil || tries > 2 { // The first only finds that it needs a turn.
 			t.Errorf("it took %d tries: %v", tries, err)
+		}
+	})
+}
+
+// B2004
+func TestACopyOfALostKeyIsRefused(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		lost := s.put(200_000)
+		s.write(s.name("n"), contents{"lost": string(lost.data), "sound": "bytes"})
+		s.spoilSlots(s.packAs(slot.Entry{}, lost.data).Entry)
+		if _, err := s.apply(s.name("n"), client.Change{Object: client.Object{Key: "sound"}, From: "lost"}); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("the copy ended with %v", err)
+		}
+	})
+}
+
+// B2005
+func TestNewBytesDoNotInheritTheSumsOfTheOld(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for key, keep := range map[string]func(c *client.Change, old client.Object){
+			"object":     func(c *client.Change, old client.Object) { old.Content = c.Content; c.Object = old },
+			"attributes": func(c *client.Change, old client.Object) { c.Attributes = old.Attributes },
+			"describe": func(c *client.Change, _ client.Object) {
+				c.Describe = func(_, current *client.Object) (client.Attributes, error) { return current.Attributes, nil }
+			},
+		} {
+			write := func(c client.Change) client.Object {
+				_, err := s.apply(s.name("n"), c)
+				s.must(err)
+				object, err := s.snapshotOf("n").Stat(t.Context(), key)
+				s.must(err)
+				return object
+			}
+			first, second := s.change(key, "old"), s.change(key, "new")
+			first.Checksum, first.ContentType = "CRC32:P13U5Q==", "text/plain"
+			keep(&second, write(first))
+			if got := write(second); got.MD5 != md5.Sum([]byte("new")) || got.Checksum != "" || got.ContentType != first.ContentType {
+				t.Errorf("%s: %+v", key, got.Attributes)
+			}
+		}
+	})
+}
+
+// B2006
+func TestAWriteWithNoDeadlineDoesNotWaitByAnothers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n, stuck := s.name("n"), s.change("patient", "")
+		wait := sync.OnceFunc(func() { time.Sleep(50 * time.Second) })
+		stuck.If = func(*client.Object) error { wait(); return nil }
+		var patient sync.WaitGroup
+		patient.Go(func() { s.apply(n, stuck) })
+		time.Sleep(time.Second)
+		began := time.Now()
+		if _, err := n.Apply(t.Context(), s.change("impatient", "")); err != nil || time.Since(began) > 10*time.Second {
+			t.Errorf("it ended with %v after %v", err, time.Since(began))
+		}
+		patient.Wait()
+		s.wantContents("n", contents{"patient": "", "impatient": ""})
+	})
+}
+
+// B2007
+func TestAWriteThatIsGivenUpNamesTheVersionThatMayHaveIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		n, slow := s.name("n"), s.change("slow", "")
+		slow.If = func(*client.Object) error { time.Sleep(20 * time.Second); return nil }
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var err error
+		s.inOneBatch(n, func() { _, err = n.Apply(ctx, s.change("late", "")) }, func() { s.apply(n, slow) })
+		s.wantContents("n@2", contents{"first": "", "slow": "", "late": ""})
+		if unsure, ok := errors.AsType[*client.UnsureError](err); !ok || unsure.Version != 2 {
+			t.Errorf("it ended with %#v", err)
 		}
 	})
 }

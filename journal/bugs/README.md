@@ -538,3 +538,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
 | [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
+| [B2000](b2000-a-waiting-file-undid-its-later-bytes.md) | `put --name` put a small file's old bytes over newer ones | fixed |
+| [B2001](b2001-an-abandoned-write-undid-an-unchanged-put.md) | an abandoned write landed over a later `put --name` of unchanged bytes | fixed |
+| [B2002](b2002-a-short-timeout-archived-nothing.md) | `put --name` with a short timeout archived nothing, and was charged each time | fixed |
+| [B2003](b2003-packs-used-up-the-quota.md) | `put --name` used up a quota, and stored no file | fixed |
+| [B2004](b2004-a-go-copy-of-a-lost-key.md) | `Change.From` copied a lost file over a sound key | fixed |
+| [B2005](b2005-new-bytes-kept-old-sums.md) | a Go program's new bytes kept the ETag and checksum of the old | fixed |
+| [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
+| [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
+| [B2008](b2008-not-modified-after-a-second-put.md) | a front said 304 of a key that `put --name` had replaced within a second | fixed |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -23,6 +25,12 @@ const (
 	versionWait  = 5 * time.Second
 )
 
+// The packs of a version that is cut short are of no use to the next run. So versions
+// begin with firstVersionBytes and double, and shrink again as a timeout nears.
+const firstVersionBytes, leastVersionBytes = 1 << 20, 256 << 10
+
+var errStale = fmt.Errorf("%w, and another writer has stored it since", client.ErrChanged)
+
 // publisher gives the files of a [Store] their paths in a name, many in each version.
 type publisher struct {
 	client *client.Client
@@ -30,6 +38,9 @@ type publisher struct {
 	folder string
 	before *client.Snapshot // nil if the name is new, or could not be read
 	proved sync.Map         // of client.Stored to a func() bool: whether that pack passed
+
+	confirmed   func() (*client.Snapshot, error) // calls [client.Name.Confirm], once
+	confirmedAt uint64                           // the version that it returned
 
 	uploaded chan *uploaded
 	failure  atomic.Pointer[error] // set once a version has failed
@@ -41,7 +52,8 @@ type uploaded struct {
 	upload
 	result Result
 	object client.Object
-	listed bool // the name had just these bytes under its key
+	old    client.ContentID // the sum of what its key had at the start, if anything
+	listed bool             // the name had just these bytes under its key
 }
 
 func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err: err} }
@@ -57,6 +69,13 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		return 0, err
 	}
 	p := &publisher{client: c, name: name, folder: folder, before: before, uploaded: make(chan *uploaded)}
+	p.confirmed = sync.OnceValues(func() (*client.Snapshot, error) {
+		version, err := name.Confirm(ctx)
+		if err == nil {
+			p.confirmedAt = version.Version()
+		}
+		return version, err
+	})
 	if s.publisher = p; before != nil {
 		p.version = before.Version()
 	}
@@ -64,9 +83,15 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		defer close(p.uploaded)
 		s.Run(ctx, paths)
 	}()
-	for files := p.gather(); len(files) > 0; files = p.gather() {
+	for room := int64(firstVersionBytes); ; {
+		files, bytes := p.gather(room)
+		if len(files) == 0 {
+			break
+		}
+		began := time.Now()
 		p.check(ctx, files)
 		p.apply(ctx, files)
+		room = nextRoom(ctx, room, bytes, time.Since(began))
 		each(files, widest, func(f *uploaded) { s.finish(ctx, f.upload, f.result, f.object.Content.Sum()) })
 	}
 	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
@@ -76,7 +101,16 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if before != nil && p.version == before.Version() && p.failure.Load() == nil && ctx.Err() == nil && !before.HasCommitNote(ctx) {
 		return name.Apply(ctx)
 	}
-	return p.version, nil
+	return max(p.version, p.confirmedAt), nil
+}
+
+// nextRoom returns the bytes to pack for a version, after one that had some room and took so long over some bytes.
+func nextRoom(ctx context.Context, room, bytes int64, took time.Duration) int64 {
+	next := float64(min(room+bytes, versionBytes))
+	if deadline, ok := ctx.Deadline(); ok && bytes >= leastVersionBytes && took > 0 {
+		next = min(next, float64(bytes)*time.Until(deadline).Seconds()/took.Seconds()/2)
+	}
+	return int64(max(next, leastVersionBytes))
 }
 
 // keyOf returns a file's path in the name.
@@ -115,63 +149,78 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) (err error)
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
-	if old, ok := p.sameBefore(ctx, f.object); ok {
-		// Before a file is removed, this client must itself have had a version with it acknowledged.
-		f.object, f.listed = old, !s.Remove
+	if p.before == nil {
+		return nil
+	} else if old, err := p.before.Stat(client.WithoutRetries(ctx), f.object.Key); err == nil {
+		if f.old = old.Content.Sum(); p.isSame(ctx, old, f.object) {
+			// Before a file is removed, this client must itself have had a version with it acknowledged.
+			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
+		}
 	}
 	return nil
 }
 
-// sameBefore returns what the name had under an object's key, if that has the same bytes and all its slots have just been proved.
-// So a second run stores nothing, unless something was lost.
-func (p *publisher) sameBefore(ctx context.Context, object client.Object) (client.Object, bool) {
-	if p.before == nil {
-		return client.Object{}, false
+// isConfirmed reports whether the name still had an object once no abandoned write could replace it.
+func (p *publisher) isConfirmed(ctx context.Context, old client.Object) bool {
+	version, err := p.confirmed()
+	if err != nil {
+		return false
 	}
-	old, err := p.before.Stat(client.WithoutRetries(ctx), object.Key)
-	if err != nil || old.Content.Sum() != object.Content.Sum() || old.Content.Size() != object.Content.Size() {
-		return client.Object{}, false
+	now, err := version.Stat(client.WithoutRetries(ctx), old.Key)
+	return err == nil && now.Content.Sum() == old.Content.Sum()
+}
+
+// isSame reports whether what the name had has an object's bytes, and all its slots have just been proved.
+// So a second run stores nothing, unless something was lost.
+func (p *publisher) isSame(ctx context.Context, old, object client.Object) bool {
+	if old.Content.Sum() != object.Content.Sum() || old.Content.Size() != object.Content.Size() {
+		return false
 	} else if whole := object.Content.Stored(); whole != (client.Stored{}) || object.Content.Size() == 0 {
-		return old, whole == old.Content.Stored()
+		return whole == old.Content.Stored()
 	}
 	pack := old.Content.Pieces()[0].In
 	passed, _ := p.proved.LoadOrStore(pack, sync.OnceValue(func() bool {
 		return slices.Collect(p.client.Verify(ctx, []client.Stored{pack}, client.ProofsAndSample))[0].Err == nil
 	}))
-	return old, passed.(func() bool)()
+	return passed.(func() bool)()
 }
 
-// gather returns the files of the next version, in the order of their keys, or none at the end.
-func (p *publisher) gather() (files []*uploaded) {
+// gather returns the files of the next version, in the order of their keys, or none at the end. It also counts the bytes to pack.
+func (p *publisher) gather(room int64) (files []*uploaded, bytes int64) {
 	defer func() {
 		slices.SortFunc(files, func(a, b *uploaded) int { return cmp.Compare(a.object.Key, b.object.Key) })
 	}()
 	var due <-chan time.Time
-	for bytes := int64(0); len(files) < versionFiles && bytes < versionBytes; {
+	for len(files) < versionFiles && bytes < room {
 		select {
 		case <-due:
-			return files
+			return files, bytes
 		case f, more := <-p.uploaded:
 			if !more {
-				return files
-			} else if files, bytes = append(files, f), bytes+min(f.result.Size, client.MaxPacked); due == nil {
+				return files, bytes
+			} else if files = append(files, f); due == nil {
 				due = time.After(versionWait)
+			}
+			if pieces := f.object.Content.Pieces(); len(pieces) == 1 && pieces[0].In == (client.Stored{}) {
+				bytes += f.result.Size
 			}
 		}
 	}
-	return files
+	return files, bytes
 }
 
 // check fails the files that could not be restored from a version that is built on the latest.
 func (p *publisher) check(ctx context.Context, files []*uploaded) {
-	latest := sync.OnceValues(func() (*client.Snapshot, error) { return p.name.Base(ctx) })
+	if p.failure.Load() != nil {
+		return
+	}
+	version, unread := p.name.Base(ctx)
 	each(files, widest, func(f *uploaded) {
+		err := unread
 		if failure := p.failure.Load(); failure != nil {
 			f.fail(*failure)
 			return
-		}
-		version, err := latest()
-		if err == nil {
+		} else if err == nil {
 			err = checkRestorable(ctx, version, f.object.Key)
 		}
 		if err != nil {
@@ -183,25 +232,48 @@ func (p *publisher) check(ctx context.Context, files []*uploaded) {
 	})
 }
 
-// apply has a version with some files acknowledged, or fails those that needed it.
+// apply has versions with some files acknowledged, or fails those that needed one. It names as many as the quota has room for.
 func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 	files = slices.DeleteFunc(slices.Clone(files), func(f *uploaded) bool { return f.listed || f.result.Err != nil })
-	if len(files) == 0 {
+	if failure := p.failure.Load(); failure != nil || len(files) == 0 {
+		for _, f := range files {
+			f.fail(*failure)
+		}
 		return
 	}
 	changes := make([]client.Change, len(files))
 	for i, f := range files {
-		changes[i].Object = f.object
+		changes[i] = client.Change{Object: f.object, Describe: f.describe}
 	}
-	version, err := p.name.Apply(ctx, changes...)
-	if err == nil {
+	switch version, err := p.name.Apply(ctx, changes...); {
+	case err == nil:
 		p.version = version
-		return
+	case len(files) > 1 && (err == errStale || client.CodeOf(err) == client.Denied):
+		p.apply(ctx, files[:len(files)/2])
+		p.apply(ctx, files[len(files)/2:])
+	case err == errStale:
+		files[0].fail(err)
+	default:
+		p.giveUp(err)
+		for _, f := range files {
+			f.fail(err)
+		}
 	}
-	p.giveUp(err)
-	for _, f := range files {
-		f.fail(err)
+}
+
+// describe is [client.Change.Describe]. A file may wait long for its version, and must not then undo a store of its later bytes.
+func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
+	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
+		return current.Attributes, nil
+	} else if current != nil && current.Content.Sum() != f.old && !f.isStream() && f.hasChanged() {
+		return client.Attributes{}, errStale
 	}
+	return conditional.Replacing(current, client.Attributes{Modified: time.Now()}), nil
+}
+
+func (f *uploaded) hasChanged() bool {
+	now, err := os.Stat(f.path)
+	return err != nil || !os.SameFile(f.info, now) || now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime())
 }
 
 func (p *publisher) giveUp(cause error) {

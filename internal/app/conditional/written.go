@@ -1,6 +1,7 @@
 package conditional
 
 import (
+	"maps"
 	"net/http"
 	"time"
 
@@ -9,6 +10,25 @@ import (
 
 // WrittenKey, in an object's metadata, has the time at which its key got it, if that was in a later second than its own date.
 const WrittenKey = "http:written"
+
+// SharedDateKey is there if an earlier object of the key may have had the same date, to the second.
+const SharedDateKey = "http:shared-date"
+
+// Replacing returns the attributes for an object that now takes the place of current, which may be nil.
+func Replacing(current *client.Object, a client.Attributes) client.Attributes {
+	meta := map[string]string{}
+	maps.Copy(meta, a.Meta)
+	delete(meta, WrittenKey)
+	delete(meta, SharedDateKey)
+	if now := time.Now(); now.Unix() > a.Modified.Unix() {
+		meta[WrittenKey] = now.UTC().Format(http.TimeFormat)
+	}
+	if current != nil && current.Modified.Unix() >= a.Modified.Unix() {
+		meta[SharedDateKey] = "true"
+	}
+	a.Meta = meta
+	return a
+}
 
 // Written returns when an object's key last changed. Unlike the object's own date, that does not go back.
 func Written(o client.Attributes) time.Time {

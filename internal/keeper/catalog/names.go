@@ -22,6 +22,8 @@ type NameHead struct {
 	Loss     Loss    `cbor:"5,keyasint,omitzero"` // the generation's last
 	// Shown is a later version that hosts have shown, if any. The name then needs a resume, whatever becomes of those hosts.
 	Shown uint64 `cbor:"6,keyasint,omitempty"`
+	// Fences counts the writes that have been acknowledged without a version, as this one had their bytes.
+	Fences uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // VouchesFor reports whether no later version than a head can have been lost, as far as the catalog has learned.
@@ -61,12 +63,21 @@ func (c *Catalog) Labels(owner identity.ID) []string {
 
 // NoteLaterVersion sets a name's [NameHead.Shown]. It is an [ErrConflict] if the head is no longer the old one.
 func (c *Catalog) NoteLaterVersion(ctx context.Context, name slot.Name, old NameHead, number uint64) error {
+	return c.amendHead(ctx, name, old, func(h *NameHead) { h.Shown = number })
+}
+
+// FenceName adds one to a name's [NameHead.Fences], which fails the commits that are under way. It conflicts likewise.
+func (c *Catalog) FenceName(ctx context.Context, name slot.Name, old NameHead) error {
+	return c.amendHead(ctx, name, old, func(h *NameHead) { h.Fences++ })
+}
+
+func (c *Catalog) amendHead(ctx context.Context, name slot.Name, old NameHead, change func(*NameHead)) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		head := read(c, func(s *state) versioned[NameHead] { return s.heads[name.Owner][name.Label] })
 		if head.value != old {
 			return fmt.Errorf("name %v has moved on: %w", name, ErrConflict)
 		}
-		head.value.Shown = number
+		change(&head.value)
 		t.require(stillAt(headKey(name), head.revision))
 		t.do(put(headKey(name), head.value))
 		return nil

@@ -169,7 +169,7 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 	case quota > 0 && used+cost > quota:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
 	case quota > 0 && following > quota-used-cost:
-		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this part has %d more bytes after it; ask the network's admin for more", used, quota, following)
+		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and %d more bytes are to follow these; ask the network's admin for more", used, quota, following)
 	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")

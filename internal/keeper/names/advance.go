@@ -3,6 +3,7 @@ package names
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -11,6 +12,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
+
+var errNotOwner = rpc.Errorf(rpc.Denied, "only a name's owner, or a key that it has been passed to, may write to it")
 
 // CheckAdvance returns the swap that would make an offered version its name's head, or nil if it is the head already.
 // The caller has caught up with the catalog.
@@ -21,7 +24,7 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 	}
 	version, err := head.OpenOwnedVersion(s.Self.Network())
 	if err != nil || version.Signer != operator {
-		return nil, rpc.Errorf(rpc.Denied, "only a name's owner, or a key that it has been passed to, may add a version to it")
+		return nil, errNotOwner
 	}
 	state, swap, err := s.stateOf(ctx, version.Name())
 	if err == nil && req.Abandons.Number > 0 && req.Abandons == state.Head {
@@ -32,7 +35,7 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 	switch {
 	case err != nil || state.Head == entry.Ref():
 		return nil, err
-	case !follows(version, state):
+	case !follows(version, state) || state.Loss == nil && req.Fences != nil && *req.Fences != state.Fences:
 		if state.Head.Number > 0 {
 			s.overtaken.note(swap.Name, req.Writer)
 		}
@@ -43,6 +46,23 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
 	}
 	return &swap, nil
+}
+
+// fence is [api.NameRequest.Fence].
+func (s *Service) fence(ctx context.Context, from rpc.Caller, seen catalog.HeadSwap, req api.Fence) error {
+	owner := identity.Succession{Owner: seen.Name.Owner, Signature: req.Succession}
+	if from.ID != owner.Owner && !owner.Allows(s.Self.Network(), from.ID) {
+		return errNotOwner
+	} else if !s.queues.mayWrite(from.ID, seen.Name, req.Writer) {
+		return api.ErrOvertaken
+	}
+	switch err := s.Catalog.FenceName(ctx, seen.Name, seen.Old); {
+	case errors.Is(err, catalog.ErrConflict):
+		return api.ErrOvertaken
+	case err != nil:
+		return s.Unavailable()
+	}
+	return nil
 }
 
 // follows reports whether a version may come next. After a loss its parent is the owner's choice.

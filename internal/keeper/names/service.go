@@ -64,6 +64,8 @@ func (s *Service) readName(ctx context.Context, from rpc.Caller, req api.NameReq
 		err = rpc.Errorf(rpc.NotFound, "the swarm has never acknowledged a version of %v", req.Name)
 	case state.Head.Number == 0:
 		err = api.ErrNamesUnsure
+	case req.Fence != nil:
+		state.Fences, err = state.Fences+1, s.fence(ctx, from, seen, *req.Fence)
 	case req.ToResume:
 		var loss api.NameLoss
 		loss, err = s.lossOf(ctx, seen)

@@ -26,10 +26,10 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 		if !s.CatchUp(ctx) { // The later version may have been committed just now.
 			return state, seen, s.Unavailable()
 		}
-		vouched = s.Catalog.NameHead(name) != head
+		vouched = s.Catalog.NameHead(name).Version != head.Version
 	}
 	if vouched {
-		state.Head, state.NeverLost = head.Version, !g.History.Lost()
+		state.Head, state.Fences, state.NeverLost = head.Version, head.Fences, !g.History.Lost()
 		return state, seen, ctx.Err()
 	}
 	loss, err := s.lossOf(ctx, seen)

@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"time"
 
@@ -12,10 +11,7 @@ import (
 
 // An object is dated from the start of its upload, as Amazon's are, so that a tool that syncs sends a file
 // that was rewritten meanwhile. That date alone cannot say whether the key has changed since some
-// other, so an object's metadata has [conditional.WrittenKey] and sharedDateKey where it needs them.
-
-// sharedDateKey is present if an earlier object of the key may have had the same Last-Modified.
-const sharedDateKey = "http:shared-date"
+// other, so an object's metadata has [conditional.WrittenKey] and [conditional.SharedDateKey] where it needs them.
 
 // slowestSender, in bytes a second, bounds how far back a write is dated. Its sender may only have a slow clock.
 const slowestSender = 64 << 10
@@ -43,22 +39,6 @@ func dateOf(o *client.Object) time.Time {
 }
 
 func httpDate(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
-
-// replacing returns the attributes for an object that now takes the place of current, which may be nil.
-func replacing(current *client.Object, a client.Attributes) client.Attributes {
-	meta := map[string]string{}
-	maps.Copy(meta, a.Meta)
-	delete(meta, conditional.WrittenKey)
-	delete(meta, sharedDateKey)
-	if now := time.Now(); now.Unix() > a.Modified.Unix() {
-		meta[conditional.WrittenKey] = httpDate(now)
-	}
-	if dateOf(current).Unix() >= a.Modified.Unix() {
-		meta[sharedDateKey] = "true"
-	}
-	a.Meta = meta
-	return a
-}
 
 // changedAt returns the time to compare with the date in a condition.
 func changedAt(o *client.Object, date string) time.Time {

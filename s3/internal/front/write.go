@@ -13,13 +13,14 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 // writing returns the change that gives a key an object, if the request's conditions hold in the version just before.
 func writing(request context.Context, o client.Object) client.Change {
 	conditions := conditionsOf(request, "")
 	return client.Change{Object: o, If: conditions.checkWrite, Describe: func(_, current *client.Object) (client.Attributes, error) {
-		return replacing(current, o.Attributes), nil
+		return conditional.Replacing(current, o.Attributes), nil
 	}}
 }
 
@@ -89,7 +90,7 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 			a.Modified = a.Modified.Add(time.Nanosecond)
 		}
 		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
-		return replacing(current, a), nil
+		return conditional.Replacing(current, a), nil
 	}
 	return s3response.CopyObjectOutput{CopyObjectResult: result}, f.apply(request, *in.Bucket, change)
 }

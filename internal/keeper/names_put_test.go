@@ -1,0 +1,146 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// putName is `put --name n`. It returns how many files were stored, and why the others were not.
+func (s *swarm) putName(ctx context.Context, c *client.Client, dir string) (stored int, failures error) {
+	var mu sync.Mutex
+	job := &bulk.Store{Sink: c}
+	job.Report = func(r bulk.Result) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if failures = errors.Join(failures, r.Err); r.Err == nil {
+			stored++
+		}
+		return nil
+	}
+	name, err := c.OpenName("n")
+	if err == nil {
+		_, err = job.Publish(ctx, c, name, "", []string{dir})
+	}
+	return stored, errors.Join(failures, err)
+}
+
+func (s *swarm) writeFiles(dir string, files contents) {
+	for name, data := range files {
+		s.must(os.WriteFile(filepath.Join(dir, name), []byte(data), 0o600))
+	}
+}
+
+func (s *swarm) putFolder(dir string, files contents) {
+	s.writeFiles(dir, files)
+	if _, err := s.putName(s.Context(), s.clientOf(s.operator), dir); err != nil {
+		s.Error(err)
+	}
+}
+
+func smallFiles(count int) contents {
+	files, data := contents{}, string(random(100_000))
+	for i := range count {
+		files[fmt.Sprint(i)] = fmt.Sprint(i, data)
+	}
+	return files
+}
+
+// B2000
+func TestAFileThatWaitedForItsVersionDoesNotUndoItsLaterBytes(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s, large := newSwarm(t), string(random(400_000))
+		s.writeFiles(dir, contents{"head": "old", "large": large})
+		time.AfterFunc(time.Second, func() {
+			s.writeFiles(dir, contents{"head": "newer"})
+			s.write(s.name("n"), contents{"head": "newer"})
+		})
+		slow := s.clientWith(s.operator, nil, client.WithRate(200_000))
+		if stored, err := s.putName(t.Context(), slow, dir); stored != 1 || !errors.Is(err, client.ErrChanged) {
+			t.Errorf("%d files were stored: %v", stored, err)
+		}
+		s.wantContents("n", contents{"head": "newer", "large": large})
+	})
+}
+
+// B2001
+func TestAnAbandonedWriteDoesNotUndoAPutOfUnchangedFiles(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), contents{"key": "kept"}
+		s.putFolder(dir, files)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		abandoned, confirm := s.change("key", "abandoned"), sync.OnceFunc(func() { cancel(); s.putFolder(dir, files) })
+		abandoned.If = func(*client.Object) error { confirm(); return nil }
+		_, _ = s.name("n").Apply(stillWaiting{ctx}, abandoned)
+		if s.wantContents("n", files); s.snapshotOf("n").Version() != 1 {
+			t.Error("unchanged files made a version")
+		}
+		s.write(s.name("n"), contents{"key": "later"})
+		stranger, err := s.clientOf(s.network.Operator()).OpenName(s.name("n").String())
+		s.must(err)
+		if _, err := stranger.Confirm(t.Context()); client.CodeOf(err) != client.Denied {
+			t.Errorf("another operator's fence: %v", err)
+		}
+	})
+}
+
+// stillWaiting ends no store, as that of an S3 request does not.
+type stillWaiting struct{ context.Context }
+
+func (stillWaiting) Done() <-chan struct{} { return nil }
+
+// B2002
+func TestAPutIntoANameGetsOnWithinAShortTimeout(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.writeFiles(dir, smallFiles(100))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if stored, _ := s.putName(ctx, s.clientWith(s.operator, nil, client.WithRate(1_000_000)), dir); stored < 20 {
+			t.Errorf("%d files were stored", stored)
+		}
+	})
+}
+
+// B2003
+func TestAPutIntoANameStoresWhatTheQuotaHasRoomFor(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.writeFiles(dir, smallFiles(80))
+		c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 6_000_000}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if stored, err := s.putName(ctx, c, dir); stored < 45 || client.CodeOf(err) != client.Denied {
+			t.Errorf("%d files of 100 kB were stored: %.200v", stored, err)
+		}
+	})
+}
+
+// B2008
+func TestAPutIntoANameMarksADateThatItsKeyHasHadBefore(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		s.putFolder(dir, contents{"key": "first"})
+		s.putFolder(dir, contents{"key": "second"})
+		if object, err := s.snapshotOf("n").Stat(t.Context(), "key"); err != nil || object.Meta["http:shared-date"] == "" {
+			t.Errorf("it has %v (%v)", object.Meta, err)
+		}
+	})
+}
