@@ -103,10 +103,17 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
 	overtaken := f.begin(t, "/b/overtaken")
 	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", "new")
-	check(t, keeper.Kill())
+	away := s.Hosts()[:2] // The parts can still be proved, so a Complete fails only at its version.
+	for _, host := range away {
+		check(t, host.Kill())
+	}
 	f.want(t, 503, "POST "+overtaken, completion(partXML(1, "new")))
 	f.want(t, 503, "POST "+u, completion(partXML(1, "new")))
+	check(t, keeper.Kill())
 	f.want(t, 503, "DELETE "+u, "") // The front cannot know what became of the Complete.
+	for _, host := range away {
+		check(t, host.Restart())
+	}
 	check(t, keeper.Restart())
 	if got := f.untilSure("DELETE "+u, ""); got.status != 204 {
 		t.Errorf("the Abort got %d: %s", got.status, got.body)
