@@ -16,6 +16,8 @@ COPY --from=build /image/ /
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 VOLUME /data
+# Docker makes an empty volume in place of a missing disk, and no new host must begin there.
+ENV HOLDFAST_EMPTY_DIR=refuse
 # A keeper, a host, a gateway.
 EXPOSE 7400-7402 7500 8080
 ENTRYPOINT ["/holdfast"]

@@ -78,10 +78,26 @@ func makeFolder(dir string, mounts disk.Mounts) error {
 	if err := checkMounted(dir, mounts); err != nil {
 		return err
 	}
+	if os.Getenv(emptyDirVariable) == "refuse" && isInEmptyFolder(dir) {
+		return fmt.Errorf("%s is in an empty volume, which Docker may have made in place of a missing disk: mount the disk, and start again. "+
+			"For a new host, put its invitation or any other file in the volume, or set %s=allow", dir, emptyDirVariable)
+	}
 	if err := config.MakeDir(dir); err != nil {
 		return fmt.Errorf("%w; choose a --dir that you can write to", err)
 	}
 	return nil
+}
+
+// emptyDirVariable is set by the container image. A container sees neither the machine's /etc/fstab nor the notes of earlier runs.
+const emptyDirVariable = "HOLDFAST_EMPTY_DIR"
+
+// isInEmptyFolder reports whether the nearest folder that exists, at or above a path, is empty.
+func isInEmptyFolder(dir string) bool {
+	files, err := os.ReadDir(dir)
+	if parent := filepath.Dir(dir); disk.IsMissing(err) && parent != dir {
+		return isInEmptyFolder(parent)
+	}
+	return err == nil && len(files) == 0
 }
 
 // missingDisk is [disk.Mounts.Unmounted] for a node's folder and for its data, which may have a disk of its own.
