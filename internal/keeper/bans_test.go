@@ -177,3 +177,14 @@ func TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats(t *testing.T) {
 		s.put(ownGroup)
 	})
 }
+
+// B1981.
+func TestBanningAHostWhoseBanDoesNotWaitFails(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		choice := api.HostChoice{Hosts: []identity.ID{s.hosts[0].self.ID()}}
+		if _, err := api.ConfirmBans.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), choice); rpc.CodeOf(err) != rpc.Usage {
+			t.Errorf("the admin got %v", err)
+		}
+	})
+}

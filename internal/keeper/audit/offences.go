@@ -97,6 +97,14 @@ func (s *Service) unban(ctx context.Context, _ rpc.Caller, choice api.HostChoice
 // confirmBans lets waiting bans go ahead. They count nothing towards the next pause in bans,
 // since the admin has reviewed them.
 func (s *Service) confirmBans(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
+	if s.View().Session == 0 || s.Catalog.Sync(ctx) != nil {
+		return nil, node.ErrNoQuorum
+	}
+	for _, id := range choice.Hosts {
+		if h, ok := s.Catalog.HostByID(id); ok && !h.BanWaits() && h.Standing != api.Banned {
+			return nil, rpc.Errorf(rpc.Usage, "host %v has no ban that waits, so nothing has changed; to shut it out anyway, use `holdfast operator revoke`", id)
+		}
+	}
 	return s.changeChosen(ctx, choice, catalog.Host.BanWaits, "host banned by the admin", func(h *catalog.Host) {
 		h.Standing, h.SinceMS, h.Share = api.Banned, time.Now().UnixMilli(), 0
 	})
