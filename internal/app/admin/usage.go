@@ -37,6 +37,9 @@ func operatorOf(c config.Client) Operator {
 // OwnerOf returns the owner of the names that a key writes to. If the folder does not know, that is taken to be the key itself.
 func (n *Network) OwnerOf(key identity.ID) identity.ID { return *cmp.Or(n.issued()[key].Owner, &key) }
 
+// QuotaOf returns the quota that a key was made with. It is zero for no limit, or if the folder does not know.
+func (n *Network) QuotaOf(key identity.ID) int64 { return n.issued()[key].Quota }
+
 // issued returns the operators that the folder has recorded, and those whose configs lie in it. The first release recorded none.
 func (n *Network) issued() map[identity.ID]Operator {
 	known := map[identity.ID]Operator{}

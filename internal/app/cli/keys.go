@@ -117,7 +117,8 @@ func newOperatorAdd() *cobra.Command {
 
 With --names-of the new key writes to an earlier one's names, which stay as they are for
 their readers. Use it when a key is lost or stolen. The earlier key can go on writing to
-them too, until it is revoked.`,
+them too, until it is revoked. Without --quota, the new key gets the quota that this
+folder made the earlier one with.`,
 		Example: "  holdfast operator add --dir network --quota 2TB explorer",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -135,11 +136,13 @@ them too, until it is revoked.`,
 		}
 		var owner *identity.ID
 		if cmd.Flags().Changed("names-of") {
-			_, id, err := resolveKey(network, *namesOf)
+			key, id, err := resolveKey(network, *namesOf)
 			if owner = new(network.OwnerOf(id)); err != nil {
 				return err
 			} else if id == (identity.ID{}) {
 				return usagef("the config of %s has gone, so give --names-of the OWNER of its names", *namesOf)
+			} else if !cmd.Flags().Changed("quota") {
+				quota = unit.Size(network.QuotaOf(key))
 			}
 		}
 		id, err := network.AddSuccessor(identity.Grant{Name: name, Quota: int64(quota)}, *path, owner)

@@ -249,3 +249,16 @@ func TestNamesPassOnFromTheIDOfASuccessor(t *testing.T) {
 		t.Errorf("it has the names of %v, not of %v", third.Succession.Owner, first)
 	}
 }
+
+// B1983.
+func TestASuccessorHasItsPredecessorsQuotaUnlessGivenOne(t *testing.T) {
+	n := newTestNetwork(t)
+	n.run(n.dir, "operator add --quota 5MB explorer")
+	for line, want := range map[string]int64{"same": 5e6, "more --quota 7MB": 7e6, "free --quota 0": 0} {
+		n.run(n.dir, "operator add --names-of explorer "+line)
+		cfg, err := config.LoadClient(n.ConfigOf(strings.Fields(line)[0]))
+		if n.check(err); cfg.Self.Grant().Quota != want {
+			t.Errorf("%s: the quota is %d, want %d", line, cfg.Self.Grant().Quota, want)
+		}
+	}
+}
