@@ -66,10 +66,11 @@ var (
 
 // Welcome is a keeper's answer to Hello and Join.
 type Welcome struct {
-	Set      identity.SignedSet `cbor:"1,keyasint"`
-	Settings settings.Network   `cbor:"2,keyasint"` // the keeper's own, for people to read; nodes go by Set
-	Keepers  []rpc.Peer         `cbor:"3,keyasint"`
-	Seen     string             `cbor:"4,keyasint,omitempty"` // the IP address that a Hello came from
+	Set       identity.SignedSet   `cbor:"1,keyasint"`
+	Settings  settings.Network     `cbor:"2,keyasint"` // the keeper's own, for people to read; nodes go by Set
+	Keepers   []rpc.Peer           `cbor:"3,keyasint"`
+	Seen      string               `cbor:"4,keyasint,omitempty"`  // the IP address that a Hello came from
+	Overruled []identity.SignedSet `cbor:"98,keyasint,omitempty"` // see [identity.Trust.Overruled]
 	// Resting has the keepers that have given their work to those in Keepers. They still answer from the catalog.
 	Resting []rpc.Peer `cbor:"5,keyasint,omitempty"`
 	// NeedsIPv4 tells a host that has joined that it answered only over IPv6, and so can hold no seat.

@@ -78,11 +78,13 @@ type PingReply struct {
 	Padding []byte `cbor:"14,keyasint,omitempty"` // the request's
 
 	// On request: the highest mark on any label, seal or news that it has seen, and the last tally.
-	Mark    *SignedMark                   `cbor:"15,keyasint,omitempty"`
-	Tally   *SignedTally                  `cbor:"16,keyasint,omitempty"`
-	Set     identity.SignedSet            `cbor:"17,keyasint,omitempty"`
-	Revoked identity.Revoked              `cbor:"18,keyasint,omitempty"`
-	Charges []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"`
+	Mark    *SignedMark        `cbor:"15,keyasint,omitempty"`
+	Tally   *SignedTally       `cbor:"16,keyasint,omitempty"`
+	Set     identity.SignedSet `cbor:"17,keyasint,omitempty"`
+	Revoked identity.Revoked   `cbor:"18,keyasint,omitempty"`
+
+	Overruled []identity.SignedSet          `cbor:"98,keyasint,omitempty"` // see [identity.Trust.Overruled]
+	Charges   []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"`
 }
 
 // SignedTally is a tally, as hosts are sent it and keep it.

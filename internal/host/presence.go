@@ -51,6 +51,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 		}
 		trust, memory := h.cfg.Self.Trust(), h.state.get()
 		reply.Mark, reply.Tally, reply.Set, reply.Revoked = memory.Mark, memory.Tally, trust.SignedSet(), trust.Revocations()
+		reply.Overruled = trust.Overruled()
 		for _, number := range slices.Sorted(maps.Keys(memory.Charges)) {
 			reply.Charges = append(reply.Charges, memory.Charges[number])
 		}

@@ -48,6 +48,8 @@ type state struct {
 
 	Charges map[uint8]identity.Signed[api.ChargePage] `cbor:"30,keyasint,omitempty"` // if it has been a witness; never changed in place
 
+	Overruled []identity.SignedSet `cbor:"98,keyasint,omitempty"` // see [identity.Trust.Overruled]
+
 	// For the host's owner.
 	Month   traffic.Month `cbor:"20,keyasint,omitzero"`
 	Slots   int64         `cbor:"25,keyasint,omitempty"` // about how many the host holds
@@ -83,7 +85,8 @@ func loadState(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *savedStat
 	// These fail only on another network's disk.
 	_, _ = trust.Revoke(m.current.Revoked...)
 	_, _ = trust.Adopt(m.current.Set)
-	m.current.Set = trust.SignedSet()
+	_, _ = trust.Adopt(m.current.Overruled...)
+	m.current.Set, m.current.Overruled = trust.SignedSet(), trust.Overruled()
 	m.reopenMark()
 	return m
 }
@@ -144,7 +147,7 @@ func (m *savedState) update(change func(*state)) {
 func (m *savedState) adopt(set identity.SignedSet) error {
 	changed, err := m.trust.Adopt(set)
 	// Update even if nothing changed: a concurrent call that made the change may not have got this far.
-	m.update(func(r *state) { r.Set = m.trust.SignedSet() })
+	m.update(func(r *state) { r.Set, r.Overruled = m.trust.SignedSet(), m.trust.Overruled() })
 	if changed {
 		signal(m.urgent)
 	}

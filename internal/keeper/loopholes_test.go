@@ -1,9 +1,10 @@
 package keeper_test
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -36,15 +37,29 @@ func TestASetInAKeepersSettingsUndoesNoRevocation(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newClosedSwarm(t)
 		s.set = s.revokeAndForget("leaked")
-		s.keeper.stop()
-		s.start(s.keeper)
-		s.awaitGoodHosts()
-		welcome, err := api.Hello.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), rpc.None{})
-		s.must(err)
-		if welcome.Set.Equal(s.set) {
-			err = errors.New("the keeper honours the invitation again")
+		wantGuest := func(when string) {
+			h := s.addInvited("leaked")
+			status := s.awaitStatus("a host to join", func(r api.SwarmReport) bool {
+				return slices.ContainsFunc(r.Hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() })
+			})
+			if h.stop(); lineOf(status, h).Invitation != "" {
+				t.Errorf("%s, the keeper honours the invitation again", when)
+			}
 		}
-		knownbug.Shows(t, "B1716", err)
+		hosts := slices.Clone(s.hosts)
+		for _, n := range append(hosts, s.keeper) {
+			n.stop()
+		}
+		s.start(s.keeper)
+		wantGuest("with its disk and no host")
+
+		s.keeper.stop()
+		s.erase(s.keeper)
+		for _, n := range append(hosts, s.keeper) {
+			s.start(n)
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		wantGuest("with hosts and no disk")
 	})
 }
 

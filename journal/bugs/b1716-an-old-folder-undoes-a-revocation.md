@@ -1,18 +1,20 @@
-# B1716: an old copy of the admin's folder can bring back a revoked invitation
+# B1716: an old copy of the admin's folder could bring back a revoked invitation
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P72). It takes `--offline`, and enough changes for the old copy to sign a higher number.
 
-## Fix
-A keeper refuses the announcement of such a set. `keeper announce --overrule` then signs one that keeps the revocation.
+## Cause
+A node went by the revocations of the newest set alone. At first keepers only refused the announcement of a set that lacked one, and still adopted it from their settings or from another node.
 
-## What is left
-A node still adopts such a set from its settings, or from another node. If all nodes refused it, an admin who had lost the newer folder and every keeper could never give hosts a set again.
+## Fix
+An invitation stays revoked once any set has revoked it (`identity/overruled.go`). Keepers and hosts save the older sets that show this, and keepers get them from each other and from hosts.
+The admin's commands then call the folder old, until `keeper announce --overrule` has signed a set with every revocation.
+To refuse the later set was rejected: an admin who had lost the newer folder and every keeper could never give hosts a set again.
+
+## Cost
+Hellos, gossip and a host's saved state have one more field, which is empty unless this has happened.
 
 ## Tests
-`TestAnAnnouncedSetUndoesNoRevocation` in `keeper`. `TestASetInAKeepersSettingsUndoesNoRevocation` is expected to fail.
-
-## Known issue
-After using `--offline` with a copy that may be old, revoke again any invitation that a newer copy revoked.
+`TestAnAnnouncedSetUndoesNoRevocation` and `TestASetInAKeepersSettingsUndoesNoRevocation` in `keeper`, and `TestAnOlderCopyLearnsOfTheRevocationThatItsLaterSetLacks` in `app/cli`.

@@ -120,14 +120,15 @@ func (n *Network) RequireCurrent(ctx context.Context) error {
 }
 
 func (n *Network) checkOwn(newest *identity.Trust) error {
-	if set := newest.Set(); n.isForeign(newest) {
-		return usagef("the swarm obeys set %d, which another copy of %s signed: use that copy. If it is lost, `holdfast keeper announce --overrule` makes this one's keepers the network's", set.Number, n.dir)
+	if n.isForeign(newest) {
+		return usagef("the swarm obeys a set that another copy of %s signed: use that copy. If it is lost, `holdfast keeper announce --overrule` makes this one's keepers the network's", n.dir)
 	}
 	return nil
 }
 
 func (n *Network) isForeign(newest *identity.Trust) bool {
-	return newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
+	return slices.ContainsFunc(newest.Set().RevokedInvitations, n.currentSet().Honours) ||
+		newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
 }
 
 // awaitSet is [Network.askForSet] for a caller that cannot go on unless some keeper answers.
@@ -146,7 +147,7 @@ func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identit
 	n.callEach(ctx, timeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
 		if err == nil {
-			_, err = newest.Adopt(welcome.Set)
+			_, err = newest.Adopt(append([]identity.SignedSet{welcome.Set}, welcome.Overruled...)...)
 		}
 		return err
 	})

@@ -262,3 +262,26 @@ func TestASuccessorHasItsPredecessorsQuotaUnlessGivenOne(t *testing.T) {
 		}
 	}
 }
+
+// B1716.
+func TestAnOlderCopyLearnsOfTheRevocationThatItsLaterSetLacks(t *testing.T) {
+	n := newTestNetwork(t)
+	api.Hello.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: n.trust.SignedSet(), Overruled: n.trust.Overruled()}, nil
+	})
+	key, err := config.LoadKey(n.dir)
+	n.check(err)
+	revoking := n.trust.Set()
+	revoking.RevokedInvitations = []identity.InvitationID{7}
+	n.run(n.dir, "keeper add 127.0.0.1:1")
+	_, err = n.trust.Adopt(identity.SignSet(key, revoking))
+	n.check(err)
+
+	if _, err := runIn(t, n.dir, "keeper add 127.0.0.1:5"); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("the next change gave %v", err)
+	}
+	n.run(n.dir, "keeper announce --overrule")
+	if n.trust.Set().Honours(7) || len(n.trust.Overruled()) > 0 {
+		t.Error("the newest set still lacks the revocation")
+	}
+}

@@ -147,9 +147,19 @@ func (s *openSet) supersedes(old *openSet) bool {
 	) > 0
 }
 
-// Adopt takes up a set if it is newer than the one held, and reports whether it
-// was. An older one is no error, and neither is an empty one.
-func (t *Trust) Adopt(signed SignedSet) (changed bool, _ error) {
+// Adopt takes up the newest of some sets and the one held, and the revocations of all. It reports
+// whether that changed anything. An older set is no error, and neither is an empty one.
+func (t *Trust) Adopt(sets ...SignedSet) (changed bool, _ error) {
+	for _, signed := range sets[:min(len(sets), 1+maxOverruled)] {
+		news, err := t.adopt(signed)
+		if changed = changed || news; err != nil {
+			return changed, err
+		}
+	}
+	return changed, nil
+}
+
+func (t *Trust) adopt(signed SignedSet) (changed bool, _ error) {
 	if len(signed) == 0 || signed.Equal(t.SignedSet()) {
 		return false, nil
 	}
@@ -157,20 +167,19 @@ func (t *Trust) Adopt(signed SignedSet) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	fresh := &openSet{set, slices.Clone(signed)}
-	for held := t.set.Load(); fresh.supersedes(held); held = t.set.Load() {
-		if t.set.CompareAndSwap(held, fresh) {
-			return true, nil
+	for fresh := (&openSet{set, slices.Clone(signed)}); ; {
+		held := t.set.Load()
+		if next := held.with(fresh); t.set.CompareAndSwap(held, next) {
+			return next != held, nil
 		}
 	}
-	return false, nil
 }
 
-// Set returns the newest set seen. Its number is zero if there has been none.
+// Set returns the newest set seen, with every invitation that any has revoked. Its number is zero if there has been none.
 func (t *Trust) Set() Set { return t.set.Load().Set }
 
 // SignedSet returns [Trust.Set] in the form that other nodes accept.
-func (t *Trust) SignedSet() SignedSet { return t.set.Load().signed }
+func (t *Trust) SignedSet() SignedSet { return t.set.Load().newest.signed }
 
 // Omits reports whether a set has been seen, and the newest does not name a keeper.
 func (t *Trust) Omits(keeper ID) bool {

@@ -22,7 +22,7 @@ const maxChecked = 1 << 14
 // clients all refuse to start without one. It is safe for concurrent use.
 type Trust struct {
 	network Network
-	set     atomic.Pointer[openSet]
+	set     atomic.Pointer[heldSets]
 
 	mu      sync.RWMutex
 	lists   Revoked
@@ -34,7 +34,7 @@ type Trust struct {
 // NewTrust returns the trust of a node that has heard of no set and no revocations.
 func NewTrust(network Network) *Trust {
 	t := &Trust{network: network, revoked: map[ID]bool{}, checked: map[string]Holder{}, vouched: map[[32]byte]InvitationID{}}
-	t.set.Store(&openSet{})
+	t.set.Store(&heldSets{newest: &openSet{}})
 	return t
 }
 

@@ -23,16 +23,17 @@ var (
 
 // gossip is what one keeper tells another about its hosts and its work.
 type gossip struct {
-	Generation    uint64             `cbor:"1,keyasint"` // gives the hosts' numbers their meaning
-	AsOf          time.Duration      `cbor:"2,keyasint"` // what to ask from next time, by the sender's clock
-	Now           time.Duration      `cbor:"3,keyasint"` // by the same clock, which gives times in the statuses their meaning
-	Statuses      []view.Status      `cbor:"4,keyasint"`
-	Proved        []byte             `cbor:"5,keyasint"` // of every host, by number, as varints: a list could be too long. Only for a keeper that has just started
-	ProofsChecked int64              `cbor:"6,keyasint"`
-	ProofLag      time.Duration      `cbor:"7,keyasint"`
-	Moves         int64              `cbor:"8,keyasint"`
-	Strays        StrayCounts        `cbor:"9,keyasint"`
-	Set           identity.SignedSet `cbor:"10,keyasint"`
+	Generation    uint64               `cbor:"1,keyasint"` // gives the hosts' numbers their meaning
+	AsOf          time.Duration        `cbor:"2,keyasint"` // what to ask from next time, by the sender's clock
+	Now           time.Duration        `cbor:"3,keyasint"` // by the same clock, which gives times in the statuses their meaning
+	Statuses      []view.Status        `cbor:"4,keyasint"`
+	Proved        []byte               `cbor:"5,keyasint"` // of every host, by number, as varints: a list could be too long. Only for a keeper that has just started
+	ProofsChecked int64                `cbor:"6,keyasint"`
+	ProofLag      time.Duration        `cbor:"7,keyasint"`
+	Moves         int64                `cbor:"8,keyasint"`
+	Strays        StrayCounts          `cbor:"9,keyasint"`
+	Set           identity.SignedSet   `cbor:"10,keyasint"`
+	Overruled     []identity.SignedSet `cbor:"98,keyasint,omitempty"` // see [identity.Trust.Overruled]
 	// Unsaved and DownSinceMS have what the catalog refused of every host, for a listener that has just started.
 	Unsaved     map[group.HostNum][]catalog.Complaint `cbor:"11,keyasint,omitempty"`
 	DownSinceMS map[group.HostNum]int64               `cbor:"27,keyasint,omitempty"`
@@ -53,7 +54,7 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
-	g.Set, g.WithoutVote = s.Self.Trust().SignedSet(), s.Health.WithoutVote()
+	g.Set, g.Overruled, g.WithoutVote = s.Self.Trust().SignedSet(), s.Self.Trust().Overruled(), s.Health.WithoutVote()
 	if since == 0 {
 		g.Ages = s.SavedAges()
 		g.Unsaved, g.DownSinceMS = map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}
@@ -90,7 +91,7 @@ func (s *Service) listenToKeepers(v *view.View) {
 			g, err := node.Ask(ctx, s.Node, s.Deadline.GossipTimeout(), gossipCall, keeper, last.AsOf)
 			s.posts.noteCall(keeper.ID, err)
 			// In this order, since a keeper that has just been added brings the set that names it.
-			if s.trust.HearSet(g.Set); s.Self.Trust().Omits(keeper.ID) {
+			if s.trust.HearSet(g.Set, g.Overruled...); s.Self.Trust().Omits(keeper.ID) {
 				return s.trust.EndSession(ctx, keeper)
 			} else if err != nil {
 				return err

@@ -22,7 +22,7 @@ func (s *Service) hello(_ context.Context, from rpc.Caller, _ rpc.None) (api.Wel
 }
 
 func (s *Service) welcome() api.Welcome {
-	v, w := s.View(), api.Welcome{Set: s.Self.Trust().SignedSet(), Settings: s.CurrentSettings()}
+	v, w := s.View(), api.Welcome{Set: s.Self.Trust().SignedSet(), Overruled: s.Self.Trust().Overruled(), Settings: s.CurrentSettings()}
 	for _, keeper := range v.Keepers {
 		if slices.Contains(v.Working, keeper.Peer.ID) {
 			w.Keepers = append(w.Keepers, keeper.Peer)

@@ -132,7 +132,7 @@ func (s *Service) openPost(keeper identity.ID, posted catalog.Post) post {
 		return post{}
 	}
 	if p.Gossip != nil {
-		s.trust.HearSet(p.Gossip.Set) // A keeper that has just been added brings the set that names it.
+		s.trust.HearSet(p.Gossip.Set, p.Gossip.Overruled...) // A keeper that has just been added brings the set that names it.
 	}
 	if trust := s.Self.Trust(); trust.Omits(keeper) || trust.Revoked(keeper) {
 		return post{}

@@ -35,4 +35,6 @@ func (s *Service) Register(server *rpc.Server) {
 }
 
 // HearSet adopts a set that came with some other message, if it is true and newer.
-func (s *Service) HearSet(signed identity.SignedSet) { s.sets.hear(signed) }
+func (s *Service) HearSet(signed identity.SignedSet, overruled ...identity.SignedSet) {
+	s.sets.hear(append([]identity.SignedSet{signed}, overruled...)...)
+}

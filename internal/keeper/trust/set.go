@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -22,6 +23,9 @@ import (
 const (
 	setFile    = "set"
 	maxSetFile = 64 << 10
+	// overruledFile has [identity.Trust.Overruled], if there have been any.
+	overruledFile    = "overruled-sets"
+	maxOverruledFile = 1 << 20
 )
 
 // setStore keeps the newest signed set on the keeper's own disk. It is not in the
@@ -32,8 +36,9 @@ type setStore struct {
 	self *identity.Self
 	log  *slog.Logger
 
-	mu    sync.Mutex
-	saved identity.SignedSet
+	mu             sync.Mutex
+	saved          identity.SignedSet
+	savedOverruled []identity.SignedSet
 }
 
 // openSetStore adopts the saved set, gives cfg its members, and checks that the keeper may run under it.
@@ -45,6 +50,9 @@ func openSetStore(cfg *node.Config) (*setStore, error) {
 	}
 	if err != nil && !disk.IsMissing(err) {
 		s.log.Warn("ignoring the saved set; hosts and other keepers have it too", "error", err)
+	}
+	if data, err := disk.ReadFile(s.fs, overruledFile, maxOverruledFile); err == nil && codec.Unmarshal(data, &s.savedOverruled) == nil {
+		_, _ = trust.Adopt(s.savedOverruled...) // Hosts and other keepers have these too.
 	}
 	switch set := trust.Set(); {
 	case set.Number == 0:
@@ -59,9 +67,9 @@ func openSetStore(cfg *node.Config) (*setStore, error) {
 }
 
 // adopt takes up a set if it is newer. The newest is on disk when it returns nil.
-func (s *setStore) adopt(signed identity.SignedSet) error {
+func (s *setStore) adopt(signed ...identity.SignedSet) error {
 	trust := s.self.Trust()
-	changed, err := trust.Adopt(signed)
+	changed, err := trust.Adopt(signed...)
 	if err != nil {
 		return rpc.Errorf(rpc.Denied, "%v", err)
 	}
@@ -70,6 +78,12 @@ func (s *setStore) adopt(signed identity.SignedSet) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if overruled := trust.Overruled(); !slices.EqualFunc(overruled, s.savedOverruled, identity.SignedSet.Equal) { // First, as one may be in setFile.
+		if err := disk.WriteFile(s.fs, overruledFile, codec.MustMarshal(overruled)); err != nil {
+			return fmt.Errorf("save the overruled sets: %w", err)
+		}
+		s.savedOverruled = overruled
+	}
 	if newest := trust.SignedSet(); !newest.Equal(s.saved) {
 		if err := disk.WriteFile(s.fs, setFile, newest); err != nil {
 			return fmt.Errorf("save the set: %w", err)
@@ -81,8 +95,8 @@ func (s *setStore) adopt(signed identity.SignedSet) error {
 
 // hear is [setStore.adopt] for a set that came with some other message. A false
 // one changes nothing, and a failed save is tried again with the next.
-func (s *setStore) hear(signed identity.SignedSet) {
-	if err := s.adopt(signed); err != nil && rpc.CodeOf(err) != rpc.Denied {
+func (s *setStore) hear(signed ...identity.SignedSet) {
+	if err := s.adopt(signed...); err != nil && rpc.CodeOf(err) != rpc.Denied {
 		s.log.Warn("a restart would forget the newest set", "error", err)
 	}
 }

@@ -77,7 +77,7 @@ func (s *Service) noteShown(v *view.View) {
 func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingReply) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
-	s.trust.HearSet(reply.Set)
+	s.trust.HearSet(reply.Set, reply.Overruled...)
 	s.Self.Trust().Revoke(reply.Revoked...) // false or old lists change nothing
 	if err := s.catchUpWith(ctx, h, s.memoryOf(reply)); err != nil {
 		return err
