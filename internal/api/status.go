@@ -29,7 +29,8 @@ type SwarmReport struct {
 	Warnings          []string     `json:"warnings,omitempty" cbor:"21,keyasint"`
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
 
-	Full bool `json:"full" cbor:"120,keyasint"` // stores are refused, and only because the swarm could not hold more or heal it in time
+	Open bool `json:"open" cbor:"198,keyasint,omitempty"` // guests may take any seat
+	Full bool `json:"full" cbor:"120,keyasint"`           // stores are refused, and only because the swarm could not hold more or heal it in time
 	// FullIn is the seconds until then, at the mean rate of the last day. It is nil if the swarm has not grown, or would last 50 years.
 	FullIn *float64 `json:"full_in_seconds,omitempty" cbor:"161,keyasint,omitempty"`
 

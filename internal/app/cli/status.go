@@ -14,6 +14,9 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func newStatus() *cobra.Command {
@@ -24,9 +27,9 @@ func newStatus() *cobra.Command {
   holdfast status --json | jq '.hosts[] | select(.standing != "good")'`,
 		Args: cobra.NoArgs,
 	}
-	config := addConfigFlag(cmd)
+	configFlag := addConfigFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := openClient(config)
+		c, err := openClient(configFlag)
 		if err != nil {
 			return err
 		}
@@ -38,7 +41,7 @@ func newStatus() *cobra.Command {
 		if report.Hosts == nil {
 			report.Hosts = []client.HostReport{} // Scripts expect a list, and not null.
 		}
-		return printResult(cmd, report, "%s", describeSwarm(report))
+		return printResult(cmd, report, "%s%s", describeSwarm(report), describeStaleHosts(hostsIn(configFlag), report.Hosts))
 	}
 	return cmd
 }
@@ -69,6 +72,9 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
 	fmt.Fprintf(table, "Hosts\t%s\n", describeHostCount(r.Hosts))
+	if name, few := largestOfFewInvitations(r.Hosts); few && !r.Open {
+		fmt.Fprintf(table, "Invitations\tunder three have hosts, so whoever has one, such as %q, could destroy files\n", name)
+	}
 	if r.Storing {
 		fmt.Fprintln(table, "Stores\tare taken")
 	} else {
@@ -84,10 +90,52 @@ func describeSwarm(r client.SwarmReport) string {
 	if !r.Complete {
 		fmt.Fprintln(&text, "Warning: these figures may be low or stale: the network is new, the keepers are catching up, or some are down.")
 	}
+	if r.Open {
+		fmt.Fprintln(&text, "Warning: the network is open, so a stranger with many hosts could destroy files. The admin can close it with `holdfast invitation hosts --close`.")
+	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(&text, "Warning:", warning)
 	}
 	return text.String()
+}
+
+// largestOfFewInvitations reports false if no host is invited, or if enough invitations are in use for each to have a limit.
+func largestOfFewInvitations(hosts []client.HostReport) (name string, few bool) {
+	sizes, most := map[identity.InvitationID]int{}, 0
+	for _, host := range hosts {
+		if host.InvitationID != 0 && isInService(host) {
+			if sizes[host.InvitationID]++; sizes[host.InvitationID] > most {
+				name, most = host.Invitation, most+1
+			}
+		}
+	}
+	return name, len(sizes) == 1 || len(sizes) == 2
+}
+
+func isInService(host client.HostReport) bool {
+	return host.Standing == api.Good || host.Standing == api.Slow || host.Standing == api.Silent
+}
+
+// hostsIn returns the hosts that a config itself names, without those that its client has learned since.
+func hostsIn(flag *configFlag) []rpc.Peer {
+	path, _ := flag.path()
+	cfg, _ := config.LoadClient(path) // It has just been opened.
+	return cfg.Hosts
+}
+
+// describeStaleHosts warns while a copy of a config that lies unused can still be replaced.
+func describeStaleHosts(named []rpc.Peer, hosts []client.HostReport) string {
+	left := 0
+	for _, host := range hosts {
+		if isInService(host) && slices.ContainsFunc(named, func(p rpc.Peer) bool { return p.ID == host.ID && p.Addr == host.Addr }) {
+			left++
+		}
+	}
+	if 2*left >= len(named) {
+		return ""
+	}
+	return fmt.Sprintf("Warning: only %d of the %d hosts that this config names are still there, and with no keeper a new reader needs one. "+
+		"The admin should run `holdfast invitation refresh`, and hand the files out again.\n", left, len(named))
 }
 
 // describeHostCount keeps hosts that are away from passing for working ones.

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func TestStatusShowsTroubleOnlyWhenThereIsSome(t *testing.T) {
@@ -16,5 +19,27 @@ func TestStatusShowsTroubleOnlyWhenThereIsSome(t *testing.T) {
 		if pattern := regexp.MustCompile(line); pattern.MatchString(calm) || !pattern.MatchString(troubled) {
 			t.Errorf("%q should be in the second alone:\n%s\n%s", line, calm, troubled)
 		}
+	}
+}
+
+func TestStatusSaysWhoCouldDestroyFiles(t *testing.T) {
+	hosts := []client.HostReport{{Standing: api.Good}, {Standing: api.Gone, InvitationID: 9}}
+	for invitations := range identity.InvitationID(4) {
+		closed, open := describeSwarm(client.SwarmReport{Hosts: hosts}), describeSwarm(client.SwarmReport{Hosts: hosts, Open: true})
+		if strings.Contains(closed, "could destroy") != (invitations == 1 || invitations == 2) || !strings.Contains(open, "network is open") {
+			t.Errorf("with %d invitations, closed and open:\n%s\n%s", invitations, closed, open)
+		}
+		hosts = append(hosts, client.HostReport{Standing: api.Good, InvitationID: invitations + 1})
+	}
+}
+
+func TestStatusWarnsOnceMostOfAConfigsHostsHaveGoneOrMoved(t *testing.T) {
+	named := []rpc.Peer{{ID: identity.ID{1}, Addr: "a"}, {ID: identity.ID{2}, Addr: "b"}, {ID: identity.ID{3}, Addr: "c"}}
+	hosts := []client.HostReport{{ID: named[0].ID, Addr: "a", Standing: api.Gone}, {ID: named[1].ID, Addr: "b", Standing: api.Good}, {ID: named[2].ID, Addr: "c", Standing: api.Slow}}
+	if got := describeStaleHosts(named, hosts) + describeStaleHosts(nil, hosts); got != "" {
+		t.Errorf("with most hosts left, or none named: %s", got)
+	}
+	if hosts[1].Addr = "elsewhere"; !strings.Contains(describeStaleHosts(named, hosts), "1 of the 3") {
+		t.Error("no warning with one host left")
 	}
 }
