@@ -182,7 +182,7 @@ Each is open, and has a file under its number in [journal/bugs](bugs/README.md).
 - **A volunteer's own network.** UPnP has no authentication, so a device in the house can pose as the router, and keep a
   host from being reached. It cannot choose the IP that the host advertises.
 - **A keeper as a dialler.** It opens a TLS connection to any public address that a joining host names, and to private ones if the
-  join comes from one, as all do behind a proxy. A host that gave a name can later point it anywhere, and learns nothing by that ([B763](bugs/b763-a-name-can-lead-a-keeper-to-a-private-address.md)).
+  join comes from one, unless it is a guest of a public network (B1715). A host that gave a name can later point it anywhere, and learns nothing by that ([B763](bugs/b763-a-name-can-lead-a-keeper-to-a-private-address.md)).
 - **Quotas through a loss.** Usage, bans and offences are lost if every keeper's disk is, and what was never committed
   in a dead keeper's group is charged to nobody. Such slots are charged only at sealing, so an operator can overrun its quota until then.
   A host that refuses an upload and keeps it has the operator charged for that slot, an nth of the file's cost.

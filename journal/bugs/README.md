@@ -507,7 +507,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members stops stores for up to 40 seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
-| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
+| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **limit** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | fixed |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
@@ -525,19 +525,23 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
-| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
-| [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder can bring back a revoked invitation | **partly fixed** |
+| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy called private addresses that a joining host named | fixed |
+| [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **limit** |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1810](b1810-a-needless-restore-ended-not-found.md) | one needless `--restored` ended `not_found` for good | fixed |
 | [B1811](b1811-an-early-copy-founded-a-second-catalog.md) | an early copy of the network's folder founded a second catalog with no question | fixed |
 | [B1812](b1812-a-client-forgot-a-set-in-silence.md) | a client that could not save a newer set did not say so | fixed |
-| [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk is missing can start as a new host in an empty folder | **open** |
+| [B1814](b1814-a-container-starts-on-an-empty-folder.md) | with Docker's `-v`, a host whose disk was missing could start as a new host in an empty folder | fixed |
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
 | [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
+| [B1981](b1981-ban-of-a-healthy-host-succeeded.md) | `ban` of a host whose ban did not wait exited 0, and banned nobody | fixed |
+| [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |
+| [B1983](b1983-a-successor-had-no-quota.md) | `operator add --names-of` gave the new key no quota | fixed |
+| [B1984](b1984-on-windows-a-keeper-exits-when-etcd-fails.md) | on Windows, a keeper whose etcd has failed exits | **open** |
 | [B2000](b2000-a-waiting-file-undid-its-later-bytes.md) | `put --name` put a small file's old bytes over newer ones | fixed |
 | [B2001](b2001-an-abandoned-write-undid-an-unchanged-put.md) | an abandoned write landed over a later `put --name` of unchanged bytes | fixed |
 | [B2002](b2002-a-short-timeout-archived-nothing.md) | `put --name` with a short timeout archived nothing, and was charged each time | fixed |

@@ -1,15 +1,20 @@
 # B1671: a host that restarts keeps the slot of a store whose client vanished, until a purge
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
-A model that compared the documents with the promises found it. P44 says that the space comes back within two deadlines. The guides say that it can take `purge`, and the rule `space-back` excuses that.
+A model that compared the documents with the promises found it. P44 says that the space comes back within two deadlines.
 
 ## Cause
-A host does not write down which slots it has proved, so after a restart it keeps every finished one (P30). No fix has been tried. For a slot that it did prove, P30 and P44 cannot both hold unless a keeper's word may free it.
+A host frees only uploads of its present run that nobody has challenged. After a restart it keeps every finished slot.
+
+## Why it is a limit
+Take two histories. In one, a slot arrives, its client vanishes, and the host stops and starts. In the other the host stops, is backed up, starts, proves the slot, and is put back from the backup.
+It starts from the same disk in both, whatever it has written down. P44 wants the slot freed in the first, and P30 and P10 want it kept in the second.
+So a list of unproved slots, saved at a clean stop or synced at each proof, would free slots of acknowledged files after a restore.
+
+Only others could tell the two apart. A keeper's word will not do, since its catalog may be old or its key stolen (P66, P71). Nor will that of the group's other hosts: the host knows them only from a keeper, and they may have restarted too.
+Keeping wins. `status` counts such slots as `slots_unlisted`, and the admin's `purge` frees them.
 
 ## Tests
-Expected failure: `TestAVanishedClientsSlotIsFreedThoughItsHostRestarts` in `internal/keeper`.
-
-## Known issue
-`status` counts such slots as `slots_unlisted`, and `holdfast purge` frees them.
+`TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot` and `TestAPurgeFreesTheVanishedClientsSlotThatARestartHasKept` in `internal/keeper` are the two histories.
