@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -67,27 +68,11 @@ func TestVerifyFindsOneByteOfDamageThatAHostHides(t *testing.T) {
 				t.Fatalf("a sound file took %d reads: %+v", reads.Load(), v)
 			}
 
-			_, uploads := s.encode(f.data)
-			upload, kept := bytes.NewReader(uploads[s.code.N-1]), make(scratch, entry.Layout().Span())
-			head, err := slot.ReadHead(upload, entry)
-			s.must(err)
-			s.must(slot.Write(kept, 0, head, s.code.N-1, upload))
-			open := func(int64) (*slot.Stored, error) { return slot.Open(bytes.NewReader(kept), 0) }
-			damaged, err := open(0)
-			s.must(err)
-			kept[damaged.BodyAt()+entry.Layout().Body()*3/4]++
-			api.ReadShelf.Handle(front.Server, func(_ context.Context, _ rpc.Caller, req api.ReadRequest, w io.Writer) error {
-				reply := gather.Reply{Self: holder.self, Slot: open, Failed: func(int64, error) {}}
-				return reply.Send(w, req)
-			})
+			sum := s.damageBehind(front, holder, f)
 			api.Verify.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
 				answer, err := api.Prove.Do(ctx, front.client, front.real, c) // The challenge misses that byte.
-				sum := slot.NewFingerprinter(s.code, c.Fingerprint)
-				for stripe := int64(0); err == nil && stripe < entry.Layout().Stripes(); {
-					stripe, err = sum.AddRun(damaged, stripe, false)
-				}
 				if sums {
-					answer.Fingerprints = [][]byte{sum.Sum()}
+					answer.Fingerprints = [][]byte{sum(c.Fingerprint)}
 				}
 				return answer, err
 			})
@@ -126,4 +111,71 @@ func TestACopyDownloadsNoSlotOfAHostThatGivesNoFingerprint(t *testing.T) {
 			t.Errorf("the copy took %d reads: %v", beforeTheWrite, err)
 		}
 	})
+}
+
+// B18: nobody reads the file, and the challenges miss that byte.
+func TestTheWeeklyComparisonFindsOneByteOfDamageThatAHostHides(t *testing.T) {
+	t.Parallel()
+	for name, answer := range map[string]func(a *api.Answer, sum []byte) error{
+		"it sums what it has":     func(a *api.Answer, sum []byte) error { a.Fingerprint = sum; return nil },
+		"it gives no fingerprint": func(a *api.Answer, _ []byte) error { a.Fingerprint = nil; return nil },
+		"it refuses the call":     func(*api.Answer, []byte) error { return rpc.Errorf(rpc.Busy, "later") },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 5, settings.DefaultDeadline, false)
+			f := s.put(ownGroup)
+			s.awaitIndexed(f)
+			holders, turn := s.awaitWhole(f), audit.NextComparison(s.deadline, s.shelfOf(f, 0).Group, time.Now())
+			if time.Until(turn) > s.deadline.Scrub() {
+				t.Fatalf("the group's turn is in %v", time.Until(turn))
+			}
+			everyone := append(s.hosts, s.keeper)
+			stop(everyone...) // A week of pings would take minutes.
+			time.Sleep(time.Until(turn) - 2*s.deadline.Grace())
+			for _, n := range everyone {
+				s.start(n)
+			}
+			time.Sleep(s.deadline.Grace() * 3 / 2)
+
+			hider := holders[s.code.N-1]
+			front := s.putFrontOn(hider)
+			api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				a, err := api.Prove.Do(ctx, front.client, front.real, c)
+				if err == nil && c.Fingerprint != (slot.Seed{}) {
+					err = answer(&a, s.damageBehind(front, hider, f)(c.Fingerprint)) // Not sooner, or a routine probe might draw that stripe.
+				}
+				return a, err
+			})
+			s.must(s.refilledInTime(f, turn, hider))
+			if now := s.holders(f); !slices.Equal(now[:s.code.N-1], holders[:s.code.N-1]) {
+				t.Error("a sound shelf has moved")
+			}
+		})
+	}
+}
+
+// damageBehind has a front serve the last slot of a file with one wrong byte. It returns what makes that slot's fingerprint.
+func (s *swarm) damageBehind(front front, holder *node, f file) func(slot.Seed) []byte {
+	entry, uploads := s.encode(f.data)
+	upload, kept := bytes.NewReader(uploads[s.code.N-1]), make(scratch, entry.Layout().Span())
+	head, err := slot.ReadHead(upload, entry)
+	s.must(err)
+	s.must(slot.Write(kept, 0, head, s.code.N-1, upload))
+	open := func(int64) (*slot.Stored, error) { return slot.Open(bytes.NewReader(kept), 0) }
+	damaged, err := open(0)
+	s.must(err)
+	kept[damaged.BodyAt()+entry.Layout().Body()*3/4]++
+	api.ReadShelf.Handle(front.Server, func(_ context.Context, _ rpc.Caller, req api.ReadRequest, w io.Writer) error {
+		reply := gather.Reply{Self: holder.self, Slot: open, Failed: func(int64, error) {}}
+		return reply.Send(w, req)
+	})
+	return func(seed slot.Seed) []byte {
+		sum := slot.NewFingerprinter(s.code, seed)
+		for stripe := int64(0); stripe < entry.Layout().Stripes(); {
+			next, err := sum.AddRun(damaged, stripe, false)
+			s.must(err)
+			stripe = next
+		}
+		return sum.Sum()
+	}
 }

@@ -19,6 +19,8 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
 - A host checks each block that it serves to a reader or a rebuilder, and reports what fails. So each rebuild also checks 16 of the group's other 23 shelves in full.
 - `verify` asks each host for a fingerprint of its whole slot, which no host can make without every byte. If they disagree it reads each slot against the root, and it reads any that came with none (`client/hidden.go`).
   It complains of the bad stripe, so the keeper has the shelf rebuilt. A host so reads each slot twice, and one that lies can make `verify` download about eight times the file.
+- Once a week each group's keeper compares the fingerprints of its shelves (`audit/compare.go`). It reads against the roots any shelf whose fingerprint is odd or missing, and the host's keeper judges the bad stripe as a complaint.
+  A group's turn follows from its ID. One that no keeper is there for, within a deadline, waits for the next week, and so does a shelf that is away or has holes.
 
 ## What can still go unseen
 With m cells, a contiguous share p of a slot, under 1/m, is found with a chance of p × m in each period. An honest host does a little better, as it reads
@@ -32,7 +34,7 @@ all of a leaf of 16 KiB to prove a cell.
 | one sector in 4 MiB, at an honest host | after 2 days on average |
 
 Scattered damage to a share p is found with a chance of at least p in each period, and never for certain. The scrub bounds all of this at an honest host,
-as far as its reads reach the disk and not the system's cache. A host that deletes on purpose skips the scrub, and only the chances hold.
+as far as its reads reach the disk and not the system's cache. A host that deletes on purpose skips the scrub, and is left to the weekly comparison.
 
 | an honest host holds | any damage is found within |
 |---|---|
@@ -47,8 +49,6 @@ still has the host read them all. More cells do not get far either. A host prove
 three seeks, so 90 a second at worst. A third cell would take all of a hard disk's time, to find a third of a slot in place of a half.
 
 ## What is left
-Keepers could compare fingerprints of whole groups once a week, which would bound hidden damage with no `verify`. That would double the reads of a large host's scrub, and was not tried.
-
 To find one bad sector within the deadline, a host at the target must read 125 MB a second for ever, and the scrub already runs at a desktop disk's rated load. To draw cells in a permutation, and not at random,
 would still take 28 days to cover a slot of 4 MiB. A file is lost only if the same stripe is bad on more than n−k hosts, which the promises exclude.
 
@@ -65,11 +65,12 @@ The proof's format changed, and its vectors with it. `ScrubShelf` is a new call.
 
 So `holdfast plan` allows a keeper 27,000 proofs a second in place of 40,000, and the target takes 46 keepers in place of 31. The seeks are arithmetic, and were not measured.
 A host with 1.5 GB or more reads at least 55 TB a year, which is what a desktop's hard disk is rated for, and seven times what one at the target did.
+The weekly comparison has each host read all that it holds once more. A liar can make a keeper download its shelves, one at a time.
 Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each host.
 A host's saved state has a new field, and is written after each round of the scrub, and once a beat during one. A host that keeps restarting scrubs more often than it need.
 
 ## Tests
-`slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestVerifyFindsOneByteOfDamageThatAHostHides`, `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
+`slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestVerifyFindsOneByteOfDamageThatAHostHides`, `TestTheWeeklyComparisonFindsOneByteOfDamageThatAHostHides`, `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
 `host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, `TestOneRottenByteIsFoundWithinADeadline`, `TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly`, and
 `TestOneRottenByteOnALargeHostIsFoundWithinADeadline`, which is expected to fail.
 
@@ -81,5 +82,5 @@ A model overwrote 512 bytes at the same place in three slots of a 4 MiB file, on
 
 ## Known issue
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
-a day at 150 GB, and a week at most, and a host that hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` checks
+a day at 150 GB, and a week at most, and keepers look once a week for damage that a host hides. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` checks
 every byte of a file now, hidden damage included, and what it finds is repaired.

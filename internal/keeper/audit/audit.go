@@ -21,9 +21,10 @@ type hostAudit struct {
 	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their steady times in milliseconds
 }
 
-// Tick starts the challenges, checks of complaints, routine probes and spot checks that are due.
+// Tick starts the challenges, checks of complaints, routine probes, spot checks and comparisons that are due.
 func (s *Service) Tick(v *view.View) {
 	s.startSpotChecks(v)
+	s.startComparisons(v)
 	var due [][]load.Challenge
 	defer func() { s.enqueueInTurn(due) }() // even after a panic, since they count as open
 	for h := range s.members.Own() {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -25,6 +26,8 @@ type Service struct {
 	spotChecks spotChecks
 	checked    recent.Times[hostComplaint] // when each last had a verdict
 	checking   sync.Map                    // the shelves whose complaints are being checked now
+
+	comparedThrough time.Time // the groups whose turns came earlier have had them; only Tick uses it
 }
 
 // New returns the service. It starts nothing.
