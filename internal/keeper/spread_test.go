@@ -107,6 +107,37 @@ func TestStatusWarnsOfARegionThatCouldTakeAFileWithIt(t *testing.T) {
 	})
 }
 
+// B1673: two slots of four cannot take the file with them.
+func TestStatusWarnsOfARegionThatARepairPutOverItsShare(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 20, settings.DefaultDeadline, false)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		free := s.hostsBut(holders...)
+		for i, h := range s.hosts {
+			h.stop()
+			h.region = fmt.Sprint("region-", i)
+		}
+		free[0].region = holders[1].region
+		for _, h := range append(holders[1:], free[0]) {
+			s.start(h)
+		}
+		s.must(s.refilledInTime(f, time.Now(), holders[0]))
+		for _, h := range free[1:] {
+			s.start(h)
+		}
+		time.Sleep(2 * s.deadline.Grace())
+		if r := s.anyStatus(); !warns(r, "some files have 2 slots in one region") {
+			t.Errorf("status warns: %q", r.Warnings)
+		}
+		free[0].stop()
+		s.must(s.refilledInTime(f, time.Now(), free[0]))
+		if r := s.anyStatus(); warns(r, "slots in one region") {
+			t.Errorf("the host has left, and status warns: %q", r.Warnings)
+		}
+	})
+}
+
 // B721.
 func TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

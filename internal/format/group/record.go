@@ -74,6 +74,8 @@ type Record struct {
 	// Checked means that every file of the group came by a commit that checked its encoding. That is not
 	// so once the list has grown in another way, nor of a group that was recovered or that an earlier version opened.
 	Checked bool `cbor:"30,keyasint,omitempty"`
+	// ShareWaived means that some seat has been filled under a looser limit on regions than the ideal.
+	ShareWaived bool `cbor:"60,keyasint,omitempty"`
 	// Losses has at most one entry for a seat.
 	Losses []Loss `cbor:"35,keyasint,omitempty"`
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -144,6 +145,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 		}
 		if swapped, err = seats.Swap(rec, built, need); swapped {
 			seats.KeepDate(rec, need, s.Deadline, time.Now())
+			rec.ShareWaived = rec.ShareWaived || mv.Limits.PerRegion > placement.Ideal(rec.Code).PerRegion
 		}
 		return err
 	}, unchanged...)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -37,22 +36,5 @@ func TestOlderGroupsAreJudgedByTheLimitsOfTheirOwnCode(t *testing.T) {
 		if s.reportPlacement(v, v.Limits, &r); !strings.Contains(fmt.Sprint(r.Warnings), "in one region, and would be lost with it") {
 			t.Errorf("the warnings are %q", r.Warnings)
 		}
-	})
-}
-
-func TestAGroupOverARegionsShareIsWarnedOf(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newShiftingSwarm(t) // A region's share is one seat.
-		s.hosts[0].Region, s.hosts[1].Region = "east", "east"
-		_, err := s.Catalog.UpdateGroup(t.Context(), s.groups[0], func(rec *group.Record) error {
-			rec.Seats = []group.Seat{{Host: 1}, {Host: 2}, {Host: 3}, {Host: 4}}
-			return nil
-		})
-		nodetest.Check(t, err)
-		v, r := s.view(), api.SwarmReport{}
-		if s.reportPlacement(v, v.Limits, &r); !strings.Contains(fmt.Sprint(r.Warnings), "not spread out") {
-			err = fmt.Errorf("the warnings are %q", r.Warnings)
-		}
-		knownbug.Shows(t, "B1673", err)
 	})
 }

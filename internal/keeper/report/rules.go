@@ -133,9 +133,9 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 		d := rowOf(r.domains, seat.Host)
 		r.seats[d.machine], r.seats[d.region], r.seats[d.invitation] = 0, 0, 0
 	}
-	// Shares change with the swarm, a repair that is late may exceed one, and nothing undoes either. So a region counts only if it
-	// could take a file with it, or in an operator's own copy, which may have been given more than the share from the start.
-	if rec.ChosenBy == nil && wrong.region.seats <= spare {
+	// Shares change with the swarm, and no shelf is moved for that. So a region counts only if it could take a file with it,
+	// or placement may have given it more than its share: in a repair, or in an operator's own copy.
+	if !rec.ShareWaived && rec.ChosenBy == nil && wrong.region.seats <= spare {
 		wrong.region = crowd{}
 	}
 	if guests > 0 && largest.seats+guests > spare {
