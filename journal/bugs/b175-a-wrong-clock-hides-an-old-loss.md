@@ -24,7 +24,7 @@ Time in which no keeper runs is measured only by the wall clock. If that was ahe
 No fix is possible for that: a keeper that starts sees the same disks and the same clock as after a shorter downtime with a clock that was always right. Hosts' clocks are no better, and strangers set them.
 The same holds if all keepers lose their saved times. Each restart of them all also loses up to an eighth of a grace since the last save.
 
-The order of repairs, a host's age and the day of an offence still go by the wall clock.
+The order of repairs still goes by the wall clock. A host's age and its offences are [B1941](b1941-a-fast-clock-kept-hosts-new.md).
 
 ## Cost
 Up to 131,072 dates in a keeper's memory. While there is a loss, it writes a file of up to 20 KiB eight times in a grace. Gossip has a new field, which an earlier version ignores.

@@ -231,6 +231,9 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if reshare || h.record.KeeperRested || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
+		if h.keeper == v.Self {
+			s.mendDates(&h.record, wall)
+		}
 		shelves := roll[num].Shelves
 		if shelves == 0 || h.retired() {
 			h.status.Proved = v.Counted // It owes no proof.
