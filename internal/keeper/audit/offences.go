@@ -45,10 +45,10 @@ func (s *Service) recordOffence(ctx context.Context, offender catalog.Host, kind
 		case penalty == judge.Ban && h.Standing != api.Banned && !bans().Paused():
 			h.Standing, h.SinceMS, h.Share = api.Banned, now.UnixMilli(), s.members.ShareHeldBy(h.Num)
 		case penalty == judge.Dismissal && h.Standing == api.Good:
-			// The host has been failing since its previous probe began. A later date would
-			// put off the warning that its slots are overdue.
-			since := previous.Add(-s.Deadline.Grace())
-			h.Standing, h.SinceMS, h.Share, h.Complaints = api.Gone, since.UnixMilli(), s.members.ShareHeldBy(h.Num), nil
+			// The host has been failing since it was first accused, or its previous probe began. A later date
+			// would put off its repair, and the warning that its slots are overdue.
+			sinceMS := accusedSince(*h, previous.Add(-s.Deadline.Grace()).UnixMilli())
+			h.Standing, h.SinceMS, h.Share, h.Complaints = api.Gone, sinceMS, s.members.ShareHeldBy(h.Num), nil
 		case kind == judge.FailedRead:
 			h.Complaints = s.topUpComplaints(*h) // Challenges would show nothing on its other shelves.
 		}

@@ -72,7 +72,7 @@ func (s *Service) failedReadLately(h catalog.Host) bool {
 }
 
 // topUpComplaints returns the complaints that still apply, and adds random stripes of other
-// shelves until there are enough to dismiss a host that fails them all.
+// shelves until there are enough to dismiss a host that fails them all. Those have the date of the oldest.
 func (s *Service) topUpComplaints(h catalog.Host) []catalog.Complaint {
 	stands := func(c catalog.Complaint) bool { _, _, ok := s.probeFor(h, c); return ok }
 	complaints := slices.DeleteFunc(slices.Clone(h.Complaints), func(c catalog.Complaint) bool { return !stands(c) })
@@ -80,10 +80,19 @@ func (s *Service) topUpComplaints(h catalog.Host) []catalog.Complaint {
 		if len(complaints) >= judge.DismissAt {
 			break
 		} else if !slices.ContainsFunc(complaints, func(old catalog.Complaint) bool { return old.Group == c.Group }) {
+			c.MadeMS = accusedSince(h, c.MadeMS)
 			complaints = append(complaints, c)
 		}
 	}
 	return complaints
+}
+
+// accusedSince returns the date of the oldest complaint against a host, if that is before some other.
+func accusedSince(h catalog.Host, unixMS int64) int64 {
+	for _, c := range h.Complaints {
+		unixMS = min(unixMS, c.MadeMS)
+	}
+	return unixMS
 }
 
 // A weight turns the bytes of a shelf or a slot into its odds of being drawn.

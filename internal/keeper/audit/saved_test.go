@@ -294,9 +294,12 @@ func TestAHostThatFailsAllItsReadersInAStormIsDismissedAfterTwoChecks(t *testing
 			}
 			k.withhold(func() {})
 		})
+		complained := time.Now()
 		k.pass(3, true)
 		if h, _ := k.Catalog.Host(k.Host.Num); h.Standing != api.Gone {
 			t.Errorf("it is %s, with %d failed reads", h.Standing, h.Offences[judge.FailedRead].Count)
+		} else if late := time.UnixMilli(h.SinceMS).Sub(complained); late > 0 { // B1943
+			t.Errorf("the loss of its shelves is dated %v after the first complaint", late)
 		}
 	})
 }
