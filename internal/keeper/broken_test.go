@@ -178,6 +178,26 @@ func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing
 	})
 }
 
+// B1942: another keeper took its last proof of the shelf for that of a file which came later.
+func TestStatGivesNoLastProofFromBeforeTheFileWasStored(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		first := s.put(1000)
+		s.addKeeperOf(s.awaitWhole(first))
+		time.Sleep(s.deadline.Move())
+		began, second := time.Now().Truncate(time.Second), s.put(1000)
+		s.keeper.stop()
+		s.start(s.keeper)
+		var report client.FileReport
+		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), second.cid); return len(report.Slots) > 0 })
+		for _, slot := range report.Slots {
+			if !slot.LastProof.IsZero() && slot.LastProof.Before(began) {
+				t.Errorf("the file was stored after %v, and a slot is %+v", began, slot)
+			}
+		}
+	})
+}
+
 // cappedConn is a path on which, while capped is set, a connection stops for good
 // once it has carried a few packets. Some firewalls do that. Pings pass, on new connections.
 type cappedConn struct {

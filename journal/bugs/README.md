@@ -509,7 +509,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **limit** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | fixed |
-| [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` does not warn of a region over its share until that region could take a file | **open** |
+| [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
 | [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stopped names and S3, however many guests remained | fixed |
@@ -537,6 +537,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
 | [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
+| [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
+| [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
+| [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
 | [B1981](b1981-ban-of-a-healthy-host-succeeded.md) | `ban` of a host whose ban did not wait exited 0, and banned nobody | fixed |
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |

@@ -39,13 +39,27 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Cha
 		history.SetLink(link)
 		for _, id := range history.Due(now, held) {
 			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
-				outcome := judge.Void
+				outcome, covered := judge.Void, s.filesSoFar(id)
 				guard.Run(func() { outcome = s.challenge(ctx, permit, record, w, id) })
-				w.WithHistory(func(history *judge.Host, now judge.Time) { history.Close(now, id, outcome) })
+				w.WithHistory(func(history *judge.Host, now judge.Time) {
+					if history.Close(now, id, outcome); outcome == judge.Passed {
+						history.Covers(id, covered)
+					}
+				})
 			}})
 		}
 	})
 	return due
+}
+
+// filesSoFar returns the offsets in a group that may still be taking files, and nil for any other.
+func (s *Service) filesSoFar(id group.ID) *[]int64 {
+	rec, ok := s.Catalog.Group(id)
+	if !ok || rec.Stage == group.Indexed {
+		return nil
+	}
+	list, _ := s.Catalog.ListOf(rec)
+	return new(list.Offsets())
 }
 
 // slotsIn returns how many slots each shelf of a group has.

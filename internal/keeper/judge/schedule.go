@@ -35,6 +35,7 @@ type shelf struct {
 	asked    time.Duration // real
 	due      time.Duration // real; when the challenge last asked fell due
 	proved   time.Duration // real; zero if this keeper has not seen it
+	covered  *[]int64      // the rising offsets of that proof, if the shelf could still gain files
 	sound    time.Duration // real; it passed a proof at this time or later
 	next     time.Duration // real; its first turn that no finished challenge covers
 	slots    int           // when it was last due
@@ -222,6 +223,19 @@ func (h *Host) LastProof(id group.ID) time.Duration {
 		return s.proved
 	}
 	return 0
+}
+
+// Covers records which slots the proof that a shelf has just passed was of. Nil means all that it will ever have.
+func (h *Host) Covers(id group.ID, offsets *[]int64) { h.shelves[id].covered = offsets }
+
+// LastProofOf is [Host.LastProof] for one slot, which may have come later.
+func (h *Host) LastProofOf(id group.ID, offset int64) time.Duration {
+	if s := h.shelves[id]; s != nil && s.covered != nil {
+		if _, ok := slices.BinarySearch(*s.covered, offset); !ok {
+			return 0
+		}
+	}
+	return h.LastProof(id)
 }
 
 // LastSound returns the earliest real time at which the shelf can have been lost, or zero for an

@@ -111,6 +111,12 @@ func (m *Monitor) LastProof(id group.ID) (at time.Duration) {
 	return at
 }
 
+// LastProofOf is [Monitor.LastProof] for the slot at an offset.
+func (m *Monitor) LastProofOf(id group.ID, offset int64) (at time.Duration) {
+	m.WithHistory(func(history *judge.Host, _ judge.Time) { at = history.LastProofOf(id, offset) })
+	return at
+}
+
 // RequestInventory asks that the host's shelves be compared with the catalog soon.
 func (m *Monitor) RequestInventory() {
 	m.locked(func(*host, judge.Time) { m.inventoryWanted = true })
