@@ -27,7 +27,7 @@ A verdict comes from reading, unless it says *ran*. The changes that are not nam
 | `testDates` of the S3 front | The write that a proxy holds back was a few bytes, and is now 1 MiB. A small one is no longer dated from its sender's start |
 | `TestUnchangedFilesAreNotSentAgainForOneAbsentHost` | It was an assertion, and is an expected failure, since B1522 was reopened |
 
-The last three are tests that were added since 779d6422. The excuses `no-room` and `just-back`, and the stops of the repair clock, are as wide as they were: nobody has narrowed them.
+The last three are tests that were added since 779d6422. [The third check](#the-third-check) says what became of all four.
 
 ### Looser, and since mended
 | change | what it had stopped catching |
@@ -55,7 +55,7 @@ The last three are tests that were added since 779d6422. The excuses `no-room` a
 | A Complete that is repeated after a later PUT | It now succeeds where it got 409. Its first try took no effect, so it is a new write |
 | `TestTheProgramUsesOnlyThePublicPackage` | It allows two shared packages, and holds those to the same rule |
 
-The checking model itself changed the set-up of `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` ([B4](bugs/b04-tests-that-failed-at-random.md)), and had `.ci/run` list skipped tests. Nobody else has checked those two changes.
+The checking model itself changed the set-up of `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` ([B4](bugs/b04-tests-that-failed-at-random.md)), and had `.ci/run` list skipped tests.
 
 ### The seeds that had led to the excuses
 *Ran,* once each at c216a2a4.
@@ -68,6 +68,19 @@ The checking model itself changed the set-up of `TestAKeeperWithAnOldDiskCatches
 
 The seven saved plans that had been deleted by then each passed under schedules 0, 1 and 2.
 
-## Not yet checked by a second model
-`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` failed in CI, and then in 3 of 56 runs. Each time a returning host had begun a second wait for hosts, probably by showing a later tally, and the set-up ended only the first.
-It now ends that one too. Its assertions are unchanged.
+## The third check
+A model that wrote none of them checked what the second check had left, and the tests that changed from 87f042eb to 2cf897c2.
+
+| change | as strict? |
+|---|---|
+| `testDates` | **No.** *Ran:* the small write, put back, is dated too late. It is the expected failure of [B2021](bugs/b2021-a-small-write-behind-a-proxy-is-dated-late.md) |
+| 2cf897c2, the second `end-wait` in `returnWithBadTrash` | **No,** since it ends any second wait, on the keeper's own word. *Ran:* 3 of 56 runs had one. In the one that was traced a returning host showed a later mark of the lost catalog, which is a fair cause. The new `TestAHostThatReturnsWithNoLaterMarkBeginsNoSecondWait` covers a wait without one |
+| `TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting` | **Not quite.** Its limit was still a move over the deadline. It now asks at the deadline. *Ran:* it passes |
+| the witnesses, and `TestUnchangedFilesAreNotSentAgainForOneAbsentHost` | **No,** as before. They depend on B1582 and B1522 |
+| 517308fe, the list of skipped tests | Yes: each skip has its old condition. Its guard missed a skip through a swarm, which embeds the test, and now sees that |
+| e5731f61 | Yes: it only adds tests |
+| 2f30f2f5, the old disk's test | Yes. It had stopped any holder, and now stops one with the fewest seats. P17 ends the wait only when the hosts are back, so the old set-up sometimes asked for more than is promised |
+| 87f042eb | Yes: the reader could not pass its own set-up before |
+| 6938a147, 5a4ac3e0, bf5800f0, 4867671f | Yes: they add tests, and split one helper without changing its steps. The other commits change no test |
+
+The same model tried to break the arguments of five limits. B1425, B1621 and B1717 are open again, and B1662 and B1666 are no bugs. Their entries say why.

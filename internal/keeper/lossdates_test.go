@@ -29,7 +29,9 @@ func TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		s.awaitWhole(s.put(1000))
 		stop(s.hosts...)
-		s.restartKeeperUntil(trueDeadline+s.deadline.Move(), func() bool { return false })
+		due := time.Now().Add(trueDeadline)
+		s.restartKeeperUntil(trueDeadline, func() bool { return false })
+		time.Sleep(time.Until(due))
 		if r := s.anyStatus(); !warns(r, "oldest loss") {
 			t.Errorf("after a deadline the oldest loss is %.0f s old", r.OldestLoss)
 		}

@@ -25,7 +25,7 @@ func TestEachSkippedTestIsListed(t *testing.T) {
 }
 
 func TestNoTestIsSkippedInAnotherWay(t *testing.T) {
-	repository, plainSkip := os.DirFS("../../.."), regexp.MustCompile(`\b(t|tb|f)\.Skip(f|Now)?\(`)
+	repository, plainSkip := os.DirFS("../../.."), regexp.MustCompile(`\b(t|tb|f|s|T)\.Skip(f|Now)?\(`)
 	for _, top := range []string{"client", "cmd", "e2e", "internal", "s3"} {
 		err := fs.WalkDir(repository, top, func(name string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(name, "_test.go") {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 const longAgo, farAhead = "Mon, 01 Jan 2001 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
@@ -113,6 +115,7 @@ func testDates(t *testing.T, a, b server) {
 	// Two uploads begin, and end over a second later, after another write.
 	u := a.begin(t, "/dates/a")
 	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
+	heldSmall := a.wire(t, "PUT /dates/held-small", "by a proxy")
 	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
@@ -145,6 +148,14 @@ func testDates(t *testing.T, a, b server) {
 	if date, _ := http.ParseTime(dateOf("/dates/held")); !date.Before(rewritten) {
 		t.Errorf("an upload that a proxy held back is dated %v", date)
 	}
+	late = a.dial(t)
+	late.send(t, heldSmall)
+	late.status(t)
+	var tooNew error
+	if date, _ := http.ParseTime(dateOf("/dates/held-small")); !date.Before(rewritten) {
+		tooNew = fmt.Errorf("a small upload that a proxy held back is dated %v", date)
+	}
+	knownbug.Shows(t, "B2021", tooNew)
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
 	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
 }
