@@ -2,7 +2,7 @@
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* lies outside the promises, or has an argument that no fix is possible. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|
@@ -427,7 +427,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1422](b1422-a-trickling-host-was-caught-late-in-a-storm.md) | in a storm, a host that trickled to its readers was caught too late, with no warning | fixed |
 | [B1423](b1423-a-restart-robbed-a-slow-host.md) | a slow, honest host lost its shelves by restarting | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
-| [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can take an honest host's seat | **limit** |
+| [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can take an honest host's seat | **open** |
 | [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md) | with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf | **open** |
 | [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
 | [B1431](b1431-ls-omits-names.md) | `ls` left names out after a brief rollback | fixed |
@@ -493,17 +493,17 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator could use its whole quota again | fixed |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
-| [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **limit** |
+| [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **open** |
 | [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` called a readable file `lost` while keepers were cut off from most of its hosts | fixed |
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
 | [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
 | [B1660](b1660-a-lost-catalog-that-is-full.md) | keepers could not say where a file was while their catalog was both lost and full | fixed |
 | [B1661](b1661-a-restarted-member-needs-the-keepers-ports.md) | a member that restarted got no vote while it could not call the other keepers' main port | fixed |
-| [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | **limit** |
+| [B1662](b1662-a-store-waits-for-one-first-proof.md) | a store waits 30 seconds if a host goes silent just before its first proof | no bug |
 | [B1663](b1663-a-long-stream-is-stored-twice.md) | a file of over 1.75 GiB from before release 0.1 is stored a second time from a pipe | **open** |
 | [B1664](b1664-the-drill-failed-on-an-overloaded-machine.md) | on an overloaded machine, repairs were late, and replaced shelves went to the trash while another holder was silent | fixed |
 | [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | fixed |
-| [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | **limit** |
+| [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | no bug |
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members stops stores for up to 40 seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
@@ -527,7 +527,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy called private addresses that a joining host named | fixed |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
-| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **limit** |
+| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1810](b1810-a-needless-restore-ended-not-found.md) | one needless `--restored` ended `not_found` for good | fixed |
@@ -554,3 +554,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
 | [B2008](b2008-not-modified-after-a-second-put.md) | a front said 304 of a key that `put --name` had replaced within a second | fixed |
+| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |

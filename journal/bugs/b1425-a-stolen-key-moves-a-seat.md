@@ -1,6 +1,6 @@
 # B1425: a stolen keeper's key can take an honest host's seat
 
-Status: limit.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by the simulator. Seed 12073358 at 779d6422 broke `not-robbed`, as one of 400 fresh seeds. The same plan passed at a later commit, where goroutines run in another order.
@@ -9,6 +9,13 @@ Found by the simulator. Seed 12073358 at 779d6422 broke `not-robbed`, as one of 
 From the trace: a thief, whose key was still in the set, had a host open a shelf under a label with a later mark, and copy another host's slots to it. Two minutes later the only keeper restarted.
 It took that shelf for a move that its catalog had missed, had it proved, and gave it the seat. The old holder kept its shelf, and no slot was lost.
 
-## Why it is a limit
-Until the key is removed, its label cannot be told from one that a true keeper signed before the catalog went back in time. The thief could also have written the seat to the catalog itself.
+## Why it is no limit
+It was called one, since the label cannot be told from one that a true keeper signed before the catalog went back in time. A second model found that this holds only if the catalog may have gone back.
+Here the keeper had only restarted, and no [witness](../witnesses-of-each-write.md) knew of a lost write. And even a true label need not displace a holder that still proves its whole shelf.
+The rule is `winsSeat` in `keeper/recovery`. No fix has been tried.
+
+A thief can also write a seat to the catalog, as any keeper may. That is [B48](b48-stolen-key.md), and needs a way to etcd's ports, which this does not.
+
+## Tests
+`TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper` is expected to fail. Without the label its restart moves no seat.
 The judge has no excuse for this, so a seed with `thief-orders` and a keeper's restart can fail again.

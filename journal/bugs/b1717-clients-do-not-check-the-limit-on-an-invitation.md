@@ -1,6 +1,6 @@
 # B1717: a stolen keeper's key can put a whole file on one invitation's hosts
 
-Status: limit.
+Status: open. Effect: loss.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P93).
@@ -19,15 +19,20 @@ One owner had all 24 hosts, at 8 of 24.
 
 So the check stops only a thief who gives itself away. It would also stop honest stores whenever an invitation's last host left, until the admin signed again. It was not kept.
 
-## Why no fix is possible
+## What no fix can reach
 - **No count of vouchers helps.** A host that shows none is a guest, and nothing ties it to an owner. The n−k seats that P93 allows an invitation, and the (n−k)/2 that P92 allows guests, are always more than a file can spare.
 - **A client cannot demand k seats of other invitations instead.** Sixteen hosts of one invitation and eight guests must take stores (P243), and so must a network whose other invitations have a host each (P254).
   A thief's keeper and 24 hosts can send a client exactly what such a network would. If a signed set says that more invitations have hosts, the thief withholds it, or acts as the keeper of a network whose other hosts have since left or filled up.
 
 A file is therefore safe from the holder of an invitation only while honest keepers choose its hosts. [B48](b48-stolen-key.md) has the same limit for files that are stored already.
 
+## Why it is no limit
+A second model found both points sound, but they need a thief who has an invitation too, and a client that hears only from that thief. They leave out a plainer case.
+With a keeper's key alone, a thief can give all n seats to the honest hosts of one invitation. Those show their vouchers, and the file is lost if their owner withdraws them, which P93 rules out.
+The patch refuses just that store. A client can have the signed set from its config, or from those same hosts. That the admin must sign again when an invitation's last host leaves is a cost.
+
 ## Tests
-`TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. It shows the limit both with the vouchers and without.
+`TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. Its case with the vouchers can be mended, and the one without cannot.
 
 ## What users see
 It takes both a keeper's key and a private invitation, so keep invitations off the keepers' machines. If both are stolen, remove the keeper and revoke the invitation.

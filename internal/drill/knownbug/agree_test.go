@@ -26,7 +26,7 @@ func TestTheTestsAndTheJournalAgreeOnWhatIsOpen(t *testing.T) {
 	tests["4"] = true // What is left of B4 is tests that time out on a starved machine, which no test can show every time.
 	unexplained := maps.Clone(tests)
 	for _, b := range readBugs(t) {
-		if b.status != "fixed" {
+		if b.isOpen() || b.status == "limit" {
 			delete(unexplained, strconv.Itoa(b.number))
 		}
 		if b.isOpen() && !b.isUnreproduced && !tests[strconv.Itoa(b.number)] {

@@ -24,7 +24,7 @@ type bug struct {
 
 func (b bug) isOpen() bool { return b.status == "open" || b.status == "partly fixed" }
 
-var entryHead = regexp.MustCompile(`\A# B0*(\d+)[:,] (.*)\n+Status: (fixed|partly fixed|open|limit)\.(?: Effect: ([a-z ]+)\.)?( Not reproduced\.)?`)
+var entryHead = regexp.MustCompile(`\A# B0*(\d+)[:,] (.*)\n+Status: (fixed|partly fixed|open|limit|no bug)\.(?: Effect: ([a-z ]+)\.)?( Not reproduced\.)?`)
 
 type effect struct{ name, heading string }
 
@@ -73,13 +73,13 @@ func index(bugs []bug) string {
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* lies outside the promises, or has an argument that no fix is possible. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|
 `)
 	for _, b := range bugs {
-		if b.status != "fixed" {
+		if b.isOpen() || b.status == "limit" {
 			b.status = "**" + b.status + "**"
 		}
 		fmt.Fprintf(&page, "| [B%d](%s) | %s | %s |\n", b.number, b.file, b.title, b.status)

@@ -1,0 +1,51 @@
+package keeper_test
+
+import (
+	"math"
+	"net/netip"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of sound hosts that lose a seat through no fault of theirs.
+
+func TestAHostThatOnlyOtherHostsCanReachKeepsItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		empty := newSwarmWith(t, settings.DefaultDeadline)
+		for i, h := range empty.hosts {
+			empty.moveTo(h, netip.AddrFrom4([4]byte{127, 0, byte(1 + i), 1}))
+		}
+		empty.awaitGoodHosts()
+		s := storeIn(empty)
+		s.must(s.keepsSeat(s.f, s.holders[0], trueDeadline))
+		simtest.Network(t).Cut([]netip.Addr{netip.MustParseAddrPort(s.keeper.addr).Addr()}, []netip.Addr{s.holders[0].source})
+		knownbug.Shows(t, "B1621", s.keepsSeat(s.f, s.holders[0], trueDeadline))
+	})
+}
+
+func TestALabelOfAnInventedHistoryTakesNoSeatAtARestart(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		holder, heir, id := s.holders[0], s.spare[0], s.shelfOf(s.f, 0)
+		s.awaitSealed(holder, id)
+		stop(s.keeper)
+		s.start(s.keeper)
+		s.must(s.keepsSeat(s.f, holder, trueDeadline))
+
+		stop(s.keeper)
+		label := group.Label{Mark: s.markOf(holder), Shelf: id, Code: s.code, Host: heir.self.ID(), Order: math.MaxUint16, Assigned: true}
+		label.Mark.Revision += 1 << 20
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, heir, identity.Sign(s.network.Keeper(), label))
+		s.must(err)
+		_, err = askAsKeeper(s.swarm, api.CopySlots, heir, api.CopyOrder{Shelf: id, Places: s.describe(holder, id).Places, From: holder.peer()})
+		s.must(err)
+		s.start(s.keeper)
+		knownbug.Shows(t, "B1425", s.keepsSeat(s.f, holder, trueDeadline))
+	})
+}
