@@ -1,7 +1,8 @@
 package keeper_test
 
 import (
-	"fmt"
+	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -63,23 +65,69 @@ func TestASetInAKeepersSettingsUndoesNoRevocation(t *testing.T) {
 	})
 }
 
+// leaveUnfinished has three hosts of four prove a file's slots, which they then keep.
+func leaveUnfinished(op byHand, data []byte) error {
+	entry, slots := op.s.encode(data)
+	offer, err := op.tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
+	if err == nil {
+		op.send(offer, slots, 0, 1, 2)
+		op.commit(offer)
+		op.abandon(offer)
+	}
+	return err
+}
+
+// operatorWithRoomFor returns an operator whose quota is enough for one file of a size, and not for two.
+func (s *swarm) operatorWithRoomFor(size int) *identity.Self {
+	entry, _ := s.encode(random(size))
+	return s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: catalog.Cost(entry) * 3 / 2})
+}
+
 func TestStoresThatAreNeverCommittedStayWithinAQuota(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"alone": ownGroup, "in a shared group": 1000} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newPatientSwarm(t)
+			op := s.byHand(s.operatorWithRoomFor(size))
+			s.must(leaveUnfinished(op, random(size)))
+			for _, want := range []rpc.Code{rpc.Busy, rpc.Denied} {
+				if err := leaveUnfinished(op, random(size)); rpc.CodeOf(err) != want {
+					t.Fatalf("a second file got %v, and not %v", err, want)
+				}
+				time.Sleep(s.deadline.CallTimeout())
+			}
+		})
+	}
+}
+
+func TestOneFileCannotBeLeftUnfinishedWithoutEnd(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newPatientSwarm(t)
-		op := s.byHand(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: ownGroup * 3 / 2}))
-		var broken error
-		for files := 1; files <= 4; files++ {
-			entry, slots := s.encode(random(ownGroup))
-			offer, err := op.tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
-			if err != nil {
-				break
-			}
-			op.send(offer, slots, 0, 1, 2)
-			op.commit(offer) // Three hosts prove their slots, and keep them.
-			if op.abandon(offer); files > 1 {
-				broken = fmt.Errorf("hosts keep %d files under a quota for one", files)
-			}
+		s, data := newPatientSwarm(t), random(1000)
+		op := s.byHand(s.operatorWithRoomFor(len(data)))
+		for range s.code.N + 1 {
+			s.must(leaveUnfinished(op, data))
 		}
-		knownbug.Shows(t, "B1714", broken)
+		if leaveUnfinished(op, data) == nil {
+			t.Error("it got yet another ticket")
+		}
+	})
+}
+
+func TestAFailedStoreDeniesNoneThatFitsTheQuota(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newPatientSwarm(t), random(ownGroup)
+		key := s.operatorWithRoomFor(ownGroup)
+		op := s.byHand(key)
+		unsent, _ := s.encode(random(ownGroup))
+		op.abandon(op.offer(api.OfferRequest{Files: []slot.Entry{unsent}}))
+		if _, err := s.clientOf(key).Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup); err != nil {
+			t.Errorf("after a ticket that left nothing: %v", err)
+		}
+
+		key = s.operatorWithRoomFor(ownGroup)
+		s.must(leaveUnfinished(s.byHand(key), data))
+		if _, err := s.clientOf(key).Put(t.Context(), bytes.NewReader(data), ownGroup); err != nil {
+			t.Errorf("a second try: %v", err)
+		}
 	})
 }

@@ -173,6 +173,9 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
+	case quota > 0 && used+underWay.bytes+d.unfinished[from.ID].heldAgainst(e)+cost > quota:
+		d.hastenBills(from.ID)
+		return s.busy("the stores that this operator did not finish may have used up its quota")
 	case len(t.places) > 0:
 		return nil
 	case underWay.tickets >= min(maxTickets/4, maxTickets-len(d.tickets)):

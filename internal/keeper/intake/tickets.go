@@ -42,7 +42,8 @@ type ticketTable struct {
 
 	idleSeals *recent.Limiter[struct{}]
 
-	unbilled map[group.ID]uncommitted // groups that have left it
+	unbilled   map[group.ID]uncommitted // groups that have left it
+	unfinished map[identity.ID]unfinished
 
 	opening chan struct{} // held while a shared group is opened, so that one serves all who wait
 }
@@ -57,7 +58,8 @@ type operatorLoad struct {
 type ticket struct {
 	operator  identity.ID
 	places    group.List
-	group     *openGroup // nil until it has a place
+	earlier   []failedTries // of each place's file
+	group     *openGroup    // nil until it has a place
 	claimed   time.Time
 	placed    time.Time // zero until it has a place
 	expires   time.Time
@@ -86,6 +88,7 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
 	tt.sending.countFor, tt.sending.started = deadline.Prompt(), map[*ticket]queued{}
 	tt.unbilled, tt.reservations = map[group.ID]uncommitted{}, map[reservationKey]*ticket{}
+	tt.unfinished = map[identity.ID]unfinished{}
 	for i := range tt.keys {
 		tt.keys[i] = newSharedKey()
 	}
@@ -100,6 +103,7 @@ func (tt *ticketTable) addFile(t *ticket, entry slot.Entry) {
 	}
 	underWay.bytes += catalog.Cost(entry)
 	tt.loads[t.operator], t.places = underWay, append(t.places, group.Place{Entry: entry})
+	t.earlier = append(t.earlier, tt.setTries(t.operator, entry, failedTries{}))
 	tt.senders.add(entry, t)
 }
 
@@ -254,6 +258,7 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	}
 	delete(tt.tickets, t)
 	close(t.done)
+	tt.noteUnfinished(t)
 	tt.sending.leave(t)
 	if t.unreserve != nil {
 		t.unreserve()

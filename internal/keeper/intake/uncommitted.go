@@ -33,10 +33,20 @@ func (u uncommitted) has(p group.Place) bool {
 	return ok
 }
 
+func (u uncommitted) hasAnyOf(operator identity.ID) bool {
+	for _, owner := range u.operators {
+		if owner == operator {
+			return true
+		}
+	}
+	return false
+}
+
 // charged records that a commit has, or may have, charged for a place.
 func (tt *ticketTable) charged(g *openGroup, place group.Place) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
+	tt.settled(g.id, g.uncommitted, place)
 	delete(g.uncommitted.operators, place)
 }
 
@@ -123,9 +133,24 @@ func (s *Service) startBilling() {
 		if ok && rec.Stage == group.Open {
 			continue
 		}
-		u.operators = maps.Clone(u.operators) // A last commit may still be returning.
-		if !ok || s.Tasks.Start(billTask, id, func(ctx context.Context) error { return s.bill(ctx, rec, u) }) {
-			delete(s.table.unbilled, id)
-		}
+		s.Tasks.Start(billTask, id, func(ctx context.Context) error {
+			defer s.table.billed(id)
+			if !ok {
+				return nil
+			}
+			s.table.mu.Lock()
+			u.operators = maps.Clone(u.operators) // A last commit may still be returning.
+			s.table.mu.Unlock()
+			return s.bill(ctx, rec, u)
+		})
 	}
+}
+
+func (tt *ticketTable) billed(id group.ID) {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	for p := range tt.unbilled[id].operators {
+		tt.settled(id, tt.unbilled[id], p)
+	}
+	delete(tt.unbilled, id)
 }
