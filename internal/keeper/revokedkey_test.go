@@ -139,3 +139,19 @@ func TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing.T) {
 		s.awaitAllWell(s.f)
 	})
 }
+
+func TestAFileThatOnlyARevokedKeySignedForIsRepairedOnceTheAdminInvitesItsHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.revokeWhileAway()
+		s.awaitWarning(s.f.cid.String())
+		for _, h := range s.holders[:s.code.K] {
+			_, err := api.GiveVoucher.Do(t.Context(), rpctest.Client(t, s.network.Admin), h.peer(), s.network.Voucher("existing", h.self.ID()))
+			s.must(err)
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		stop(s.holders[:s.code.K]...)
+		s.awaitWhole(s.f, s.holders[:s.code.K]...)
+		s.wantReadNow(s.f)
+	})
+}

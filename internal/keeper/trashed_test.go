@@ -600,7 +600,38 @@ func TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave(t *testing.T) {
 }
 
 func TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B381", newStored(t).leaveWithRevokedLabel()) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.must(s.leaveWithRevokedLabel())
+	})
+}
+
+func TestAShelfThatCannotNameItsFilesDoesNotPassForEmpty(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*api.Description, *identity.Self){
+		"a failing disk": func(d *api.Description, _ *identity.Self) { d.Seal, d.Unreadable = nil, true },
+		"a damaged list": func(d *api.Description, key *identity.Self) {
+			d.Seal = new(identity.Sign(key, group.Seal{Contents: d.Places.Contents()}))
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			h, shelf := s.holders[0], s.shelfOf(s.f, 0)
+			s.revokeWhileAway()
+			front := s.putFrontOn(h)
+			api.Describe.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+				d, err := api.Describe.Do(ctx, front.client, front.real, id)
+				damage(&d, h.self)
+				d.Places = nil
+				return d, err
+			})
+			time.Sleep(2 * time.Duration(s.deadline))
+			a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, h.self), s.keeper.peer(), api.AccountRequest{Shelves: []group.ShelfID{shelf}})
+			if s.must(err); a.Superseded > 0 {
+				t.Error("its host may switch off")
+			}
+		})
+	}
 }
 
 func TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain(t *testing.T) {

@@ -45,13 +45,14 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	if seen := v.Host(h.Num); h.Standing == api.Good && seen.Record.Standing == api.Good {
 		a.Standing = seen.Standing()
 	}
+	var unknown []group.ShelfID
 	for _, shelf := range req.Shelves {
 		if rec, ok := s.Catalog.Group(shelf.Group); ok && v.CountsOn(h.Num, rec, shelf.Index) {
 			a.Needed++
 		} else if ok && rec.Contents.Files > 0 && v.Abandoned(rec) {
 			a.Stranded++
-		} else if !ok && s.isSuperseded(v, h.Num, shelf) {
-			a.Superseded++
+		} else if !ok && v.HasShown(h.Num) {
+			unknown = append(unknown, shelf)
 		}
 	}
 	asking, cancel := context.WithTimeout(ctx, holesTime)
@@ -59,6 +60,11 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	for i, lastSlots := range s.recovery.MayHaveLastSlots(asking, h, req.Trashed) {
 		if lastSlots || s.needsTrashed(asking, v, h, req.Trashed[i]) {
 			a.Needed++
+		}
+	}
+	for _, shelf := range unknown {
+		if s.isSuperseded(asking, h, shelf) {
+			a.Superseded++
 		}
 	}
 	if h.Standing == api.Leaving || v.Holder(h.Num).Shed != 0 {
@@ -75,22 +81,35 @@ func (s *Service) lacksSuccessors(v *view.View, num group.HostNum) bool {
 	})
 }
 
-// isSuperseded reports whether all that a host keeps on a shelf of an unknown group is on record, and every file
+// isSuperseded reports whether a host's shelf of an unknown group is empty, or else all that it keeps is on record, and every file
 // that is recorded of that group has a whole copy. The other shelves count too, since this one's list may be damaged.
-func (s *Service) isSuperseded(v *view.View, host group.HostNum, shelf group.ShelfID) bool {
+func (s *Service) isSuperseded(ctx context.Context, h catalog.Host, shelf group.ShelfID) bool {
 	recorded, files := false, map[slot.Entry]bool{}
 	for _, u := range s.Catalog.UnlistedIn(shelf.Group) {
-		recorded = recorded || u.Host == host && u.Shelf == shelf
+		recorded = recorded || u.Host == h.Num && u.Shelf == shelf
 		for _, p := range u.Places {
 			files[p.Entry] = true
 		}
+	}
+	if !recorded {
+		return ctx.Err() == nil && s.isEmpty(ctx, h.Peer, shelf)
 	}
 	for e := range files {
 		if !s.groups.HasWholeCopy(e) {
 			return false
 		}
 	}
-	return recorded && v.HasShown(host) && !s.Catalog.IsCut(host)
+	return !s.Catalog.IsCut(h.Num)
+}
+
+// isEmpty takes a host's word for its own shelf. One whose list is damaged names no file either, but its seal counts some.
+func (s *Service) isEmpty(ctx context.Context, host rpc.Peer, shelf group.ShelfID) bool {
+	d, err := api.Describe.Do(ctx, s.Client, host, shelf)
+	var seal group.Seal
+	if err == nil && d.Seal != nil {
+		seal, err = d.Seal.Peek()
+	}
+	return err == nil && !d.Unreadable && seal.Contents.Files == 0 && len(d.Places)+len(d.Unlisted) == 0
 }
 
 // needsTrashed reports whether the swarm may need a shelf in a host's trash. It may have the files of a group
