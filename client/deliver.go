@@ -137,7 +137,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	}
 	d.challenged = true
 	suspects, others := d.splitBySuspicion(sent)
-	if failed := d.confirmSent(ctx, sent, suspects); len(failed) > 0 {
+	if failed := d.confirmSuspects(ctx, sent, suspects); len(failed) > 0 {
 		d.spoiled = true
 		return failed, ctx.Err()
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,20 @@ func (d *delivery) splitBySuspicion(sent api.Copy) (suspects, others map[int]api
 		return suspect
 	})
 	return suspects, others
+}
+
+// confirmSuspects challenges fewer than k hosts at a time, and stops at a failure. Otherwise k could pass beside one that fails, and keep a copy.
+func (d *delivery) confirmSuspects(ctx context.Context, sent api.Copy, suspects map[int]api.Confirmation) map[int]error {
+	for indexes := range slices.Chunk(slices.Sorted(maps.Keys(suspects)), max(1, d.files[0].entry.Code.K-1)) {
+		asked := map[int]api.Confirmation{}
+		for _, i := range indexes {
+			asked[i] = suspects[i]
+		}
+		if failed := d.confirmSent(ctx, sent, asked); len(failed) > 0 {
+			return failed
+		}
+	}
+	return nil
 }
 
 // confirmSent puts some challenges to the hosts that have just been sent their slots, and remembers those that fail.

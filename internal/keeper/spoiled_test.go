@@ -129,7 +129,7 @@ func TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost(t *testing.T) {
 				t.Fatalf("a store got %v", err)
 			}
 		}
-		time.Sleep(2 * s.deadline.Grace()) // Copies that were never committed are listed after the seal.
+		time.Sleep(2 * time.Duration(s.deadline)) // Copies that were never committed are listed by the first inventory after the seal.
 		if copies := s.anyStatus().Files; copies > hostile {
 			t.Fatalf("four stores left %d copies", copies)
 		}
