@@ -179,21 +179,14 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	return failed, nil
 }
 
-// checkStillWanted fails if another client has stored the file meanwhile. It costs a round
-// trip, so it asks only if there was another sender, or the keeper may have let one in since.
-// A provisional ticket always needs the keeper's consent.
+// checkStillWanted fails if the keeper is lost, or another client has stored the file meanwhile. Proofs would then leave a second copy. It costs
+// a round trip, so it asks only after a long upload, or if the ticket is contested or provisional.
 func (d *delivery) checkStillWanted(ctx context.Context) error {
-	if d.offer.Provisional && !d.challenged {
-		_, err := callKeeper(ctx, d.store, d.keeper, api.BeginCommit, d.offer.ID)
-		return err
-	}
-	if d.challenged || len(d.files) > 1 || !d.offer.Contested && time.Since(d.began) < d.timing.brief {
+	if d.challenged || !d.offer.Contested && !d.offer.Provisional && time.Since(d.began) < d.timing.brief {
 		return nil
 	}
-	if _, err := callKeeper(ctx, d.store, d.keeper, api.BeginCommit, d.offer.ID); rpc.CodeOf(err) == rpc.Conflict {
-		return err
-	}
-	return nil // The commit will show any other trouble.
+	_, err := callKeeper(ctx, d.store, d.keeper, api.BeginCommit, d.offer.ID)
+	return err
 }
 
 // mayRetry reports whether a slot that failed so may yet be stored under this ticket.

@@ -100,6 +100,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 		api.Hello.Handle(k.Server, s.hello)
 		api.Offer.Handle(k.Server, s.offer)
 		api.Renew.Handle(k.Server, s.renew)
+		api.BeginCommit.Handle(k.Server, func(context.Context, rpc.Caller, api.TicketID) (rpc.None, error) { return rpc.None{}, nil })
 		api.Replace.Handle(k.Server, s.replace)
 		api.Commit.Handle(k.Server, s.commit)
 		api.Abandon.Handle(k.Server, s.abandon)

@@ -27,7 +27,7 @@ var (
 	// Replace swaps one host of a file that has a group of its own. It is
 	// [ErrHostSound] unless the keeper too finds fault with it, or the client insists.
 	Replace = rpc.Call[ReplaceRequest, rpc.Peer]{Path: "/v1/replace", From: identity.Operator, Class: rpc.Control}
-	// BeginCommit is for a sender of one file that may not be the only one, before it has any slot proved. It is a Conflict if
+	// BeginCommit is for a sender that has taken long, or may not be the only one, before it has any slot proved. It is a Conflict if
 	// another has stored the file meanwhile. Hosts keep what they prove, so to find that out later would leave a second copy.
 	BeginCommit = rpc.Call[TicketID, rpc.None]{Path: "/v1/begin-commit", From: identity.Operator, Class: rpc.Control}
 	// Commit has all n slots proved, their encoding checked, and the entry committed.
