@@ -104,12 +104,15 @@ func TestOneFileCannotBeLeftUnfinishedWithoutEnd(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, data := newPatientSwarm(t), random(1000)
 		op := s.byHand(s.operatorWithRoomFor(len(data)))
-		for range s.code.N + 1 {
-			s.must(leaveUnfinished(op, data))
+		var broken error
+		for copies := 1; leaveUnfinished(op, data) == nil; copies++ {
+			if copies > 1+s.code.N {
+				t.Fatalf("it has left %d copies", copies)
+			} else if copies > 1 {
+				broken = errors.New("hosts keep several copies under a quota for one")
+			}
 		}
-		if leaveUnfinished(op, data) == nil {
-			t.Error("it got yet another ticket")
-		}
+		knownbug.Shows(t, "B1714", broken)
 	})
 }
 

@@ -48,7 +48,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
-| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **open** |
+| [B42](b42-spoiled-stores.md) | a store that hosts spoil leaves spare copies | **partly fixed** |
 | [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors, after a full disk, or when its old machine returned | fixed |
 | [B44](b44-free-keys-take-new-files.md) | in an open network with no older hosts, a stranger's keys can take new files | **limit** |
 | [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
@@ -266,8 +266,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ended after its timeout | fixed |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
-| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
-| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, hostile hosts can use an unfinished store to have honest hosts' seats moved | **partly fixed** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
 | [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores was kept twice if its group was slow to open | fixed |
@@ -524,7 +524,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
-| [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota with stores that it does not finish | **open** |
+| [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy called private addresses that a joining host named | fixed |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
@@ -537,6 +537,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
 | [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
+| [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
 | [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |

@@ -8,6 +8,10 @@ A model that compared the documents with the promises found it. The operators' g
 ## Cause
 Such a file lies whole, and is found only by the ID of the whole, which a stream gives at its end. A client holds back only seven parts. [The options](../files-in-parts.md) are more temporary space, or an index by first part. Neither is built.
 
+## What was tried
+We turned off the code that looks for whole files, so that every large file is stored in parts. That would delete about 70 lines. Old files of any size over a part were then stored a second time, from a path as from a stream,
+and the two tests of that failed. That breaks P26 and P110 where they now hold, so the code stays. To hold back 4 GiB would break P119.
+
 ## Tests
 Expected failure: `TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream` in `internal/keeper`.
 

@@ -1,6 +1,6 @@
-# B1714: an altered client can pass its quota with stores that it does not finish
+# B1714: an altered client can pass its quota by leaving the same files unfinished again, or at each keeper
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P62), and the test confirms it.
@@ -8,11 +8,19 @@ A model that reviewed the known limits read it in the code (P62), and the test c
 ## Cause
 Hosts keep what they have proved, but an uncommitted store is charged only at the seal. Until then only the allowance of 256 wasted groups at each keeper bounds it.
 
-## Why it is open
-To count every ticket that was given back until the seal would deny an honest operator near its quota its next try, when a host has failed. The keeper would have to ask the hosts what they kept. That was not built.
+## Fix
+A ticket that ends without its commit holds its part of the quota until its group is billed (`intake/unfinished.go`). If only that stands in an offer's way, the keeper seals those groups at once, and answers `busy` meanwhile.
+The bill asks the hosts what they kept, so the next offer gets a ticket or is `denied`.
+
+To count every such ticket would deny an honest operator near its quota its next try, when a host has failed after the proofs. So up to n further tries at the same file take its part over.
+
+## Cost
+Near its quota, an operator that gives up on one file and offers another waits for a seal. A shared group that is sealed early counts against its allowance of wasted groups.
+A quota is still not exact. Copies that those further tries leave are charged only at their seal ([B42](b42-spoiled-stores.md)), and a keeper knows only of its own tickets, until it restarts.
 
 ## Tests
-`TestStoresThatAreNeverCommittedStayWithinAQuota` in `keeper` is expected to fail.
+In `keeper`, `TestStoresThatAreNeverCommittedStayWithinAQuota` and `TestOneFileCannotBeLeftUnfinishedWithoutEnd` failed without the fix. `TestAFailedStoreDeniesNoneThatFitsTheQuota` has the honest operator.
+The second also has the expected failure. On real processes, a `put` of 100 MiB was killed under a quota of 150, and another file of that size was then stored.
 
 ## Known issue
 The excess is charged in the end, and the operator is then denied. Revoke one that does this.

@@ -32,6 +32,11 @@ We let a revoked label count as a removed keeper's does. The expected failure th
 Without the change none was. A revocation would then end none of the key's powers, so it was not kept. A limit on the bytes would be used up by the thief first.
 Only somebody who knows the files can tell the two cases apart, and that is the operator who stores them again.
 
+We later built that limit: each keeper believed guests' revoked labels for a fixed number of groups ([the patch](../unmerged/b250-attempt.patch)). With no thief the file was listed in three runs of three.
+But one host used the allowance up with empty shelves, and the file was then not listed, in three of three. An allowance large enough for a real loss would also let a revoked key add that many groups at each restart. It was not kept.
+
+The admin can tell the two cases apart, if it knows the hosts. Once it has invited k of them, their files are listed and repaired, and the network may stay open (`TestAFileThatOnlyARevokedKeySignedForIsRepairedOnceTheAdminInvitesItsHosts`).
+
 ## Cost
 A host that is gone for good must be revoked before the key can be, if the catalog was lost, however long ago, and the same goes for striking out junk with vacant seats ([B253](b253-vacant-seats-counted-as-empty.md)). A stolen key can add names to that list, which erasing the catalog clears.
 The generation's record has a new field, of up to 35 KiB, which a keeper of an earlier version drops when it writes that record.
@@ -52,4 +57,4 @@ With one member of the three on 3a3fd73 the list was lost, as "Cost" says. `purg
 
 ## Known issue
 In an open network, if a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return, unless k of them are invited.
-Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may not be found, and `status` warns of that. Bring every host back before you revoke a keeper's key.
+Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may not be found, and `status` warns of that. If you know those hosts, `holdfast invitation hosts` has all their files repaired. Bring every host back before you revoke a keeper's key.

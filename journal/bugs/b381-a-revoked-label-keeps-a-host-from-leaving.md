@@ -15,10 +15,12 @@ Nothing is dropped, and no record is made, which would let a revoked key fill th
 
 On an invited host a revoked keeper's label now counts as a removed keeper's does, so its group gets a record, and the shelf can be dropped like any other.
 
+The catalog has no record of an empty shelf on a guest, so the keeper asks its host. The shelf is superseded if it names no slot, has no seal that counts any, and gave no read error.
+
 ## What is left
 Trash of an unknown group whose head is damaged. Nothing says which files it has, so no keeper can tell that they have other copies, and to call it safe would break P42.
 
-On a guest, an empty shelf, and one with a slot of a store that failed. The catalog has no record of the first, just as of a shelf whose list cannot be read. The second's file can never be stored again, and no keeper can tell it from one that was acknowledged.
+On a guest, a shelf with a slot of a store that failed. That file can never be stored again, and no keeper can tell it from one that was acknowledged.
 
 ## Cost
 A host's account has a new field, and the volunteer's command must be of this version to use it. For these shelves the volunteer has the keeper's word, and no successor's proof, as it has for the trash.
@@ -26,7 +28,8 @@ A host that stays keeps them, and they take its room.
 
 ## Tests
 `TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` and `TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
-Expected failures: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` and `TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave` in `keeper`.
+`TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave` failed without its fix, which `TestAShelfThatCannotNameItsFilesDoesNotPassForEmpty` keeps from going too far.
+Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
 A second model checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked
@@ -37,5 +40,5 @@ The command of 3a3fd73 still read the account. But if the hosts had gone off whi
 Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 
 ## Known issue
-After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it on a guest, if such a group has a revoked keeper's label, and its shelf is empty or has a slot of a store that failed. No file is harmed.
+After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it on a guest, if such a group has a revoked keeper's label, and its shelf has a slot of a store that failed. No file is harmed.
 Once `status` names no acknowledged file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.

@@ -1,6 +1,6 @@
-# B42: a store that hosts kept spoiling left dozens of copies
+# B42: a store that hosts spoil leaves spare copies
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by models that read the code at f0f747d.
@@ -53,3 +53,7 @@ The copies take space and are repaired like any other; no data is at risk. If `p
 
 ## Looked at again
 When B870 was mended, no way to one copy was found beyond the two above. Stores that guests spoil now get through; the spare copies stay.
+
+`TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost` was said to have failed once, and 177 reruns passed. But it counted ten minutes after the stores, when only two copies were listed. Ten minutes later there were four to eight, where four are allowed.
+All suspects were challenged at once, so k of them could pass beside the one that failed, and keep a copy at each try. The client now challenges fewer than k at a time, and stops at a failure, which costs a round trip for each k−1 suspects.
+The test waits two deadlines. It then failed in seven runs of eight without that change, and in none of 25 with it. Any k hosts in league can still keep what they are sent.

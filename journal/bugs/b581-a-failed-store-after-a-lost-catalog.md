@@ -15,6 +15,8 @@ That breaks P44, P48 and P78. No data is lost. Without the loss of the catalog, 
 a restart of the keepers after `end-wait`, a second loss of the catalog, and B12's own test, where the catalog is lost just after the store. The keepers then know of none of those hosts.
 A later fix of [B250](b250-revoked-while-hosts-were-away.md) has them remember through a restart, which leaves the other two. In a large swarm a tally is only a sample, too. So the rule was not kept.
 
+**To purge a slot that over n−k of the group's first holders lack** was built for [B89](b89-false-records-outlast-a-key.md). The failed store's slot was still spared, in three runs of three.
+
 **Other evidence** was considered, and not built.
 - The group's other shelves lack the file. But those of an empty group are dropped, and one that was rebuilt after a loss lacks an acknowledged file too.
 - The list that was sealed before the loss omits the file. But a seal does not say whether its catalog had lost anything, and is replaced by later ones.

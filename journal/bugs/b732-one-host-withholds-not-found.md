@@ -1,6 +1,6 @@
 # B732: one host can make an ID that was never stored `unavailable`
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -11,15 +11,18 @@ Without the trigger the test finds nothing. It has not been run on real processe
 What a host keeps beyond the lists is recorded on its word, and no keeper denies such a file (P36). It could be the last slot of a file that was acknowledged.
 
 ## What was tried
-Nothing. To ask for a proof would not do, since a host can prove any slot that it has made itself.
+To ask for a proof would not do, since a host can prove any slot that it has made itself.
 
-## Why it is open
+We had a catalog that was never lost deny a file that fewer than k hosts keep. The expected failure then passed. But k hosts could still do the same, and the keeper was denying a file that a shelf keeps, so it was not kept.
+
+## Why no fix is possible
+A host can truly put a slot of any content ID on its shelf. P17 then asks for `not_found`, and P36 forbids it. Both cannot hold, and P36 wins.
 The answer is an explicit error about a file that never existed, and no stored file is harmed. To ignore the claim would risk a false `not_found`: a slot that no list names may be the last of a file that
-a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a shelf shows that an operator ever offered the file. An operator's signature there would, and needs a change of the shelves' format.
+a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a shelf shows that an operator ever offered the file. An operator's signature there would, but a slot whose signature is missing may be an old or a damaged one.
 
 ## Tests
 `TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
 A second model saw it show the bug in five runs of five, and not without the false claim.
 
-## Known issue
+## What users see
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.

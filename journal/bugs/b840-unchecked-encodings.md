@@ -22,3 +22,7 @@ A fix therefore needs hosts that keep nothing without a keeper's word, and keepe
 
 ## Tests
 `TestBytesThatAreNotTheirFileAreRefused` in `internal/keeper` is expected to fail.
+
+## Looked at again
+We looked for a part that could be mended alone, by reading, and built nothing. The content ID needs a reader of every byte, and a host that covers for its slot shows only to a reader of that slot.
+Padding could be checked by reading each file's last stripe, which is all of a small file. That would refuse only a client that can still store any other false bytes.

@@ -36,6 +36,10 @@ since their word cannot be checked. It was not kept.
 
 We also let `purge` offer such a slot after a lost catalog. It then offers the last slot of an acknowledged file just the same, if k hosts have had junk listed in its place. That was not kept either.
 
+A third attempt let `purge` take a slot that over n−k of the group's first holders lack, since one of those is honest and would have kept an acknowledged file. A label's order shows who is a first holder
+([the patch](../unmerged/b89-attempt.patch)). The junk could then be purged after a lost catalog, in three runs of three. But a stolen key can label any shelf again. Once it had done that to one holder's, the junk was spared in three of three.
+Ordinary moves wear that evidence away too, so it was not kept.
+
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
 There is a new signed statement, and a new field in a group's record.

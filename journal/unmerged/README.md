@@ -1,3 +1,5 @@
 # Fixes that are written but not merged
 
 Apply one with `git am -3`, finish it, and delete its file.
+
+The attempts at B89, B250 and B1717 were not kept. Each has a test that shows how it is got round.

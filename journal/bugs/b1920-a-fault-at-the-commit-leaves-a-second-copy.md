@@ -1,0 +1,34 @@
+# B1920: a keeper or host that fails just before a store's commit can leave a second copy
+
+Status: partly fixed. Effect: requests.
+
+## How it showed
+A model that checked a record of requests under faults saw nine files in two copies (P26). Another traced it on real processes, with three keepers, ten hosts at 2 of 4, and six writers of 50 kB files. Each fault came five times.
+
+| fault | files | in two copies |
+|---|---|---|
+| none | 369 | 0 |
+| a keeper is killed | 731 | 1 |
+| a keeper is paused for 4 s | 551 | 7 |
+| a host is killed | 868 | 1 |
+| a host is paused for 4 s | 892 | 0 |
+
+## Cause
+Hosts keep what they have proved. If the commit then fails, the client stores the file again, and the first copy is listed too once its group is sealed.
+After a long upload the client asked the keeper before any proof, but went on if it got no answer. So a keeper's failure late in the upload left a copy as well.
+
+## Fix
+After an upload of over three seconds, of one file or a batch, no slot is proved unless the keeper has just agreed (`checkStillWanted` in `client/deliver.go`). The hosts then free the slots.
+
+## What is left
+A failure during a shorter upload, as in the table, or between the proofs and the commit. To ask before every proof would cost each small store a round trip, and leave the second case.
+That one needs another keeper to take over the ticket, after waiting for the first one's session to end, which was not built.
+
+## Cost
+A slow batch takes one more round trip.
+
+## Tests
+In `client`, `TestAKeeperThatFailsDuringALongUploadCostsNoSecondCopy` failed without the fix. `TestAKeeperThatFailsJustBeforeTheCommitCostsNoSecondCopy` is expected to fail.
+
+## Known issue
+The second copy takes room, and may count against the quota. No file is harmed.
