@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -132,5 +134,44 @@ func TestNewWitnessesDoNotStandInForOldOnesThatWereNeverTold(t *testing.T) {
 		s.wantNoAcknowledgement()
 		deaf.Store(false)
 		s.put(10)
+	})
+}
+
+// B1901.
+func TestRevokingMostWitnessesAtOnceEndsNeitherNamesNorNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 12)
+		s.write(s.name("n"), contents{"a": ""})
+		time.Sleep(s.deadline.Grace())
+		var keys []identity.ID
+		for _, h := range s.hostsBut(s.hostsOfVersions()...) {
+			keys = append(keys, h.self.ID())
+		}
+		s.revoke(keys...)
+		time.Sleep(2 * s.deadline.Grace())
+		s.write(s.name("n"), contents{"b": ""})
+		s.restartAndSettle()
+		s.awaitNotFound()
+	})
+}
+
+// B1903. New hosts join first, and the one that remembers the old keeper a little later.
+func TestNewKeepersLearnOfTheOldFromAHostThatComesAfterTheirScan(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost()
+		s.replaceKeeper(slices.Concat(s.holders, s.spare)...)
+		late := s.hosts[0]
+		stop(late, s.keeper)
+		s.erase(s.keeper)
+		s.start(s.keeper)
+		s.addHosts(s.code.N)
+		time.Sleep(s.deadline.Grace() / 2)
+		if s.anyStatus().Storing {
+			t.Error("stores are taken before the old hosts have had time to join")
+		}
+		s.start(late)
+		s.tell(late, api.News{Set: s.set, Keepers: []rpc.Peer{s.keeper.peer()}})
+		s.wantNoStore()
 	})
 }

@@ -228,6 +228,9 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 	} else if g.Wait.Over {
 		g.Wait = Wait{Tally: c.Tally(), Began: g.Revision}
 	}
+	if g.History == Unfounded && m.SignerRemoved { // Its own tally says nothing of the hosts of the keepers that it replaces.
+		g.Wait.Tally = group.Tally{}
+	}
 	g.Wait.MayHaveRival = g.Wait.MayHaveRival || behind || c.Outdated(g) && g.Number != 0
 	next := c.next(g, m)
 	if newLoss {

@@ -71,7 +71,7 @@ func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struc
 			count++
 		case c.calling:
 			calling++
-		case mayCall(record, h) && (time.Since(c.failedAt) > s.Deadline.Retry() || h.StatusAt.After(c.failedAt)):
+		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && (time.Since(c.failedAt) > s.Deadline.Retry() || h.StatusAt.After(c.failedAt)):
 			c.calling, calling = true, calling+1
 			scanned := h.Status.Scanned
 			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
@@ -91,10 +91,10 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	req := api.PingRequest{Generation: mark.Generation, SetNumber: s.Self.Trust().Set().Number}
 	var err error
 	if save {
-		if req.SaveMark = new(identity.Sign(s.Self, mark)); scanned != mark.Generation {
-			// The host's own mark may be the only sign of a loss, and ours would overwrite it.
-			_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
-		}
+		req.SaveMark = new(identity.Sign(s.Self, mark))
+	}
+	if scanned != mark.Generation { // The host's own mark may be the only sign of a loss, and ours would overwrite it.
+		_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
 	}
 	if err == nil {
 		err = s.pingWithCharges(ctx, h, c, req)
@@ -121,6 +121,7 @@ func (s *Service) endCall(c *contact) {
 
 // ping begins a generation, before it returns, if the host has heard from a catalog that came further than this one.
 func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.PingReply], h catalog.Host, req api.PingRequest) (api.PingReply, error) {
+	call.ToRevoked = true // A revoked witness is needed to hand its place over. Its word counts for no more than it did.
 	reply, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), call, h.Peer, req)
 	if err != nil {
 		return reply, err

@@ -31,7 +31,7 @@ func (s *Service) Tick(v *view.View) {
 	} else if len(v.Generation.Former) > 0 {
 		s.Tasks.Start(renewTask, nil, s.finishReplacing)
 		return
-	} else if len(old) > 0 && !s.IsWitnessed(v) {
+	} else if !s.IsWitnessed(v) && !slices.ContainsFunc(old, s.isRevoked) {
 		return
 	}
 	s.seekCastingVote(v.Generation)
@@ -82,6 +82,8 @@ func (s *Service) tellOfTakeover(v *view.View) {
 
 func (s *Service) lately() time.Time { return time.Now().Add(-s.Deadline.HeardLately()) }
 
+func (s *Service) isRevoked(w group.Holder) bool { return s.Self.Trust().Revoked(w.Host) }
+
 func (s *Service) hasLeft(w group.Holder) bool {
 	h, _ := s.Catalog.HostByID(w.Host)
 	return h.Standing != api.Good
@@ -112,11 +114,12 @@ func (s *Service) forgetAllBut(list group.Holders) {
 	})
 }
 
-// replace does nothing unless the old witnesses answer now: those that have just been cut off answered lately too.
+// replace does nothing unless both lists answer now: those that have just been cut off answered lately too.
 func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
-	if !s.haveAnswered(ctx, g, time.Now()) {
+	now, after := time.Now(), g
+	if after.Witnesses = next; !s.haveAnswered(ctx, g, now) || len(g.Witnesses) > 0 && !s.haveAnswered(ctx, after, now) {
 		return nil
 	}
 	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, g.Witnesses, next); err != nil {

@@ -85,7 +85,11 @@ func (s *Service) Confirm(ctx context.Context) {
 
 // haveAnswered reports whether enough of a generation's witnesses have answered any keeper since a time. It calls those that have not.
 func (s *Service) haveAnswered(ctx context.Context, g catalog.Generation, since time.Time) bool {
-	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Read, asks: s.View().CanTestify,
+	v := s.View()
+	asks := func(h *view.Host) bool { // No keeper follows a revoked host, so none knows what it has shown.
+		return v.CanTestify(h) || s.Self.Trust().Revoked(h.Record.Peer.ID) && g.Wait.Over
+	}
+	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Read, asks: asks,
 		counts: func(h *view.Host, c *contact) bool { return isSince(h.StatusAt, since) || isSince(c.answeredAt, since) }})
 }
 

@@ -85,7 +85,7 @@ func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingR
 	return s.restoreCharges(ctx, reply.Charges)
 }
 
-// restoreCharges takes back what a lost catalog had counted. A removed keeper's pages count as its marks do: see [Service.memoryOf].
+// restoreCharges takes back what a lost catalog had counted.
 func (s *Service) restoreCharges(ctx context.Context, pages []identity.Signed[api.ChargePage]) error {
 	for _, signed := range pages[:min(len(pages), api.ChargePages)] {
 		g := s.Catalog.Generation()
@@ -93,7 +93,7 @@ func (s *Service) restoreCharges(ctx context.Context, pages []identity.Signed[ap
 			break
 		}
 		page, removed, err := signed.OpenPast(s.Self.Trust())
-		if err != nil || !g.Forgot(page.Changed) || removed && s.View().Phase != view.Scanning {
+		if err != nil || !g.Forgot(page.Changed) || removed && !s.heedsRemovedKeepers() {
 			continue
 		} else if err := s.Catalog.RestoreCharges(ctx, page.Charges); err != nil {
 			return err
@@ -127,14 +127,18 @@ func (s *Service) Overtaken(ctx context.Context, host rpc.Peer) bool {
 	return err == nil && (s.CheckMark(ctx, catalog.Host{Peer: host}, reply) != nil || s.Catalog.Generation().Number != before)
 }
 
-// memoryOf returns what a host holds that keepers truly signed. A removed keeper's mark
-// counts only during a recovery scan, where it may be the only sign of what was lost. Otherwise
-// its key could begin one recovery scan after another.
+// heedsRemovedKeepers reports whether what they signed may be the only sign of what was lost. At other times
+// such a key could begin one recovery scan after another.
+func (s *Service) heedsRemovedKeepers() bool {
+	return s.View().Phase == view.Scanning || s.Catalog.Generation().History == catalog.Unfounded
+}
+
+// memoryOf returns what a host holds that keepers truly signed.
 func (s *Service) memoryOf(reply api.PingReply) (m catalog.Memory) {
 	trust := s.Self.Trust()
 	m.Tally, _ = reply.Tally.Open(trust)
 	if reply.Mark != nil {
-		if mark, removed, err := reply.Mark.OpenPast(trust); err == nil && !(removed && s.View().Phase != view.Scanning) {
+		if mark, removed, err := reply.Mark.OpenPast(trust); err == nil && (!removed || s.heedsRemovedKeepers()) {
 			m.Mark, m.SignerRemoved = mark, removed
 		}
 	}
