@@ -35,19 +35,20 @@ const dropSurgeShare = 0.2
 // reportTrash goes by the hosts' word, since a stolen key gives its orders to them.
 // Strangers can so raise a false alarm, but cannot hide a true one.
 func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
-	var seats int64
+	var seats, unexplained int64
 	for h := range v.All() {
 		if seats += int64(h.Shelves); h.Reachable() {
 			r.Trashed += int64(h.Status.Trashed)
+			unexplained += int64(max(0, h.Status.Trashed-h.Record.ForfeitedLately(s.Deadline.Day())))
 		}
 	}
 	oneGroup := s.CodeForNewFiles().N
 	for _, count := range v.Codes {
 		oneGroup = max(oneGroup, count.Code.N)
 	}
-	if r.DropSurge = r.Trashed > max(int64(dropSurgeShare*float64(seats)), int64(oneGroup)); r.DropSurge {
+	if r.DropSurge = unexplained > max(int64(dropSurgeShare*float64(seats)), int64(oneGroup)); r.DropSurge {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("a surge of drops: hosts have moved %d shelves to the trash within a day, "+
-			"and the swarm has %d. Unless many hosts are leaving, or have just come back or become guests, suspect a stolen keeper's key: remove it, "+
+			"and the swarm has %d. Unless many hosts are leaving, or have become guests, suspect a stolen keeper's key: remove it, "+
 			"and run `holdfast untrash`, before the day is out", r.Trashed, seats))
 	}
 }
