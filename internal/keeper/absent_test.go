@@ -328,12 +328,14 @@ func TestAFileThatRevokedHostsProveIsNotStruckOut(t *testing.T) {
 		s := newStored(t)
 		s.awaitSealed(s.holders[0], s.shelfOf(s.f, 0))
 		s.refuseRebuilds(s.spare...)
+		stop(s.holders...) // or they would hand their places as witnesses over, and the catalog would not be lost
 		for _, h := range s.holders {
 			s.revoke(h.self.ID())
 		}
 		time.Sleep(s.deadline.Grace())
 		s.endWait()
 		s.awaitCatalogLost()
+		s.startEach(s.holders)
 		s.wantReadNow(s.f)
 		if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {
 			t.Errorf("absent: %+v, %v", plan, err)

@@ -175,3 +175,14 @@ func TestNewKeepersLearnOfTheOldFromAHostThatComesAfterTheirScan(t *testing.T) {
 		s.wantNoStore()
 	})
 }
+
+// B1905.
+func TestKeepersThatRestartDoNotWaitForRevokedHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(startClosedSwarmOf(t, 4, 7))
+		time.Sleep(s.deadline.Grace())
+		s.revoke(s.holders[0].self.ID(), s.holders[1].self.ID(), s.holders[2].self.ID())
+		s.restartAndSettle()
+		s.awaitNotFound()
+	})
+}

@@ -537,6 +537,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1815](b1815-a-revocation-ignored-room.md) | `invitation revoke` said "Nothing would stop" though the other invited hosts were too full | fixed |
 | [B1818](b1818-a-private-invitation-as-an-argument.md) | a private invitation was accepted as an argument | fixed |
 | [B1900](b1900-old-witnesses-were-never-told.md) | stores went on with new witnesses, though the old ones had never heard of the change | fixed |
+| [B1901](b1901-revoking-hosts-ended-names.md) | revoking a third of the hosts at once stopped names and S3 for good | fixed |
+| [B1902](b1902-witnesses-were-told-to-go.md) | `host leave` told a witness with no seat that it was safe, and names then stopped | fixed |
+| [B1903](b1903-new-keepers-overlooked-the-old.md) | new keepers took stores beside the old ones, if new hosts joined a moment before any old one | fixed |
+| [B1904](b1904-outages-passed-for-a-theft.md) | after outages of hosts, `status` warned of a stolen key | fixed |
+| [B1905](b1905-keepers-waited-for-revoked-hosts.md) | keepers that restarted while revoked hosts still had seats waited for them for ever | fixed |
+| [B1906](b1906-one-machine-had-a-third-of-the-witnesses.md) | the loss of one machine with many hosts stopped all names | fixed |
 | [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |

@@ -142,7 +142,9 @@ func (r *Report) conclude(account api.Account, err error) {
 		} else if account.Standing == api.Leaving && !r.Leaving && s != nil && s.Problem != "" {
 			r.Why = s.Problem // Its owner has not asked for that.
 		}
-		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == account.Superseded
+		// Until the keepers know that it is going, they may count on it as a witness.
+		known := account.Standing == api.Leaving || account.Standing == api.Gone || account.Standing == api.Banned
+		r.Safe = r.Leaving && known && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == account.Superseded
 	case rpc.CodeOf(err) == rpc.NotFound: // Keepers that have lost their catalog say so too, and may need its trash.
 		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0 && r.Trash == 0
 		r.NotJoined = !r.Leaving

@@ -42,9 +42,9 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"1 shelf cannot be opened, and so not handed over: abc-3": {Report{Running: new(host.Status), Leaving: true, Shelves: 1, Unreadable: []string{"abc-3"}}, api.Account{Complete: true}, nil},
 		"1 shelf is among the last of a group":                    {Report{Running: new(host.Status), Leaving: true, Shelves: 1}, api.Account{Complete: true, Stranded: 1}, nil},
 		"1 shelf cannot be handed over: def-3":                    {Report{Running: &host.Status{Stuck: 1}, Leaving: true, Shelves: 1, NotHandedOver: []string{"def-3"}}, api.Account{Needed: 1, Complete: true}, nil},
-		"It is safe to switch off: the swarm needs":               {leaving, api.Account{Complete: true, Superseded: 2}, nil},
+		"It is safe to switch off: the swarm needs":               {leaving, api.Account{Standing: api.Leaving, Complete: true, Superseded: 2}, nil},
 		"Keep it running: 2 shelves have yet to be handed":        {leaving, api.Account{Complete: true, Superseded: 1}, nil},
-		"It is safe to switch off":                                {Report{Running: new(host.Status), Leaving: true}, api.Account{Complete: true}, nil},
+		"It is safe to switch off":                                {Report{Running: new(host.Status), Leaving: true}, api.Account{Standing: api.Leaving, Complete: true}, nil},
 	} {
 		c.conclude(c.account, c.err)
 		if got := c.Describe(time.Now()); !strings.Contains(got, want) || c.Safe != strings.Contains(want, "safe") {

@@ -92,6 +92,8 @@ func (r Report) Progress() string {
 		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
 			". No other host can take some slots there, which are damaged, or of abandoned stores, or of files whose other hosts are away. " +
 			"Keep it running, and ask the network's admin whether `holdfast purge` should free them"
+	case a.Complete && r.Shelves == a.Superseded && a.Needed == 0:
+		return "Keep it running: the keepers have yet to hear that it is leaving"
 	case a.Complete:
 		return "Keep it running: " + count(r.Shelves, "shelf has", "shelves have") + " yet to be handed over: " + firstFew(r.NotHandedOver)
 	}

@@ -284,6 +284,7 @@ func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time
 	} else {
 		state.Guest = set.Closed
 	}
+	state.Revoked = state.Retired() && s.Self.Trust().Revoked(state.Record.Peer.ID)
 	return state
 }
 

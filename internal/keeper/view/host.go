@@ -95,6 +95,7 @@ type Host struct {
 	ReadersPeer rpc.Peer
 	// NeedsIPv4 means that it counts as leaving because it answers only over IPv6.
 	NeedsIPv4 bool
+	Revoked   bool
 }
 
 // Date notes whether there is news of the host since the last count.

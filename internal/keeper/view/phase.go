@@ -155,9 +155,9 @@ func (v *View) heardOf(holders group.Holders) Progress {
 }
 
 // mayStayAway reports whether a host need not be heard after a restart. Anyone can be a guest, so those that have been given up
-// must not hold the keepers back. If the keepers' disks were old, the witnesses would show it.
+// must not hold the keepers back, and a revoked host cannot be heard. If the keepers' disks were old, the witnesses would show it.
 func (v *View) mayStayAway(h *Host) bool {
-	return h.Guest && h.Retired() && v.Generation.Word.State == catalog.Suspended
+	return (h.Revoked || h.Guest && h.Retired()) && v.Generation.Word.State == catalog.Suspended
 }
 
 // shareOf counts a list's seats, and as heard those of the hosts that are ok.

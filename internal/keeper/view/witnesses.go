@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Package witness has the rule that these counts serve.
@@ -59,7 +60,7 @@ func (v *View) LostWitnesses() bool {
 
 // LacksWriteQuorum reports whether so many witnesses are known to be away that no store could be acknowledged.
 func (v *View) LacksWriteQuorum() bool {
-	return !v.hasWriteQuorum(func(h *Host) bool { return h.MayAnswer() && !h.Status.Missed })
+	return !v.hasWriteQuorum(func(h *Host) bool { return h.MayAnswer() && h.Status.Standing != api.Silent && !h.Status.Missed })
 }
 
 // MayAnswer is false for a host that has been given up, and has not been heard from since.
@@ -102,15 +103,37 @@ func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list gro
 	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), min(b.Shelves, 1)-min(a.Shelves, 1)) })
 	crowd := crowdingOf(hosts, code.N-code.K)
 	slices.SortStableFunc(hosts, func(a, b *Host) int { return cmp.Or(newcomersLast(a, b), crowd[a]-crowd[b]) })
+	var chosen []*Host
 	for i, h := range hosts[:min(len(hosts), max(2*code.N-1, usualWitnesses), group.MaxWitnesses)] {
 		wanted := i < 2*code.N-1 || v.Closed && !h.Guest && crowd[h] == 0
 		// Beside n older hosts, n-k newcomers cannot take a quorum with them.
 		if wanted && (!h.Newcomer || hosts[0].Newcomer || i < 2*code.N-code.K) {
-			list = append(list, group.Holder{Host: h.Record.Peer.ID, Seats: 1})
+			chosen = append(chosen, h)
 		}
+	}
+	for _, h := range chosen[:lengthToOutlastAMachine(chosen, code)] {
+		list = append(list, group.Holder{Host: h.Record.Peer.ID, Seats: 1})
 	}
 	slices.SortFunc(list, func(a, b group.Holder) int { return bytes.Compare(a.Host[:], b.Host[:]) })
 	return list
+}
+
+// lengthToOutlastAMachine returns how many of some hosts make the longest list that could lose any two machines, or failing that one.
+// It must still be able to lose n-k hosts. If there is no such list, it takes them all.
+func lengthToOutlastAMachine(hosts []*Host, code erasure.Code) int {
+	var two, one, most int
+	onMachine, all := map[string]int{}, make(group.Holders, len(hosts))
+	for i, h := range hosts {
+		onMachine[h.Machine]++
+		most = max(most, onMachine[h.Machine])
+		spare := i + 1 - QuorumOf(catalog.Generation{Number: 1, Witnesses: all[:i+1]}, code).Read
+		if spare >= max(2*most, code.N-code.K) {
+			two = i + 1
+		} else if spare >= max(most, code.N-code.K) {
+			one = i + 1
+		}
+	}
+	return cmp.Or(two, one, len(hosts))
 }
 
 func newcomersLast(a, b *Host) int {

@@ -52,3 +52,21 @@ func TestOnlyInvitedHostsLengthenTheListOfWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// B1906.
+func TestTheWitnessesOutlastAMachineWithManyHosts(t *testing.T) {
+	for _, code := range []erasure.Code{{K: 2, N: 6}, {K: 8, N: 24}} {
+		for others := code.N; others < 2*code.N; others++ {
+			v := View{Closed: true}
+			for i := range others + 20 {
+				var h Host
+				h.Num, h.Machine, h.Record.Standing, h.Record.Peer.ID[0] = group.HostNum(i+1), strconv.Itoa(min(i, others)), api.Good, byte(i)
+				v.Add(h)
+			}
+			g := catalog.Generation{Number: 1, Witnesses: v.ChooseWitnesses(code, func(*Host) bool { return true })}
+			if read := QuorumOf(g, code).Read; read > others || read > len(g.Witnesses)-(code.N-code.K) {
+				t.Errorf("%v, %d other machines: %d of %d witnesses must answer", code, others, read, len(g.Witnesses))
+			}
+		}
+	}
+}
