@@ -35,9 +35,7 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	if len(cfg.Members) == 0 {
 		return nil, errors.New("the quorum has no members")
 	}
-	l := &clientConn{cfg: cfg, node: node}
-	l.next.Store(rand.Uint32())
-	l.ledAt.Store(new(time.Time))
+	l := newClientConn(cfg, node)
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{"http://" + identity.KeeperDNSName}, // Only a name: the line dials, and does the TLS.
 		Logger:    zap.NewNop(),
@@ -64,15 +62,22 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 
 // clientConn is a client's one connection.
 type clientConn struct {
-	cfg  Config
-	node *Node
-	next atomic.Uint32 // counts tries, to go round the members
-	conn atomic.Pointer[watchedConn]
+	cfg   Config
+	node  *Node
+	order []int         // of the members. Each keeper has its own, or all that lose one member would go to the same other
+	next  atomic.Uint32 // counts tries, to go round the members
+	conn  atomic.Pointer[watchedConn]
 
 	calls sync.RWMutex              // held for reading by each call, so that [clientConn.returnHome] fails none
 	ledAt atomic.Pointer[time.Time] // when a transaction, if only a probe, last succeeded
 
 	warnOfVersion sync.Once
+}
+
+func newClientConn(cfg Config, node *Node) *clientConn {
+	l := &clientConn{cfg: cfg, node: node, order: rand.Perm(len(cfg.Members))}
+	l.ledAt.Store(new(time.Time))
+	return l
 }
 
 // watchedConn is a connection that knows whether the other end has said anything.
@@ -95,7 +100,7 @@ func (l *clientConn) homeIsLed() bool { return l.node != nil && l.node.Votes() }
 // dial prefers our own member, which no partition can take from us.
 func (l *clientConn) dial(ctx context.Context, _ string) (conn net.Conn, err error) {
 	for range l.cfg.Members {
-		index := int(l.next.Add(1) % uint32(len(l.cfg.Members)))
+		index := l.order[l.next.Add(1)%uint32(len(l.order))]
 		if l.homeIsLed() {
 			index = l.node.index
 		}
