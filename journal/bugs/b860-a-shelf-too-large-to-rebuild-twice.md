@@ -24,11 +24,15 @@ A shelf that needs over a third of the deadline takes a step of its clock whenev
 Such a shelf is still late. But since files are stored in parts, no new one is that large. A group is full once its shelf would take a twentieth of the deadline,
 and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.7 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
 
-## Why it is a limit
+## What is left
 Until it stops, the liar does all that an honest host does, and afterwards it can refuse its work to the next host. So the keeper must treat the two alike. To be safe from n−k liars, it must have
 n−k+1 hosts at work one rebuild's time before the deadline. For a shelf that takes over half of the seat's time, that is before an honest first host has finished.
 So either every such shelf is begun by seventeen hosts, which was [B814](b814-many-hosts-rebuilt-one-large-shelf.md), or a liar can make one late. The first costs the swarm up to seventeen times the bytes
 of every honest repair of such a shelf, which in a storm makes other seats late. The second costs a liar all the work, and delays one slot of a file that stays readable. We chose the second.
+
+## What was tried
+Rivals from the start were built twice, only for such a shelf and only outside a storm. With one rival, and with n−k, the shelf of the expected failure healed in time.
+But 2 or 17 hosts then began every honest rebuild of 10 to 20 minutes, and all but one copy would lie in the trash for a day. That fails `TestAnHonestRebuildOfAnySizeGetsNoRival`, so neither was kept.
 
 ## Cost
 An honest rebuild of such a shelf gets one rival if it takes twice as long as both its link and other rebuilds would need, and five if it takes four times as long. This was not measured on real processes.
