@@ -8,7 +8,7 @@ But a keeper without a quorum may only be cut off. It would then see a large los
 The hosts can tell the two cases apart. A keeper with a session sends each of its hosts news every ten beats, and a host now says in its ping's reply when it has had none for a grace.
 A keeper with no session pings all hosts once a grace, and acts only if those with half of the shelves say so, and know of no later catalog (`keeper/stopgap`).
 
-It then orders a copy of each shelf whose holder has missed two surveys, and challenges it. Copies are sources for later copies. They get no seat, and take at most a quarter of any host's free room.
+It then orders a copy of each shelf whose holder has missed two surveys or failed a challenge, and challenges it. Copies are sources for later copies. They get no seat, and take at most a quarter of any host's free room.
 The draw of a host depends on the shelf alone, so keepers that cannot talk to each other mostly order the same copy. Once there is a quorum, the copies are strays, from which repair already reads.
 
 ## What was tried

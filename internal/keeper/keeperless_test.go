@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -33,6 +34,28 @@ func TestALostSlotIsRebuiltWithoutAQuorum(t *testing.T) {
 		s.keeper.etcd.SetRunning(true)
 		s.awaitWhole(s.f, s.holders[0])
 	})
+}
+
+func TestAShelfThatARunningHostDoesNotProveIsRebuiltWithoutAQuorum(t *testing.T) {
+	for name, lose := range map[string]func(*swarm, *node){
+		"it is deleted":   func(s *swarm, h *node) { s.deleteShelves(h) },
+		"its host stalls": func(s *swarm, h *node) { s.corrupt(h, liar.Conduct{Vice: liar.Stall}) },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			shelf := s.shelfOf(s.f, 0)
+			copied := func(h *node) bool { return len(s.shelvesOn(h)) > 0 }
+			s.keeper.etcd.SetRunning(false)
+			if time.Sleep(time.Duration(s.deadline)); slices.ContainsFunc(s.spare, copied) {
+				t.Fatal("a sound shelf has been copied")
+			}
+			lose(s.swarm, s.holders[0])
+			time.Sleep(time.Duration(s.deadline))
+			if !slices.ContainsFunc(s.spare, func(h *node) bool { return len(s.describe(h, shelf).Places) > 0 }) {
+				t.Error("a deadline after the loss, no other host has the slot")
+			}
+		})
+	}
 }
 
 func TestALostSlotIsRebuiltWithNoKeeper(t *testing.T) {
@@ -63,6 +86,7 @@ func TestAFileOutlivesMostOfItsHoldersWithoutAQuorum(t *testing.T) {
 			h.stop()
 			time.Sleep(time.Duration(s.deadline))
 		}
+		s.awaitFile(s.f)
 		s.keeper.etcd.SetRunning(true)
 		s.awaitWhole(s.f, lost...)
 	})

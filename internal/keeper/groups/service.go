@@ -5,9 +5,11 @@ package groups
 
 import (
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"sync/atomic"
 )
 
 // Service is safe for concurrent use.
@@ -17,6 +19,9 @@ type Service struct {
 
 	index        index
 	unknownCodes unknownCodes
+
+	// Copies, if set, names the spares that this keeper had made while it could not record them.
+	Copies atomic.Pointer[func(*group.Record) []catalog.Spare]
 }
 
 // New returns the service. It starts nothing.

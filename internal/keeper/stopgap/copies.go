@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -27,12 +28,29 @@ var copyTask = &task.Kind{Name: "copy a lost shelf without a quorum", Limit: max
 
 // holderOf returns the host that has a seat's shelf or its copy, or is making that, unless both are lost. It needs the lock.
 func (o *outage) holderOf(rec *group.Record, index int) (group.HostNum, bool) {
-	present := func(num group.HostNum) bool { return o.hosts[num] != nil && o.hosts[num].missed < lostAfter }
+	present := func(num group.HostNum) bool {
+		return o.answers(num) && !o.unproved[node.HostInGroup{Group: rec.ID, Host: num}]
+	}
 	if num := rec.Seats[index].Host; present(num) && seats.FaultOf(rec, index).Kind != group.Lost {
 		return num, true
 	}
 	num := o.copies[group.ShelfID{Group: rec.ID, Index: index}].host
 	return num, present(num)
+}
+
+func (o *outage) answers(num group.HostNum) bool {
+	return o.hosts[num] != nil && o.hosts[num].missed < lostAfter
+}
+
+func (o *outage) copiesIn(rec *group.Record) (copies []catalog.Spare) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for index := range rec.Seats {
+		if c, ok := o.copies[group.ShelfID{Group: rec.ID, Index: index}]; ok {
+			copies = append(copies, catalog.Spare{Index: index, Host: c.host})
+		}
+	}
+	return copies
 }
 
 // needs returns the shelves that have no holder, first those of the groups that can spare the fewest.
@@ -90,12 +108,15 @@ func (o *outage) startCopy(v *view.View, pool *placement.Pool, rec *group.Record
 		if num, held := o.holderOf(rec, index); held {
 			seated = append(seated, v.Host(num).Host)
 			sources = append(sources, api.Source{Index: index, Peer: v.Host(num).ReadersPeer, Doubtful: num != rec.Seats[index].Host || o.hosts[num].missed > 0})
+		} else if num := rec.Seats[index].Host; o.answers(num) { // It may lack only a few cells.
+			sources = append(sources, api.Source{Index: index, Peer: v.Host(num).ReadersPeer, Doubtful: true})
 		}
 	}
 	fits := func(h placement.Host) bool {
 		seen, isSeated := o.hosts[h.Num], slices.ContainsFunc(seated, func(other placement.Host) bool { return other.Num == h.Num })
+		key := node.HostInGroup{Group: rec.ID, Host: h.Num}
 		return seen != nil && seen.takes && seen.room >= bytes && !isSeated && rec.IndexOf(h.Num) < 0 && h.MaySit(rec.Code, shelf.Index) &&
-			!o.failed[node.HostInGroup{Group: rec.ID, Host: h.Num}]
+			!o.failed[key] && !o.unproved[key]
 	}
 	key := sha256.Sum256(fmt.Append(nil, shelf))
 	to, found := pool.Draw(rand.New(rand.NewChaCha8(key)), v.Swarm.LimitsOf(rec.Code), seated, fits)
@@ -110,6 +131,8 @@ func (o *outage) startCopy(v *view.View, pool *placement.Pool, rec *group.Record
 		if o.copies[shelf] = (shelfCopy{to.Num, true}); err != nil {
 			o.failed[node.HostInGroup{Group: rec.ID, Host: to.Num}] = true // Or the same draw would give it the shelf again.
 			delete(o.copies, shelf)
+		} else {
+			o.hosts[to.Num].copies = append(o.hosts[to.Num].copies, shelf)
 		}
 		return err
 	})

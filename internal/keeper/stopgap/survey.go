@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -23,7 +24,8 @@ type host struct {
 	answered bool // some survey
 	unkept   bool // by the last survey, no keeper looks after it, and it knows of no later catalog than ours
 	room     int64
-	takes    bool // copies: it answered the last survey, and is in good standing
+	copies   []group.ShelfID // that it has made
+	takes    bool            // copies: it answered the last survey, and is in good standing
 }
 
 // survey pings every host. It reports whether this keeper may act, as no other looks after the hosts of half of the shelves.
