@@ -45,5 +45,22 @@ On two cores fetches failed. There the calm alone takes 0.8 of a core, and the f
 In one run on four cores the p99 went from 4.0 to 3.0 times calm, and stores from 6.8 to 4.8 a second. It was not kept. A keeper whose route has lengthened would slow its stores for ten minutes, as it did in the drill,
 and we did not measure what it does to stores in a storm.
 
+## Giving way to strained hosts
+We had thought that to admit fewer stores could not help on two cores, since only 1.6 a second were taken. A build that refused them all had a p99 of 1.9 and 2.2 times calm, against 22 and 15.
+To refuse at once when over 16 offers waited was worse (45 and 24). With hosts that never doubted their links it was 13 and 11.
+
+So the delay of pings is now used, but only while 16 offers wait, and far more strongly: the pause between tickets doubles each second, up to 8 s, while most pings are 50 ms late.
+These are single runs on a shared machine, with 60 s of flood on three cores. Each figure is for the long-lived client and for fresh commands.
+
+| seed | | median fetch, ms | p99, times calm | stores a second |
+|---|---|---|---|---|
+| 7104 | before | 631, 1,696 | 5.9, 7.4 | 3.3 |
+| | after | 264, 671 | 5.3, 5.3 | 1.1 |
+| 7105 | before | 786, 3,451 | 6.2, 8.9 | 2.5 |
+| | after | 268, 614 | 4.1, 5.1 | 1.1 |
+
+On two cores the p99 was 11 and 24 times calm in two runs, and in a third a fetch failed. In a trace, pings took 2 s within the flood's first seconds, before any pause, and stayed late at one ticket in 8 s.
+The drill's links run on the same cores, so hosts had taken the delay for a full link, and cut their own rates to an eighth. What the pause costs with cores to spare was not measured.
+
 ## What we got wrong
 The queue first served the operator with least under way, and then the oldest offer. An operator whose tickets ended quickly always had nothing under way, so another waited behind its whole queue (B1051). Equals now take turns.

@@ -102,3 +102,51 @@ func TestAnOperatorWhoseTicketsEndAtOnceHoldsUpNoOther(t *testing.T) {
 		stores.Wait()
 	})
 }
+
+// B1705.
+func TestAFloodGivesWayWhileMostHostsAnswerLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hosts = 10
+		q := newSendQueue()
+		var s strain
+		ticketsInAMinute := func(offers, lateHosts int) (given int) {
+			turns := map[*ticket]<-chan struct{}{}
+			for i := range 600 {
+				for len(turns) < offers {
+					one := ticketFor(byte(i), 256<<10)
+					turns[one] = q.join(one, slowSeat)
+				}
+				trip := 60 * time.Millisecond
+				if i%hosts < lateHosts {
+					trip *= 3
+				}
+				q.noteStrain(s.note(group.HostNum(i%hosts), trip))
+				time.Sleep(100 * time.Millisecond)
+				for one, turn := range turns {
+					select {
+					case <-turn:
+						given++
+						q.leave(one)
+						delete(turns, one)
+					default:
+					}
+				}
+			}
+			for one := range turns {
+				q.leave(one)
+			}
+			return given
+		}
+		calm := ticketsInAMinute(50, 0)
+		for _, c := range []struct{ offers, lateHosts, least, most int }{
+			{50, 3, calm * 9 / 10, 2 * calm},
+			{4, hosts, calm * 9 / 10, 2 * calm},
+			{50, hosts, 1, calm / 10},
+			{50, 0, calm / 2, 2 * calm}, // once it has passed
+		} {
+			if given := ticketsInAMinute(c.offers, c.lateHosts); given < c.least || given > c.most {
+				t.Errorf("%+v: %d tickets", c, given)
+			}
+		}
+	})
+}
