@@ -12,9 +12,13 @@ It took that shelf for a move that its catalog had missed, had it proved, and ga
 ## Why it is no limit
 It was called one, since the label cannot be told from one that a true keeper signed before the catalog went back in time. A second model found that this holds only if the catalog may have gone back.
 Here the keeper had only restarted, and no [witness](../witnesses-of-each-write.md) knew of a lost write. And even a true label need not displace a holder that still proves its whole shelf.
-The rule is `winsSeat` in `keeper/recovery`. No fix has been tried.
+The rule is `winsSeat` in `keeper/recovery`.
 
 A thief can also write a seat to the catalog, as any keeper may. That is [B48](b48-stolen-key.md), and needs a way to etcd's ports, which this does not.
+
+## What was tried
+We let a label displace a sound holder only if the catalog had found that it went back. The seat still moved. The label's host shows its mark at the restart, and the keeper logs that the catalog has gone back in time, as after a true loss.
+So the fix must be in what a keeper believes of one host's mark, against its witnesses. To ignore such a mark would give up a defence against [B55](b55-the-admins-word.md), which is a wrong answer.
 
 ## Tests
 `TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper` is expected to fail. Without the label its restart moves no seat.

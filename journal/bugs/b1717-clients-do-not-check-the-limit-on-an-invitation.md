@@ -31,6 +31,8 @@ A second model found both points sound, but they need a thief who has an invitat
 With a keeper's key alone, a thief can give all n seats to the honest hosts of one invitation. Those show their vouchers, and the file is lost if their owner withdraws them, which P93 rules out.
 The patch refuses just that store. A client can have the signed set from its config, or from those same hosts. That the admin must sign again when an invitation's last host leaves is a cost.
 
+The patch would not save that file, though. The same thief needs no invitation to give 16 seats to those hosts and 8 to guests of its own, which is the table's second row. It deletes its 8, and the file again rests on one invitation.
+
 ## Tests
 `TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. Its case with the vouchers can be mended, and the one without cannot.
 
