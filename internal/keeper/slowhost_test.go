@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -79,4 +81,36 @@ func TestASlowHostKeepsTheShelfThatRebuildsAreReading(t *testing.T) {
 			t.Errorf("the rebuilds held a proof up for only %v", wait)
 		}
 	})
+}
+
+// B1940: the keeper had yet to hear from the host when it listed the second file, so it took the host to lack that.
+func TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{2 * time.Minute, 270 * time.Second} {
+		simtest.RunNamed(t, delay.String(), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			first := s.put(1000)
+			slow := s.awaitWhole(first)[0]
+			restore := s.backup(s.keeper)
+			second := s.put(1000)
+			if s.shelfOf(first, 0) != s.shelfOf(second, 0) {
+				t.Fatal("the files are in two groups")
+			}
+			time.Sleep(s.deadline.Grace())
+			s.keeper.stop()
+			s.putFrontOn(slow).proxy.Behave(liar.Conduct{Delay: delay})
+			others := s.hostsBut(slow)
+			stop(others...)
+			restore()
+			s.start(s.keeper)
+			time.Sleep(s.deadline.CallOverdue())
+			for _, h := range others {
+				s.start(h)
+			}
+			time.Sleep(2 * trueDeadline)
+			if s.isWholeWithout(second, slow) {
+				t.Error("the slow host has lost its seat")
+			}
+		})
+	}
 }

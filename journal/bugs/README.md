@@ -544,9 +544,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1905](b1905-keepers-waited-for-revoked-hosts.md) | keepers that restarted while revoked hosts still had seats waited for them for ever | fixed |
 | [B1906](b1906-one-machine-had-a-third-of-the-witnesses.md) | the loss of one machine with many hosts stopped all names | fixed |
 | [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
+| [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | after a restore of the keepers, a slow host lost a seat for files that it had | fixed |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
 | [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |
+| [B1944](b1944-a-test-counted-callers-that-were-not-accepted.md) | the test of a keeper's descriptors failed at random | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
 | [B1981](b1981-ban-of-a-healthy-host-succeeded.md) | `ban` of a host whose ban did not wait exited 0, and banned nobody | fixed |
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |

@@ -98,6 +98,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 				s.members.MonitorOf(shelf.Host).ProveSoon()
 			}
 		}
+		s.askUnheard(rec, shelves, added)
 		s.Log.Info("listed files that the shelves keep", "group", id, "files", len(added))
 		s.RepairDue.Raise()
 	}

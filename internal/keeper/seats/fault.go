@@ -87,6 +87,20 @@ func AddHoles(rec *group.Record, index int, holes []int64, unixMS int64) {
 	setFault(rec, t)
 }
 
+// RemoveHoles records that a seat's holder has proved some slots that it was taken to lack.
+func RemoveHoles(rec *group.Record, index int, proved []int64) {
+	t, has := FaultOf(rec, index), setOf(proved)
+	if t.Kind != group.Holed || len(t.Holes) == 0 {
+		return
+	}
+	if t.Holes = slices.DeleteFunc(t.Holes, func(offset int64) bool { return has[offset] }); len(t.Holes) == 0 {
+		if t.Kind, t.ExtraSources = group.Late, nil; t.Seed == (slot.Seed{}) {
+			t.Kind = 0
+		}
+	}
+	setFault(rec, t)
+}
+
 // Lacks reports whether a seat is known not to hold the slot at offset.
 func Lacks(rec *group.Record, index int, offset int64) bool {
 	return slices.Contains(FaultOf(rec, index).Holes, offset) || WrittenOff(rec, index, offset)
