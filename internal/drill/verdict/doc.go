@@ -28,7 +28,8 @@
 // one grace afterwards. That is while:
 //
 //   - no majority of etcd's members is running and in touch, or all keepers that are are cut off from most
-//     hosts;
+//     hosts. But a silent host's slot must still reach another disk while most members are down, if a sound
+//     keeper knows of its file, no catalog has been lost, and at most n/2 hosts are down or lying (B51);
 //   - the catalog refuses writes;
 //   - for one slot, fewer than n hosts are running, honest, able to write and not leaving, and each of those
 //     has another slot of its file;
@@ -38,6 +39,9 @@
 // keeper of three fails, or when keepers keep restarting within seconds. No loss is excused for its size. But
 // the drill holds too little to fill the links, so it never meets a loss that they cannot carry in time
 // (B53).
+//
+// A shortage of hosts stops the clock for no other slot, and for no ban, revocation or freeing of space. It excuses only
+// stores, and proofs while most hosts cannot give them.
 //
 // Each part of a large file, and their list, is held to every rule as a file is. The file may be acknowledged only
 // after its parts. A fetch is owed if the list, the last part and the parts that have its range can each be read.
@@ -179,7 +183,7 @@
 // # Rule: bounded
 //
 //   - No host has over 256 MiB resident, no gateway 512 MiB and no keeper 1 GiB.
-//   - Proofs are checked in every grace of a flood, if no keeper is at fault and the repair clock runs.
+//   - Proofs are checked in every grace of a flood, if no keeper is at fault, and n hosts are fit or half can give proofs.
 //
 // # Rule: denied
 //
@@ -243,8 +247,8 @@
 // # Rule: progress
 //
 //   - A run lasts five deadlines, with 1,000 ordinary stores acknowledged and 5,000 fetches answered.
-//   - If so many stores fall wholly within stops of the repair clock, for which a slow host here counts as
-//     absent, that the others are too few, nine in ten of those others are acknowledged.
+//   - If so many stores fall wholly within times when no keeper could give an order, or fewer than n hosts were
+//     fit and prompt, that the others are too few, nine in ten of those others are acknowledged.
 //   - So are nine in ten of the last deadline's stores.
 //   - A refusal does not count among those if, throughout it, too few invited hosts were fit to fill their seats.
 package verdict

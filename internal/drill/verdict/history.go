@@ -29,7 +29,7 @@ type history struct {
 	noQuorum  record.Spans // no majority of etcd's members could act, or it had only just become able
 	unwatched record.Spans // that, or every keeper was blind
 	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
-	stopped   record.Spans // that, or fewer than n hosts were fit: no group could be made whole
+	groupless record.Spans // that, or fewer than n hosts were fit: no new group could be made
 	storeless record.Spans // that, or fewer than n were fit and prompt, or too few of them invited: no store could be taken
 
 	placings map[string][]*placing // by root
@@ -69,7 +69,7 @@ func newHistory(r *record.Record, skew time.Duration) *history {
 		}
 	}
 	h.noteLies()
-	h.setClock()
+	h.noteStops()
 	h.readLedger()
 	h.matchAcks()
 	return h
@@ -137,9 +137,8 @@ func (h *history) absent(keeper string) record.Spans {
 	return h.under(keeper, record.Down, record.Isolated).Plus(h.under(keeper, record.Forgets).Prolong(h.grace))
 }
 
-// setClock stops the repair clock while no keepers could order a move or no
-// host could take one, and for a grace afterwards.
-func (h *history) setClock() {
+// noteStops works out when the swarm as a whole could not do some part of its work. Each stop lasts a grace longer than its cause.
+func (h *history) noteStops() {
 	var absent, useless, unfit, unfitOrSlow []record.Spans
 	var noWrites record.Spans
 	for _, k := range h.members {
@@ -159,7 +158,7 @@ func (h *history) setClock() {
 	tooMany := max(len(h.hosts)-h.run.N+1, 1)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
 	h.unordered = h.unwatched.Plus(noWrites.Prolong(h.grace))
-	h.stopped = h.unordered.Plus(record.AtLeast(tooMany, unfit...).Prolong(h.grace))
+	h.groupless = h.unordered.Plus(record.AtLeast(tooMany, unfit...).Prolong(h.grace))
 	h.storeless = h.unordered.Plus(record.AtLeast(tooMany, unfitOrSlow...).Prolong(h.grace)).Plus(h.tooFewInvited())
 }
 
@@ -174,8 +173,8 @@ func (h *history) unfit(host string) record.Spans {
 	return spans
 }
 
-// clock returns how far the repair clock ran during s.
-func (h *history) clock(s record.Span) time.Duration { return s.Minus(h.stopped).Length() }
+// keepersTime returns for how much of s the keepers could give orders.
+func (h *history) keepersTime(s record.Span) time.Duration { return s.Minus(h.unordered).Length() }
 
 // keepersCalm reports whether no keeper was at fault during s, or just before.
 func (h *history) keepersCalm(s record.Span) bool {
@@ -184,9 +183,9 @@ func (h *history) keepersCalm(s record.Span) bool {
 	})
 }
 
-// undisturbed reports whether, throughout s, the keepers were calm, had no second copy, and could reach enough hosts.
+// undisturbed reports whether, throughout s, the keepers were calm and had no second copy.
 func (h *history) undisturbed(s record.Span) bool {
-	return h.keepersCalm(s) && !h.stopped.Touches(s) && !slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+	return h.keepersCalm(s) && !slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
 		return f.Has(record.Copied) && f.Widen(0, h.grace).Touches(s)
 	})
 }

@@ -75,7 +75,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
-					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
+					if !h.mayLose(p, c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
 						!(h.stoodIn(c.host, i, seats[at-1], s) && h.changesInvitation(c, newer)) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
@@ -97,7 +97,7 @@ func newestOn(holdings []*holding, host string, t record.Time) int {
 }
 
 // mayLose reports whether a host had, by t, given cause to move its shelf.
-func (h *history) mayLose(c *holding, t record.Time) bool {
+func (h *history) mayLose(p *placing, c *holding, t record.Time) bool {
 	sinceEver := record.Span{To: t}
 	if h.under(c.host, record.Dishonest, record.Leaving).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full, record.Misled) {
 		return true
@@ -107,7 +107,7 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 	}
 	// Keepers that are cut off from a host spare it for four graces.
 	if slices.ContainsFunc(h.under(c.host, record.Unreached), func(s record.Span) bool {
-		return min(s.To, t).Sub(s.From) > 4*h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
+		return min(s.To, t).Sub(s.From) > 4*h.grace && h.mayStillMove(p, c.slot.Index, s.To, t)
 	}) {
 		return true
 	}
@@ -115,7 +115,7 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 	beat := h.run.Deadline / 120
 	return slices.ContainsFunc(h.under(c.host, record.Down), func(s record.Span) bool {
 		silent := min(s.To, t).Sub(s.From) + beat + h.skew
-		return silent >= h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
+		return silent >= h.grace && h.mayStillMove(p, c.slot.Index, s.To, t)
 	})
 }
 
@@ -170,7 +170,12 @@ func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool 
 	}
 	filled := p.holdings[index][i].came
 	late := filled.From > max(c.came.To, p.began).Add(h.grace/2)
-	return late && h.clock(record.Span{From: filled.To, To: t}) <= h.run.Deadline
+	return late && h.mayStillMove(p, index, filled.To, t)
+}
+
+// mayStillMove reports whether, by t, the swarm had had a deadline at most in which to move a slot for a cause that has ended.
+func (h *history) mayStillMove(p *placing, index int, ended, t record.Time) bool {
+	return record.Span{From: ended, To: t}.Minus(h.immovable(p, index)).Length() <= h.run.Deadline
 }
 
 // mayBeListed reports whether a placing had a right to be in its packing list.
@@ -245,7 +250,7 @@ func checkLiarsCaught(h *history, f *Finding) {
 	for host, plain := range h.forgers() {
 		for _, r := range h.Reports {
 			since := record.Span{From: plain, To: r.From}
-			if h.clock(since) <= h.run.Deadline || !h.keepersCalm(r.Span) {
+			if h.keepersTime(since) <= h.run.Deadline || !h.keepersCalm(r.Span) {
 				continue
 			}
 			f.Checked++

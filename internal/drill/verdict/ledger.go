@@ -278,5 +278,5 @@ func (h *history) ackedPlacings() (all []*placing) {
 // settled reports whether a holding was, by t, one that the catalog must know
 // of: there since the store, or rebuilt more than a grace ago.
 func (h *history) settled(p *placing, c *holding, t record.Time) bool {
-	return c.came.From <= p.acked || h.clock(record.Span{From: c.came.To, To: t}) > h.grace
+	return c.came.From <= p.acked || h.keepersTime(record.Span{From: c.came.To, To: t}) > h.grace
 }

@@ -70,7 +70,7 @@ type Verdict struct {
 	Findings []Finding
 	// Stores were acknowledged, and Fetches answered with the right bytes.
 	Stores, Fetches int
-	// Stopped is how long the repair clock stood still for the whole swarm.
+	// Stopped is how long the repair clock stood still for every slot, since no keeper could give an order.
 	Stopped time.Duration
 	// Late is the most that the drill's own timers were late by; zero in the simulator.
 	Late time.Duration
@@ -86,7 +86,7 @@ func Judge(r *record.Record, skew time.Duration) (*Verdict, error) {
 	if len(h.hosts) == 0 || len(h.keepers) == 0 {
 		return nil, errors.New("the record lacks hosts or keepers: include every watch's file, and a timeline with a keepers line")
 	}
-	v := &Verdict{Run: h.run, Faults: h.Faults, Stopped: h.run.Length() - h.clock(h.run.Span)}
+	v := &Verdict{Run: h.run, Faults: h.Faults, Stopped: h.run.Length() - h.keepersTime(h.run.Span)}
 	v.Stores, v.Fetches = h.served()
 	for _, d := range r.Delays {
 		v.Late = max(v.Late, d.Late)

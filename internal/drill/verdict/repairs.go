@@ -41,7 +41,7 @@ func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
 		hosts := slices.DeleteFunc(slices.Sorted(slices.Values(s.Hosts)), func(host string) bool { return host == "" })
 		return s.CID == p.cid && len(slices.Compact(hosts)) < len(hosts)
 	}
-	homeless := record.AtLeast(2, h.stopped, h.noHostFor(p, index))
+	homeless := record.AtLeast(2, h.groupless, h.noHostFor(p, index))
 	return end.Widen(h.run.Deadline, 0).Minus(homeless).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
 }
 
@@ -79,7 +79,7 @@ func (h *history) gaps() (gaps []gap) {
 					s.From = s.From.Add(h.run.Deadline * 2 / 3)
 				}
 				if s.From <= s.To {
-					gaps = append(gaps, gap{s, p, i, s.Minus(h.stoppedFor(p, i)).Length()})
+					gaps = append(gaps, gap{s, p, i, s.Minus(h.stoppedFor(p, i)).Plus(h.copyOwed(p, i, s)).Length()})
 				}
 			}
 		}
@@ -91,8 +91,12 @@ func (h *history) gaps() (gaps []gap) {
 // move, while fewer than k slots of its file could be read, and while the swarm was short of hosts
 // and had none for this one.
 func (h *history) stoppedFor(p *placing, index int) record.Spans {
-	homeless := record.AtLeast(2, h.stopped, h.noHostFor(p, index).Prolong(h.grace))
-	return h.unordered.Plus(homeless).Plus(h.tooFewSlots(p).Prolong(h.grace))
+	return h.immovable(p, index).Plus(h.tooFewSlots(p).Prolong(h.grace))
+}
+
+// immovable returns when a slot's seat could not change hands, for want of a keeper to order that or of a host to take it.
+func (h *history) immovable(p *placing, index int) record.Spans {
+	return h.unordered.Plus(record.AtLeast(2, h.groupless, h.noHostFor(p, index).Prolong(h.grace)))
 }
 
 // noHostFor returns when every host was unfit, or had another of the file's slots.

@@ -28,7 +28,7 @@ func (v *Verdict) Summary() string {
 
 // Explain writes the whole verdict, with up to most violations of each promise.
 func (v *Verdict) Explain(w io.Writer, most int) {
-	fmt.Fprintf(w, "%s\nTimes count from %s. The repair clock stood still for %v.\n\n",
+	fmt.Fprintf(w, "%s\nTimes count from %s. The repair clock stood still for all slots for %v.\n\n",
 		v.Summary(), time.Unix(0, int64(v.Run.From)).UTC().Format("2006-01-02 15:04:05.000 MST"), v.Stopped.Round(time.Second))
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "promise\tchecked\tbroken\tlongest")

@@ -14,7 +14,7 @@ func checkSettled(h *history, f *Finding) {
 	}
 	h.wantReadBack(f)
 	lately := record.Span{From: h.end.Add(-h.run.Deadline), To: h.end}
-	if h.stopped.Touches(lately) {
+	if h.unordered.Touches(lately) {
 		return
 	}
 	f.Checked++
@@ -66,7 +66,7 @@ func (h *history) lastReportBy(t record.Time) (last record.Report) {
 
 // slotsInDoubt returns the most slots that status could rightly count as lost at
 // the end of s: all of each file that is junk or forged, or has fewer than k slots, or lost
-// one during s.
+// one during s, or lacked one that had no host to go to.
 func (h *history) slotsInDoubt(s record.Span) (slots int64) {
 	slots = int64(len(h.junk(s.To)) * h.run.N)
 	forged := map[string]bool{}
@@ -78,12 +78,25 @@ func (h *history) slotsInDoubt(s record.Span) (slots int64) {
 			if p.began > s.To || p.acked == 0 && !p.unfreed(s.To) {
 				continue
 			}
-			if forged[root] || h.readableSlots(p, s) < h.run.K || h.lostDuring(p, s) {
+			if forged[root] || h.readableSlots(p, s) < h.run.K || h.lostDuring(p, s) || h.lackedAHost(p, s) {
 				slots += int64(h.run.N)
 			}
 		}
 	}
 	return slots
+}
+
+// lackedAHost reports whether a file was short of a slot during s, and some slot of it then had no host to go to.
+func (h *history) lackedAHost(p *placing, s record.Span) bool {
+	if !h.groupless.Touches(s) || h.readableSlots(p, s) == h.run.N {
+		return false
+	}
+	for i := range p.holdings {
+		if h.immovable(p, i).Touches(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // readableSlots returns at how many indexes some one host served a file throughout

@@ -170,7 +170,7 @@ func (h *history) outlived(p *placing, when record.Span) bool {
 // calm reports whether, throughout s, the swarm had nothing to repair and nobody was
 // at fault, but for hosts that had left for good.
 func (h *history) calm(s record.Span, gaps []gap) bool {
-	return !h.stopped.Touches(s) && h.slotsInDoubt(s) == 0 &&
+	return !h.unordered.Touches(s) && h.slotsInDoubt(s) == 0 &&
 		!slices.ContainsFunc(gaps, func(g gap) bool { return g.Touches(s) }) &&
 		!slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
 			return f.Touches(s) && (f.From >= s.From || f.To < h.end || !f.Has(record.Down))

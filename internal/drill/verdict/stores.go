@@ -334,7 +334,7 @@ func (p *placing) wasWhole(t record.Time) bool {
 // freedBy reports whether a store that was given up as s began must have been
 // freed by its end.
 func (h *history) freedBy(s record.Span) bool {
-	return h.clock(s) >= 2*h.run.Deadline && !h.catalogLost(s)
+	return h.keepersTime(s) >= 2*h.run.Deadline && !h.catalogLost(s)
 }
 
 // catalogLost reports whether most of etcd's members forgot things at once during s.
@@ -388,13 +388,15 @@ func (h *history) stillKnow(said record.Time, s record.Span) []string {
 func checkDenied(h *history, f *Finding) {
 	for _, p := range h.Probes {
 		switch {
-		case p.FromCatalog && !h.undisturbed(p.Span), p.Revoked != 0 && h.allForgot(p.Revoked, p.Span):
+		case p.FromCatalog && (!h.undisturbed(p.Span) || h.groupless.Touches(p.Span)), p.Revoked != 0 && h.allForgot(p.Revoked, p.Span):
 			continue
 		case p.OK():
 			f.violate(p.Span, "%s was allowed", p.What)
 		case p.Code == record.Denied || !p.Store:
-		case !h.keepersCalm(p.Span) || h.stopped.Touches(p.Span):
+		case !h.keepersCalm(p.Span):
 			continue // nobody was there to deny it
+		case p.Revoked == 0 && h.groupless.Touches(p.Span):
+			continue // a swarm that can take no store says so before it looks at a quota
 		default:
 			f.violate(p.Span, "%s ended in %s, not denied: %s", p.What, p.Code, p.Error)
 		}

@@ -42,9 +42,14 @@ func (h *history) wantProofs(flood record.Span, f *Finding) {
 			rose = append(rose, r.Span)
 		}
 	}
+	var down []record.Spans
+	for _, host := range h.hosts {
+		down = append(down, h.under(host, record.Down, record.NoProofs))
+	}
+	fewToAsk := record.AtLeast(2, h.groupless, record.AtLeast(len(h.hosts)/2+1, down...).Prolong(h.grace))
 	f.Checked++
 	for _, idle := range flood.Minus(record.Union(rose...)) {
-		if idle.Length() > h.grace && h.keepersCalm(idle) && !h.stopped.Touches(idle) {
+		if idle.Length() > h.grace && h.keepersCalm(idle) && !fewToAsk.Touches(idle) {
 			f.violate(idle, "no proof was seen to be checked for %v of a flood", idle.Length().Round(time.Millisecond))
 		}
 	}
@@ -97,7 +102,7 @@ func checkProgress(h *history, f *Finding) {
 	}
 
 	last := record.Span{From: h.run.To.Add(-h.run.Deadline), To: h.run.To}
-	if h.stopped.Touches(last) {
+	if h.groupless.Touches(last) {
 		return
 	}
 	var tried, acked, impossible int
