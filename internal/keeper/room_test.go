@@ -263,3 +263,25 @@ func TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare(t *testing.T) 
 		}
 	})
 }
+
+// B1985.
+func TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const warning = "could not all be rebuilt"
+		s := newSwarm(t)
+		s.limitSpace(8<<20, s.hosts[s.code.N:]...)
+		for files := 1; files <= 20; files++ {
+			s.put(ownGroup)
+			if time.Sleep(s.deadline.Grace()); files <= 4 && warns(s.anyStatus(), warning) {
+				t.Fatalf("status warns with %d files", files)
+			}
+		}
+		if r := s.anyStatus(); !warns(r, warning) {
+			t.Errorf("status warns only %q", r.Warnings)
+		}
+		s.addHost()
+		if time.Sleep(s.deadline.Grace()); warns(s.anyStatus(), warning) {
+			t.Error("status still warns with one more large host")
+		}
+	})
+}

@@ -2,16 +2,48 @@ package report
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // reportRoom warns that the trash is taking the room for repairs, about a day of such outages before stores stop.
+// It also warns if the room lies on too few hosts.
 func (s *Service) reportRoom(v *view.View, r *api.SwarmReport) {
 	if room := v.Room; room.Trash > 0 && room.Short+room.Trash > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: a host that is away for over %v is replaced, "+
 			"and its old shelves then keep their room for %v. If that goes on, stores stop, and then repairs. Add hosts or space, and keep restarts short",
 			s.Deadline.Grace(), s.Deadline.Day()))
 	}
+	for _, count := range v.Codes {
+		if short := shelvesWithNoSpareHost(v, count); short > 0 {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("if one of the %d largest hosts were lost, its slots could not all be rebuilt: "+
+				"the other hosts lack room for about %d shelves. Add a large host, or give a small one more space", count.Code.N, short))
+		}
+	}
+}
+
+// shelvesWithNoSpareHost returns how many groups must have all their seats on the n largest hosts, and so could not replace
+// one of those. A swarm of only n hosts has never had a spare one, and gives zero.
+func shelvesWithNoSpareHost(v *view.View, count catalog.CodeCount) int64 {
+	var fits []int64 // shelves, on each host
+	for h := range v.All() {
+		if h.Record.Standing != api.Good {
+			continue
+		} else if h.StatusAt.IsZero() {
+			return 0 // It may be a large one.
+		}
+		fits = append(fits, int64(h.Shelves)+min(h.Status.Free/max(1, v.Room.Shelf), count.Groups))
+	}
+	if len(fits) <= count.Code.N {
+		return 0
+	}
+	slices.Sort(fits)
+	short := count.Groups
+	for _, shelves := range fits[:len(fits)-count.Code.N] {
+		short -= shelves
+	}
+	return max(short, 0)
 }

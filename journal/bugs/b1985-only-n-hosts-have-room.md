@@ -1,0 +1,19 @@
+# B1985: where only n hosts have room, stores are taken though a loss could not be repaired
+
+Status: limit.
+
+## How it showed
+A model that tested the core found it on real processes (P4, P54). At 2 of 6, six hosts had 1 GB and six had 10 MB. After 70 files a large host died, and two deadlines later 28 files still lacked a slot. `status` had not warned.
+
+## Cause
+The room for repairs was summed over all hosts, but the large ones had a seat in every later group.
+
+## What is fixed
+`status` warns once the hosts outside the n largest could not hold a shelf of every group (`report/room.go`). That goes by the mean shelf.
+
+## Why the rest is a limit
+P28 says that stores are taken once n hosts have joined, and with just n hosts no lost host can be replaced. A network with n large hosts and some full ones is in the same state, so P28 and P54 cannot both hold there.
+To refuse only when there are more than n would let any guest stop the stores of a network of n hosts, by joining with no room. The lost slots are rebuilt when a host with room joins.
+
+## Tests
+`TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored` in `internal/keeper`.
