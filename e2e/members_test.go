@@ -70,7 +70,7 @@ func TestANeedlessRestoreIsRefused(t *testing.T) {
 // B1669. The keepers run from copies of their folders, which nobody touches again.
 func TestMembersChangeWithNoStepOnTheirMachines(t *testing.T) {
 	t.Parallel()
-	root, port := t.TempDir(), freePorts(16)
+	root, port := t.TempDir(), freePorts(17)
 	admin := filepath.Join(root, "network")
 	handOut := func(name string) string {
 		check(t, os.CopyFS(filepath.Join(root, name), os.DirFS(filepath.Join(admin, name))))
@@ -90,6 +90,16 @@ func TestMembersChangeWithNoStepOnTheirMachines(t *testing.T) {
 	start(t, "keeper", folders[1])
 	start(t, "keeper", folders[2])
 	alice.awaitStoring(4, 4)
+
+	stop1() // B1986: its settings still say that it is the only member.
+	check(t, os.RemoveAll(filepath.Join(folders[0], "data")))
+	check(t, os.Remove(filepath.Join(folders[0], "log")))
+	stop1 = start(t, "keeper", folders[0], "--metrics", loopback(port+16))
+	awaitPage(t, "http://"+loopback(port+16)+"/metrics", 200, `holdfast_ready{role="keeper"} 1`, `holdfast_swarm_files_by_spare{spare="2"} 1`)
+	log, err := os.ReadFile(filepath.Join(folders[0], "log"))
+	if check(t, err); strings.Contains(string(log), "members=1") {
+		t.Fatal("the first keeper has founded a second catalog")
+	}
 
 	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2") // which goes on running
 	alice.put(files[1])

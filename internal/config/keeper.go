@@ -151,3 +151,24 @@ func HasRun(dir string) bool {
 }
 
 func hasRunFile(dir string) string { return filepath.Join(dir, "has-run") }
+
+// NoteMembers saves a set whose members are not those of the keeper's settings. It lies beside them, outside [DataDir].
+// A keeper that had lost it with its data would found a second catalog, among the old members.
+func NoteMembers(dir string, set identity.SignedSet) error { return WriteFile(membersFile(dir), set) }
+
+// AdoptMembers takes up the set that [NoteMembers] saved, if any.
+func AdoptMembers(dir string, trust *identity.Trust) error {
+	set, err := os.ReadFile(membersFile(dir))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		_, err = identity.SignedSet(set).Open(trust.Network()) // Adopt would pass an empty one.
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w; copy keeper.toml from the network's folder again, and then remove this file", membersFile(dir), err)
+	}
+	_, err = trust.Adopt(set)
+	return err
+}
+
+func membersFile(dir string) string { return filepath.Join(dir, "members") }

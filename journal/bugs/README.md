@@ -554,6 +554,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |
 | [B1983](b1983-a-successor-had-no-quota.md) | `operator add --names-of` gave the new key no quota | fixed |
 | [B1984](b1984-on-windows-a-keeper-exits-when-etcd-fails.md) | on Windows, a keeper whose etcd has failed exits | **open** |
+| [B1985](b1985-only-n-hosts-have-room.md) | where only n hosts have room, stores are taken though a loss could not be repaired | **limit** |
+| [B1986](b1986-an-emptied-keeper-went-by-the-old-members.md) | after a change of members, a keeper with an old or empty disk went by the old members | fixed |
 | [B2000](b2000-a-waiting-file-undid-its-later-bytes.md) | `put --name` put a small file's old bytes over newer ones | fixed |
 | [B2001](b2001-an-abandoned-write-undid-an-unchanged-put.md) | an abandoned write landed over a later `put --name` of unchanged bytes | fixed |
 | [B2002](b2002-a-short-timeout-archived-nothing.md) | `put --name` with a short timeout archived nothing, and was charged each time | fixed |

@@ -53,7 +53,9 @@ func newKeeper() *cobra.Command {
 				return nil
 			}
 			log.Info("starting again, since the members have changed")
-			settings.Set = changed.Set // in case its disk has refused it
+			if err := config.NoteMembers(*dir, changed.Set); err != nil {
+				return err
+			}
 			err = runKeeper(cmd.Context(), *dir, settings, false, metricsAddr, log)
 		}
 		if errors.Is(err, keeper.ErrRestart) && cmd.Context().Err() == nil {
@@ -92,6 +94,8 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 	}
 	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
 		return usagef("%v", err)
+	} else if err := config.AdoptMembers(dir, cfg.Self.Trust()); err != nil {
+		return usagef("%v", err)
 	}
 	if cfg.Settings, err = settings.Settings.Network(); err != nil {
 		return usagef("%v", err)
@@ -117,7 +121,11 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 	defer listener.Close()
 	cfg.Source = source
 	cfg.HasRun, cfg.NoteRun = config.HasRun(dir), func() error { return config.NoteRun(dir) }
+	was := cfg.Self.Trust().Set()
 	k, err := keeper.New(cfg)
+	if is := cfg.Self.Trust().Set(); err == nil && !slices.Equal(is.Keepers[:is.Members], was.Keepers[:was.Members]) {
+		err = config.NoteMembers(dir, cfg.Self.Trust().SignedSet()) // It was stopped just after it had heard of them.
+	}
 	if err != nil {
 		return err
 	}

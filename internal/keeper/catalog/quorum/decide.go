@@ -141,11 +141,12 @@ func (s status) invites(guest status) bool {
 	return guest.Phase == idle && slices.Contains(s.Invited, guest.Nonce)
 }
 
-// best returns the idle member with the best log; of equals, the first.
+// best returns the idle member with the best log; of equals, the first. A disk that has come through a change of members has all
+// that was committed before it, so a later term on one that has not can only be from a second cluster.
 func (v view) best() int {
 	best := -1
 	for i, s := range v {
-		if s.Phase == idle && (best < 0 || s.Log.compare(v[best].Log) > 0) {
+		if s.Phase == idle && (best < 0 || cmp.Or(cmp.Compare(s.Change, v[best].Change), s.Log.compare(v[best].Log)) > 0) {
 			best = i
 		}
 	}

@@ -75,3 +75,11 @@ func TestAFoundingInvitesTheIdleAndOutranksTheirTerms(t *testing.T) {
 		t.Errorf("invited %v in term %d", nonces, term)
 	}
 }
+
+// B1986. A keeper whose whole folder is from before the change has founded a cluster alone, in a later term.
+func TestADiskFromBeforeAChangeOfMembersIsNeverTheBest(t *testing.T) {
+	v := view{{Phase: idle, Log: logEnd{Term: 9, Index: 5}}, {Phase: idle, Change: 4, Log: logEnd{Term: 8, Index: 70}}}
+	if v.best() != 1 {
+		t.Error("the catalog would be replaced by the old one")
+	}
+}

@@ -92,7 +92,7 @@ func (d disk) read() (img image, err error) {
 	if img.database == "" {
 		return image{}, err
 	}
-	// If this cannot be read, the disk passes for an older one, which can only cost a wait.
+	// If this cannot be read, the disk passes for an older one.
 	change, _ := os.ReadFile(filepath.Join(d.current(), changeFile))
 	if first, second, _ := strings.Cut(string(change), " "); first == second {
 		img.change, _ = strconv.ParseUint(first, 10, 64)

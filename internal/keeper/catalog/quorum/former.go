@@ -85,7 +85,7 @@ func (n *Node) withFormer(ctx context.Context, members view) (keepers []rpc.Peer
 func (n *Node) allowForFormer(founding verdict, keepers []rpc.Peer, v view) (verdict, error) {
 	for _, f := range n.cfg.Former {
 		if addrs := f.unheard(keepers, v); len(addrs) > 0 && !n.cfg.Restored {
-			return verdict{}, fmt.Errorf("the members have changed, and the catalog's last writes may be with %s: start those keepers. "+
+			return verdict{}, fmt.Errorf("the members have changed, and the catalog's last writes may be with %s: start those keepers, or if they run, copy their keeper.toml again and restart them. "+
 				"If one is gone for good, take it out with `holdfast keeper remove`", strings.Join(addrs, " or "))
 		}
 	}
