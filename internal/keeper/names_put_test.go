@@ -58,9 +58,15 @@ func smallFiles(count int) contents {
 
 // B2000
 func TestAFileThatWaitedForItsVersionDoesNotUndoItsLaterBytes(t *testing.T) {
+	testAWaitingFile(t, "first")
+	testAWaitingFile(t, "newer")
+}
+
+func testAWaitingFile(t *testing.T, first string) {
 	dir := t.TempDir()
-	simtest.Run(t, func(t *testing.T) {
+	simtest.RunNamed(t, first, func(t *testing.T) {
 		s, large := newSwarm(t), string(random(400_000))
+		s.write(s.name("n"), contents{"head": first})
 		s.writeFiles(dir, contents{"head": "old", "large": large})
 		time.AfterFunc(time.Second, func() {
 			s.writeFiles(dir, contents{"head": "newer"})

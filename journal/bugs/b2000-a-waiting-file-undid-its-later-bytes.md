@@ -9,7 +9,7 @@ A model that tested names found it on real processes. One run read a small file.
 A small file is checked as it is read, and may then wait seconds for its version.
 
 ## Fix
-At each try of the version, a file fails if it has changed and its key has been given other bytes since the run began. The others are stored.
+At each try of the version, a file fails if it has changed and its key has been given other bytes since the run began. So does one that is gone, or has its first bytes again, as a second model showed. The others are stored.
 To fail every file that has changed since it was read would never store one that is rewritten every few seconds.
 
 ## Tests

@@ -29,7 +29,7 @@ const (
 // begin with firstVersionBytes and double, and shrink again as a timeout nears.
 const firstVersionBytes, leastVersionBytes = 1 << 20, 256 << 10
 
-var errStale = fmt.Errorf("%w, and another writer has stored it since", client.ErrChanged)
+var errStale = fmt.Errorf("%w, and another writer may have stored it since", client.ErrChanged)
 
 // publisher gives the files of a [Store] their paths in a name, many in each version.
 type publisher struct {
@@ -265,10 +265,21 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
 		return current.Attributes, nil
-	} else if current != nil && current.Content.Sum() != f.old && !f.isStream() && f.hasChanged() {
+	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old || f.mayBeAsItWas()) {
 		return client.Attributes{}, errStale
 	}
 	return conditional.Replacing(current, client.Attributes{Modified: time.Now()}), nil
+}
+
+// mayBeAsItWas reports whether the file has its old bytes again, or is gone. A store of those leaves no trace in the name.
+func (f *uploaded) mayBeAsItWas() bool {
+	file, err := f.open()
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	_, same := holds(context.Background(), file, f.old)
+	return same
 }
 
 func (f *uploaded) hasChanged() bool {
