@@ -1,10 +1,12 @@
 package client
 
 import (
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -30,5 +32,21 @@ func TestBytesAreCountedBeneathTLS(t *testing.T) {
 		if wantCode(t, c.Echo(t.Context()), ""); c.Received() < 500 {
 			t.Errorf("a handshake and an answer came to %d bytes", c.Received())
 		}
+	})
+}
+
+func TestAFetchKeepsToTheRateInEachSecond(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const rate = 50_000
+		s := startSwarm(t, 1, testN)
+		cid := s.mustPut(s.client(patient), randomFile(1<<20))
+		c, early := s.client(patient, WithRate(rate)), make(chan int64, 1)
+		time.AfterFunc(2*time.Second, func() { early <- c.Received() })
+		wantCode(t, c.Get(t.Context(), cid, io.Discard), "")
+		var over error
+		if got := <-early; got > 3*rate {
+			over = fmt.Errorf("%d bytes came in two seconds", got)
+		}
+		knownbug.Shows(t, "B2009", over)
 	})
 }

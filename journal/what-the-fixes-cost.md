@@ -12,4 +12,14 @@
 | large fetches, MB/s | 1267, 1351, 1342 | 1345, 1281, 1381 | 1.00 |
 
 The likely cause is that witnesses now sync a mark before each store is acknowledged. Here they all share one disk and eight cores. No fix was timed by itself.
-Storms have not been timed again, and [Performance](../docs/performance.md) still has the earlier figures for stores.
+[Performance](../docs/performance.md) still has the earlier figures for stores.
+
+## Storms
+The first two storms of that page ran side by side, on 16 cores each, with their disks in memory. The two commits ran in turn. These are all the heal times, as shares of the deadline.
+
+| `drill storm --target --calm 0.6` | 779d6422 | 5fbaa186 |
+|---|---|---|
+| with `--random 0.05 --over 0` | 0.80, 0.81, 0.77 | 0.79, 0.81, 0.78 |
+| alone | 0.46, 0.49, 0.50 | 0.56, 0.57, 0.51 |
+
+In all twelve, no fetch failed, the liar was banned, and no honest host was robbed or banned. The second storm is about a seventh slower; the cause was not traced.
