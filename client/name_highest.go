@@ -78,12 +78,17 @@ func (n *Name) longResumes(ctx context.Context) (found []slot.VersionStatement) 
 	return found
 }
 
-// isPastItsKey reports whether a revoked key has signed a version above the name's last checkpoint.
+// isPastItsKey reports whether a version is above the name's checkpoint for the key that signed it.
 func (n *Name) isPastItsKey(v slot.VersionStatement) bool {
 	if !n.client.trust().Revoked(v.Signer) {
 		return false
 	}
-	last := history{name: n}.anchors()[0].Number
+	var last uint64
+	for _, p := range n.client.trust().Revocations().Checkpoints() {
+		if p.Key == v.Signer && p.Name == n.id.ID() {
+			last = max(last, p.Number)
+		}
+	}
 	return last > 0 && v.Number > last
 }
 

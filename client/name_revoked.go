@@ -12,8 +12,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Nothing says when a revoked key signed a version or a commit note, so neither is evidence. Such a version counts only
-// as an ancestor of one that is known to be committed: the keepers' head, or a checkpoint that came with a revocation.
+// Nothing says when a revoked key signed a version or a commit note. So a reader first goes by the ancestors of a version
+// that is known to be committed: the keepers' head, or a checkpoint that came with a revocation. Where those
+// do not reach, it takes the key's word, but for numbers above its checkpoint: a revocation must void no true version.
 
 // learnRevocations asks the keepers once, in the background. If none answers, the search of the hosts brings the lists.
 func (c *Client) learnRevocations(ctx context.Context) (wait func()) {

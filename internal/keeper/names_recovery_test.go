@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -284,6 +285,9 @@ func (s *swarm) revokeOperator() {
 	s.revoke(keys...)
 	heads, err := api.ListHeads.Do(s.Context(), admin, s.keeper.peer(), keys)
 	s.must(err)
+	for i := range heads {
+		heads[i].Key = keys[0]
+	}
 	_, err = api.Revoke.Do(s.Context(), admin, s.keeper.peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys, Checkpoints: heads}))
 	s.must(err)
 }
@@ -315,6 +319,36 @@ func TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed(t *testing.T) {
 
 // B902. The versions' hosts stand for the thief's, who take them whatever they have heard of its key.
 func TestAVersionThatAKeySignedAfterItsRevocationIsNotRead(t *testing.T) {
+	testAThiefsVersions(t, true)
+}
+
+func TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint(t *testing.T) {
+	testAThiefsVersions(t, false)
+}
+
+// B2010
+func TestARevocationAfterARestoreVoidsNoVersion(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": "1"})
+		restore := s.backup(s.keeper)
+		s.write(s.name("n"), contents{"a": "2"})
+		s.write(s.name("n"), contents{"a": "3"})
+		s.keeper.stop()
+		restore()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		name := s.name("n").String()
+		s.revokeOperator()
+		s.operator = s.network.Operator()
+		for _, number := range []string{"1", "2", "3"} {
+			s.wantContents(name+"@"+number, contents{"a": number})
+		}
+	})
+}
+
+func testAThiefsVersions(t *testing.T, checkpoint bool) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		const last = 70 // more than a reader looks for at once
@@ -333,7 +367,9 @@ func TestAVersionThatAKeySignedAfterItsRevocationIsNotRead(t *testing.T) {
 			s.must(err)
 			roots[number] = version.String()
 		}
-		s.revokeOperator()
+		if s.revoke(stolen.ID()); checkpoint {
+			s.revokeOperator()
+		}
 		rival := s.signVersion(stolen, last, slot.VersionRef{Number: last - 1}, "forged")
 		later := s.signVersion(stolen, last+1, rival.head.Entry.Ref(), "forged")
 		s.operator = s.network.Operator()
@@ -359,8 +395,13 @@ func TestAVersionThatAKeySignedAfterItsRevocationIsNotRead(t *testing.T) {
 		s.must(err)
 		highest, err := n.Highest(t.Context())
 		if s.must(err); highest.String() != roots[last] {
-			t.Errorf("the highest version is the thief's %d", highest.Version())
+			err = fmt.Errorf("the highest version is the thief's %d", highest.Version())
 		}
+		if !checkpoint {
+			knownbug.Shows(t, "B902", err)
+			return
+		}
+		s.must(err)
 		if _, err := read(s.newReader(s.hosts...), last+1); !errors.Is(err, client.ErrVersionInDoubt) {
 			t.Errorf("the thief's version: %v", err)
 		}

@@ -347,7 +347,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **open** |
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
-| [B902](b902-a-revoked-key-and-hostile-hosts.md) | with no keeper, hostile hosts could show versions that a revoked operator's key had signed | fixed |
+| [B902](b902-a-revoked-key-and-hostile-hosts.md) | hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed | **partly fixed** |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
@@ -565,5 +565,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
 | [B2008](b2008-not-modified-after-a-second-put.md) | a front said 304 of a key that `put --name` had replaced within a second | fixed |
+| [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
+| [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |

@@ -1,6 +1,6 @@
-# B902: with no keeper, hostile hosts could show versions that a revoked operator's key had signed
+# B902: hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 By argument. Keepers commit nothing from a revoked key, so it cannot move a head. But a reader takes any version that the name's owner or a successor has signed,
@@ -11,17 +11,21 @@ So a thief who also runs hosts can have its own version taken for the highest, o
 ## Fix
 `name resume` refuses to go on from a version whose signer has been revoked, unless the owner names it as `LABEL@N` (`TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed`).
 
-Readers now take neither a revoked key's commit note nor its word for a parent. Its version counts only as an ancestor of the keepers' head, or of a *checkpoint* (`client/name_revoked.go`).
+Readers now go first by the ancestors of the keepers' head, or of a *checkpoint*, and refuse what the key has signed above its checkpoint (`client/name_revoked.go`).
 `operator revoke` first revokes the key, and then signs the number and root of each of its names into the list of revoked keys. A reader that searches the hosts gets that list from any honest one.
 
-To refuse only the numbers above the checkpoint would be cheaper. But a thief could then fill the numbers that a resume has passed over, or stand in for a version whose hosts are away.
+## What is left
+Where no ancestor has a number, a reader still takes the revoked key's commit note. A thief can so fill the numbers that a resume has passed over, or any of a name that has no checkpoint.
+A name gets none if the keepers were not sure of its head, or ran release 0.1.0: run `operator revoke` again once they are, or once it is resumed.
+To take no such word at all was tried, and made true versions unreadable ([B2010](b2010-a-revocation-voided-true-versions.md)).
 
 ## Cost
 - A revoked key's `NAME@N` takes one small read for each version between N and the checkpoint, 64 at a time. `NAME@N.ROOT` takes none.
-- It is `ambiguous_version`, with the root to give, if one of those cannot be read, or if there is neither a keeper's head nor a checkpoint. A network has room for 3,000 checkpoints.
+- A network has room for 3,000 checkpoints.
 - Each read of `NAME@N` also asks a keeper for the revoked keys.
 
 A reader that reaches only the thief's hosts sees just what it would if the key had not been revoked, so nothing can help it.
 
 ## Tests
 `TestAVersionThatAKeySignedAfterItsRevocationIsNotRead` in `internal/keeper`. Without the fix the thief's version was the highest, and an acknowledged number changed.
+`TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint` is expected to fail.

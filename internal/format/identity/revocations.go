@@ -16,14 +16,15 @@ type Revocations struct {
 	Checkpoints []Checkpoint `cbor:"2,keyasint,omitempty"`
 }
 
-// Checkpoint says that a version of a name was committed.
+// Checkpoint says which version of a name was the latest once a key had been revoked.
 type Checkpoint struct {
 	Name   [32]byte `cbor:"1,keyasint"` // its ID
 	Number uint64   `cbor:"2,keyasint"`
 	Root   [32]byte `cbor:"3,keyasint"`
+	Key    ID       `cbor:"4,keyasint"`
 }
 
-// MaxCheckpoints take a quarter of [MaxRevoked].
+// MaxCheckpoints take a third of [MaxRevoked].
 const MaxCheckpoints = 3000
 
 // Purpose implements [Statement].

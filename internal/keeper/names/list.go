@@ -46,7 +46,7 @@ func (s *Service) listNames(ctx context.Context, from rpc.Caller, owner identity
 	return states, ctx.Err()
 }
 
-// listHeads needs no witnesses: a head was committed, even if it is not the latest.
+// listHeads leaves out a head that may not be the latest, or readers would refuse the true versions after it.
 func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity.ID) (heads []identity.Checkpoint, _ error) {
 	if !s.CatchUp(ctx) {
 		return nil, s.Unavailable()
@@ -54,7 +54,8 @@ func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity
 	for _, owner := range owners {
 		for _, label := range s.Catalog.Labels(owner) {
 			name := slot.Name{Owner: owner, Label: label}
-			if head := s.Catalog.NameHead(name).Version; head.Number > 0 && len(heads) < identity.MaxCheckpoints {
+			state, _, err := s.stateOf(ctx, name)
+			if head := state.Head; err == nil && head.Number > 0 && len(heads) < identity.MaxCheckpoints {
 				heads = append(heads, identity.Checkpoint{Name: name.ID(), Number: head.Number, Root: head.Root})
 			}
 		}
