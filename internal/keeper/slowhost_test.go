@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -80,6 +82,38 @@ func TestASlowHostKeepsTheShelfThatRebuildsAreReading(t *testing.T) {
 		if wait := time.Duration(longestWait.Load()); wait < s.deadline.Grace() {
 			t.Errorf("the rebuilds held a proof up for only %v", wait)
 		}
+	})
+}
+
+// Its pings and proofs wait behind the reads of the rebuilds, for two graces at most, as on a link whose speed the host does not know.
+func TestASlowHostWhoseLinkRebuildsHaveFilledKeepsItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarm(t))
+		var reading atomic.Int64
+		source := s.putFrontOn(s.holders[0])
+		api.ReadShelf.Handle(source.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+			reading.Add(1)
+			defer reading.Add(-1)
+			return source.read(ctx, from, req, slowWriter{w, ctx, 50 << 10})
+		})
+		queue := func(ctx context.Context) {
+			for began := time.Now(); reading.Load() > 0 && time.Since(began) < 2*s.deadline.Grace() && pause.For(ctx, s.deadline.Beat()); {
+			}
+		}
+		source.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error { queue(ctx); return nil })
+		api.Prove.Handle(source.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			queue(ctx)
+			return api.Prove.Do(ctx, source.client, source.real, c)
+		})
+
+		stop(s.holders[2:]...)
+		var err error
+		for began := time.Now(); err == nil && time.Since(began) < 4*time.Duration(s.deadline); time.Sleep(s.deadline.Beat()) {
+			if s.standing(s.holders[0]) == api.Gone {
+				err = errors.New("the host that the rebuilds are reading from is gone")
+			}
+		}
+		knownbug.Shows(t, "B1713", err)
 	})
 }
 

@@ -18,4 +18,4 @@ A host that seems quick, and serves no read for two graces of a storm, is dismis
 
 ## Tests
 `TestAHostThatFailsAllItsReadersInAStormIsDismissedAfterTwoChecks` and `TestAStormDoesNotSpaceOutRoutineProbes` in `audit`. Seed 33013 also had reads that timed out and a slow host that lost a seat, which are [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md).
-With the fix that seed ran once. The trickling host had failed its checks after 23 s, and the slowest slot was back in 18 s by the repair clock. `warned` still broke for one of its slots, whose new host was cut off just as it took the seat.
+With the fix that seed ran once. The trickling host had failed its checks after 23 s, and the slowest slot was back in 18 s by the repair clock. `warned` still broke for one of its slots, whose new host was cut off just as it took the seat ([B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md)).

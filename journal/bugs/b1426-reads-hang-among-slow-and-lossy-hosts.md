@@ -8,9 +8,20 @@ Seen in one run on real processes. About n−k of a file's slots were overwritte
 In each a host that answered late lost a seat.
 
 ## Cause
-Not traced, and no test shows it at will. [B1423](b1423-a-restart-robbed-a-slow-host.md) may explain the slow link's lost shelf.
-In the drill's second run, its own two clients took 5 to 15 s over every read after the freeze, while the gateway took at most 2 s. That looks like a backlog in the drill's process.
-That run had B1423's fix. Its late host lost the seat 21 s after the catalog had gone back in time, with no failed or overdue proof in the log.
+The first run was not traced, and no test shows it at will. [B1423](b1423-a-restart-robbed-a-slow-host.md) may explain its lost shelf.
+
+The seat that the drill's late host lost 21 s after the catalog had gone back is [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md). The drill's slow reads follow the processor that its own process gets.
+That process runs two of the three clients, the floods, and the front that delays the late host's answers.
+
+| cores | the drill's timers were late by | longest read | `readable` broken | also broken |
+|---|---|---|---|---|
+| 3, shared with the nodes | 4.8 s | 27.7 s | 1,027 | `not-robbed`, as the late host was declared gone; `repaired`, `liars-caught`, `progress` |
+| 5, shared, on a busy machine | 1.9 s | 18.5 s | 117 | `not-robbed`, likewise |
+| 5, shared | 0.5 s | 6.7 s | 0 | `not-robbed`: B1940 |
+| 2 of its own and 3 for the nodes, on a busy machine | 0.7 s | 6.8 s | 0 | `repaired`: `stat` gave one slot to its old holder for over a deadline, through a recovery scan and two moves that lost their quorum |
+| the same, on a quieter one | 0.1 s | 4.7 s | 0 | `repaired` and `liars-caught`: [B1943](b1943-a-dismissal-was-dated-late.md) |
+
+The runs on a busy machine had the fixes of B1940 and B1943. In the first row the drill had a third of a core or less after the freeze. Its clients' reads then took 15 to 20 s, and the gateway's under 4.
 
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.

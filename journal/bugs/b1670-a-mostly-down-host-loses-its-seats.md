@@ -7,7 +7,11 @@ A model that compared the documents with the promises found it. P33 says that a 
 
 ## Cause
 Keepers add up a host's downtime on purpose. Otherwise a host that came back for seconds at a time would count as a holder, though readers could seldom reach it (P3, P4).
-To keep all three promises, the slot would need a second holder while the first kept its seat. That has not been tried.
+To keep all three promises, the slot would need a second holder while the first kept its seat.
+
+## What was tried
+Downtime made no host gone. Its shelves counted as at risk, and were rebuilt at once without changing hands. The test below then passed.
+But six simulator seeds of six broke `repaired` under `host-mostly-down`, with slots lost for up to 43 minutes. Such a copy has no seat, so nobody challenges or counts it. A seat would need two audited holders.
 
 ## Tests
 Expected failure: `TestAHostThatIsAlwaysBackWithinTheGraceKeepsItsSeat` in `internal/keeper`.

@@ -23,6 +23,7 @@ Challenges that have waited for half a grace go outside the window, a little fas
 That stops while an open challenge is two beats older than the quickest answer that had no queue before it, and in a storm. A host that is late by any steady time within the grace now has every shelf challenged within 25 minutes, and keeps them all.
 
 Without that brake, no late host could put off a challenge. But the slow link's test failed again, since a link or disk that is slower than the keeper knows then gets later until it stalls. A host that feigns such a queue looks the same, so that part is left.
+Nor did it help to apply the brake only to answers that take over two thirds of a grace. A host that feigned up to four minutes left a shelf unchallenged for 35, and the slow link's test failed.
 
 ## Tests
 In `judge`, `TestAHostThatAnswersLateCannotPutOffItsOtherChallenges`. `TestAHostThatFeignsAFullLinkCannotPutOffItsOtherChallenges` is an expected failure.

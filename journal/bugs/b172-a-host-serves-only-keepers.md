@@ -25,6 +25,9 @@ A false report costs an honest host one more short read, and n if a second liar 
 ## What is left
 If k−1 of the group's other hosts are away or say that they were served, no more than n−k fail. The keeper sees the same when n−k liars accuse an honest host. Readers could get round such a host through a keeper, which was not tried.
 
+We also had the shelves of a host that failed three routine probes in a row count as at risk, so that they would be copied. Liars could not evict an honest host by that, but the hostile one kept its seat too.
+It was not kept, since a copy with no seat is not audited ([B1670](b1670-a-mostly-down-host-loses-its-seats.md)).
+
 ## Tests
 In `internal/keeper`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
 On real processes the file behind the firewalls now stays readable.

@@ -24,6 +24,8 @@ Time in which no keeper runs is measured only by the wall clock. If that was ahe
 No fix is possible for that: a keeper that starts sees the same disks and the same clock as after a shorter downtime with a clock that was always right. Hosts' clocks are no better, and strangers set them.
 The same holds if all keepers lose their saved times. Each restart of them all also loses up to an eighth of a grace since the last save.
 
+We tried a warning for any loss that keepers had timed for two graces less than its date says. That covered a clock 15 minutes fast, and not one 25 minutes fast, so it was not kept.
+
 The order of repairs still goes by the wall clock. A host's age and its offences are [B1941](b1941-a-fast-clock-kept-hosts-new.md).
 
 ## Cost
