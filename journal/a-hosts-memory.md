@@ -72,7 +72,7 @@ With 150 restores of large files from 26 hosts at 20 Mbit/s, on three cores, the
 Narrower windows in a crowd were not built: a window of two stripes hashes four times what it sends, just when the host is busiest.
 
 ## What is left
-- Under the lane code the limits add up to 315 MiB (`host/limits.go`).
+- Under the lane code the limits added up to 315 MiB, until B1704 lowered them to 255.
 - The limits were not all reached at once in any run. Such a flood, with every turn and upload stalled on the heads of 4 GiB files, would pass 256 MiB by arithmetic. So would a code with k = 1, whose blocks are eight times as long. The total is still bounded.
 - A stranger with 96 addresses can stall every long turn, and make others wait two minutes for each 96 that it has. Readers then use the file's other hosts.
 - A host can claim a crowd that it does not have. A reader asks other hosts meanwhile, but waits up to 30 minutes for a host that it cannot do without.

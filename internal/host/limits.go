@@ -6,30 +6,30 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 // holds memory has a limit. Under the default code, at 8 of 24, the limits are:
 //
 //	the program and its runtime                          30 MiB
-//	connections from others    maxConns × 60 KiB         45
-//	long reads                 96 turns × 560 KiB        53
-//	short reads                32 turns × 260 KiB         8
-//	reads for rebuilders       80 turns × 430 KiB        34
-//	large uploads              maxUploads/3 × 1.1 MiB    36
-//	answers to keepers         2 × maxProving × 10 KiB   20
+//	connections from others    maxConns × 60 KiB         38
+//	long reads                 48 turns × 560 KiB        26
+//	short reads                24 turns × 260 KiB         6
+//	reads for rebuilders       64 turns × 430 KiB        27
+//	large uploads              maxUploads/3 × 1.1 MiB    30
+//	answers to keepers         2 × maxProving × 10 KiB   15
 //	rebuilds                   see package rebuild       24
-//	connections to others      2 × maxIdle × 50 KiB      25
+//	connections to others      2 × maxIdle × 50 KiB      19
 //	the index of files         see package shelf          8
 //	operators' large messages  largeBudget               32
 //
-// A flood of any one kind stays well under 256 MiB, but all of them at once would come to 315, or 250 under the other codes.
-// A stranger who stalls a request can make its connection cost about three times as much. See journal/a-hosts-memory.md.
+// All of them at once come to 255 MiB. A stranger who stalls a request can make its connection cost
+// about three times as much, which fits only without the other floods (B1704). See journal/a-hosts-memory.md.
 const (
 	// MemoryLimit is for the collector, in bytes. It would otherwise let garbage double the heap, and do far
 	// worse while it is short of processor. The program's own pages come on top of it.
 	MemoryLimit = 192 << 20
 
-	// maxConns has room for every upload that is being taken, and for 300 readers to wait with two reads each.
+	// maxConns has room for every upload that is being taken, and for 280 readers to wait with two reads each.
 	// More readers wait without a connection, and try again. Reads that are being served come on top.
-	maxConns = 768
+	maxConns = 640
 	// maxIdle connections are enough for the rebuilds under way. In a large swarm the next rebuild has other
 	// helpers, and each idle connection costs memory at both ends.
-	maxIdle = 256
+	maxIdle = 192
 	// largeBudget lets one caller have the longest message there is: a successor's proofs, of 16 MiB.
 	largeBudget = 32 << 20
 )
@@ -37,8 +37,8 @@ const (
 // readTurns says how many reads of each kind are served at once. Each kind has its own turns, so that package link, and
 // not the size of a crowd, decides its share of the link. A few dozen reads fill any link.
 var readTurns = map[rpc.Queue]int{
-	{Class: rpc.Read, Short: true}: 32,
-	{Class: rpc.Read}:              96,
-	{Class: rpc.Repair}:            64,
+	{Class: rpc.Read, Short: true}: 24,
+	{Class: rpc.Read}:              48,
+	{Class: rpc.Repair}:            48,
 	{Class: rpc.ExtraRepair}:       16,
 }

@@ -61,9 +61,13 @@ func TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory(t *testing.T) {
 	const fixedMiB = 30 + 24 + 8 // see limits.go
 	turns := func(class rpc.Class, short bool) int { return readTurns[rpc.Queue{Class: class, Short: short}] }
 	readsKiB := 560*turns(rpc.Read, false) + 260*turns(rpc.Read, true) + 430*(turns(rpc.Repair, false)+turns(rpc.ExtraRepair, false))
+	sum := fixedMiB + largeBudget>>20 + (readsKiB+60*maxConns+100*maxIdle+20*maxProving+1130*maxUploads/3)>>10
+	if sum > 256 {
+		t.Errorf("they add up to %d MiB", sum)
+	}
 	var broken error
-	if sum := fixedMiB + largeBudget>>20 + (readsKiB+60*maxConns+100*maxIdle+20*maxProving+1130*maxUploads/3)>>10; sum > 256 {
-		broken = fmt.Errorf("they add up to %d MiB", sum)
+	if stalled := sum + 120*maxConns>>10; stalled > 256 {
+		broken = fmt.Errorf("with a stalled request on every connection, they add up to %d MiB", stalled)
 	}
 	knownbug.Shows(t, "B1704", broken)
 }

@@ -11,7 +11,7 @@ import (
 
 // maxProving is how many slots' proofs a host holds at once for short challenges, and as many again for long ones.
 // A keeper may challenge all of a host's shelves together, and an answer is held twice over until it has been sent.
-const maxProving = 4 * api.MaxChallenge
+const maxProving = 3 * api.MaxChallenge
 
 // proofLimiter bounds the memory of answers to keepers. A store waits for a short challenge, so those have their own room.
 type proofLimiter struct{ short, long *semaphore.Weighted }

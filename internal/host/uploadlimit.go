@@ -13,7 +13,7 @@ import (
 const (
 	// maxUploads bounds the memory of stores, in turns of turnBytes. Each upload holds 128 KiB of its body
 	// and its head, which is 1 KiB for a small file and 512 KiB for the largest.
-	maxUploads = 96
+	maxUploads = 81
 	turnBytes  = 200 << 10
 	// operatorUploads is how many of them one operator may have, so that it cannot
 	// shut out the others with uploads that it never finishes.

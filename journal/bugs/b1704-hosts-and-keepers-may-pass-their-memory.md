@@ -1,18 +1,31 @@
 # B1704: a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that reviewed the known limits read it in the code and the measurements (P52, P80).
 
 ## Cause
-A host's limits add up to 315 MiB, where it promises 256. No run has reached them all at once. A keeper with 60 million files was measured at 2.7 GiB, where 2.4 is promised.
+A host's limits added up to 315 MiB, where it promises 256. No run has reached them all at once. A keeper with 60 million files was measured at 2.7 GiB, where 2.4 is promised.
 
-## Why it is open
-For hosts it takes one budget of bytes for all their limits, or about a third fewer turns, which would have to be measured in a storm. A keeper could collect garbage sooner, at a cost in processor. Neither was built.
+## Fix
+A host has fewer turns and connections, and its limits add up to 255 MiB (`host/limits.go`). One budget of bytes for all of them was not built, since each kind of read needs turns of its own.
+120 readers fetched 20 MB each from 24 hosts at 20 Mbit/s, on real processes and three cores, twice with each program:
+
+| | before | after |
+|---|---|---|
+| the largest host | 128 and 121 MiB | 101 and 96 MiB |
+| all the fetches, of which none failed | 52 and 56 s | 53 and 52 s |
+| a store of 1,500 small files | 7.3 and 7.8 s | 8.2 and 7.7 s |
+
+## Cost
+A host serves 48 long reads at once, not 96, and 64 for rebuilders, not 80. No storm was measured on real processes.
+
+## What is left
+Strangers who also stall a request on every connection add 75 MiB, by arithmetic. Nothing was tried for keepers: `drill scale growth` at 60 million files needs more disk than was at hand.
 
 ## Tests
-`TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory` in `host` is expected to fail. The keeper's figure takes `drill scale growth`.
+`TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory` in `host` asserts the sum, and is expected to fail for stalled requests.
 
 ## Known issue
 Allow a host 384 MiB, and such a keeper 4 GiB.
