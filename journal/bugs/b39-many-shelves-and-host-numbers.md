@@ -19,6 +19,8 @@ A shared group was sealed after one idle grace, so each file of a trickle made a
 
 ## What is left
 A keeper's first four idle groups of a day are still sealed, however small. That is on purpose: sealing puts the packing list on the shelves, which protects the files from a lost catalog.
+One attempt never sealed the last shared group for being idle, by dropping `idleSeals` from `mayCloseIdle`. The expected failure then stopped showing, and the keeper's tests of seals, trickles and lost catalogs passed. The others were not run.
+It was not kept. A keeper would still make a group a day, and a quiet network's newest files would be in no packing list for a day, not five minutes. Only merging groups would end the growth.
 
 ## Cost
 The gossip message has changed, so old and new keepers do not understand each other's first one.
