@@ -413,3 +413,26 @@ func testAThiefsVersions(t *testing.T, checkpoint bool) {
 		}
 	})
 }
+
+// B1584. An empty catalog counts its generations from the start, so the late host's mark is above all of the new one's.
+func TestALateHostThatAloneHeardOfTheLastGenerationsDoesNotUndoARecovery(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a": ""})
+		time.Sleep(s.deadline.Grace())
+		late := s.hostsBut(s.hostsOfVersions()...)[0]
+		stop(s.keeper)
+		stop(s.hostsBut(late)...)
+		for range 8 {
+			s.restartAndSettle()
+		}
+		stop(s.keeper, late)
+		s.startEach(s.hostsBut(late))
+		s.loseCatalogWithout()
+		s.resume(1)
+		s.restartAndSettle()
+		s.start(late)
+		time.Sleep(time.Duration(s.deadline))
+		s.wantContents("n", contents{"a": ""})
+	})
+}

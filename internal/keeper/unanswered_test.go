@@ -107,7 +107,7 @@ func TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting(t *testing.T
 			s.keeper.stop()
 			time.Sleep(s.deadline.Unobserved()) // so that the grace begins again
 			s.start(s.keeper)
-			time.Sleep(s.deadline.Grace() * 7 / 10)
+			time.Sleep(s.deadline.Grace() * 13 / 20)
 		}
 		if r := s.anyStatus(); !warns(r, "have not been declared gone") {
 			t.Errorf("after two graces the warnings are %q", r.Warnings)
