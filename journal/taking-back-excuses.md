@@ -84,3 +84,31 @@ A model that wrote none of them checked what the second check had left, and the 
 | 6938a147, 5a4ac3e0, bf5800f0, 4867671f | Yes: they add tests, and split one helper without changing its steps. The other commits change no test |
 
 The same model tried to break the arguments of five limits. B1425, B1621 and B1717 are open again, and B1662 and B1666 are no bugs. Their entries say why.
+
+## The fourth check
+A model that wrote none of them read each change from 2cf897c2 to 7aca3108 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
+
+| change | as strict? |
+|---|---|
+| 09b8e51d deleted B1584's test, and gave no reason | **No.** It is back. *Ran:* it passes |
+| `TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting` | **Not quite.** It asked at 570 s, and again asks at 540. *Ran:* it passes |
+| `TestVerifyInJSONEndsAtItsTimeout` | **No.** Its slow disk had become a fast one. *Ran:* a slow one fails, so B722 is open again |
+| 0f63d138, B1671's expected failure | **No.** It is back, and still fails |
+| 8b56ad85, B1715's test, and B1672's | **No.** Each covers only the case that was fixed. The rest has an expected failure again |
+| B1665, `kept` | Looser, and accepted. The excuse needs the slot on the successor's disk as well as the report, and its test has a control |
+| a359900f, `kept` | Looser in one case, and accepted: a successor that has the slot shows that a host was free. The rest is stricter |
+| 08906220, B1673's test | Accepted. A group that is over a share only through new labels or growth gets no warning, but P45 is about placement |
+| `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` | Yes. Its outages are longer, and the old length is now an assertion beside it |
+| bebdf0e5, the descriptors | Yes: the same bound, on the peak |
+| `TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell`, `TestACancelledWriteDoesNotLandOnALaterOne`, `TestAFileThatRevokedHostsProveIsNotStruckOut`, `TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled` | Yes. A fix had closed the way to the state that each tests, and the assertions are the same |
+| B1521's test | Yes, on a real terminal. The command still ends 12 s after its timeout, which the old test allowed too |
+| The status `no bug` | Accepted. Like `fixed`, it allows no expected failure |
+
+The same model checked the new limits, and the entries that had been marked as fixed. Each entry has the outcome.
+
+| outcome | bugs |
+|---|---|
+| The limit holds | B55, B732, B1582, and B21 but for the new B2050 |
+| The limit fails | B1504, B1671, B1985 |
+| Only partly fixed | B722, B1523, B1565, B1601, B1672, B1715, B1940, B2008 |
+| The fix has a bug of its own | B1311, whose cost is the new B2051 |

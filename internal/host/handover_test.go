@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -334,4 +335,17 @@ func TestASlotThatHasLostItsHeaderAndTheLogNeedsItsSuccessorsProof(t *testing.T)
 			t.Errorf("the successor's slot is sound: %v; the shelf stays: %v (%v)", sound, sound, err)
 		}
 	}
+}
+
+func TestASlotThatHasLostItsHeaderAndTheLogIsNotDroppedWithNoSuccessor(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(100_000)
+	const heads = 2 * slot.Align
+	r.want("", overwrite(r.locate(s, 0).File, heads, shelf.SlotsAt+slot.Align-heads))
+	r.restart()
+	var broken error
+	if _, err := order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: r.own(s).Label(1)})); err == nil && !r.host.store.Has(s.ID) {
+		broken = errors.New("the cells of a proved slot went to the trash unchallenged")
+	}
+	knownbug.Shows(t, "B1672", broken)
 }

@@ -2,15 +2,18 @@ package keeper_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -113,5 +116,34 @@ func TestAQuotaOutlastsTheCatalog(t *testing.T) {
 		s.loseCatalogWithout()
 		s.must(put())
 		wantDenied("after it was raised, and a second loss")
+	})
+}
+
+// These keys stand for one page's share of some 13,000 operators.
+func TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.put(1000)
+		admin := rpctest.Client(t, s.network.Admin)
+		for given := 0; given <= api.MaxChargesPerPage; {
+			if key := identity.ID(random(len(identity.ID{}))); api.ChargePageOf(key) == 0 {
+				_, err := api.SetQuota.Do(t.Context(), admin, s.keeper.peer(), api.Quota{Operator: key, Bytes: slot.Align})
+				s.must(err)
+				given++
+			}
+		}
+		listed := func() int {
+			operators, err := api.ListOperators.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), rpc.None{})
+			s.must(err)
+			return len(operators)
+		}
+		time.Sleep(s.deadline.Grace())
+		before := listed()
+		s.loseCatalogWithout()
+		var broken error
+		if after := listed(); after < before {
+			broken = fmt.Errorf("%d of %d operators are remembered", after, before)
+		}
+		knownbug.Shows(t, "B1601", broken)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -86,17 +87,7 @@ func TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost(t *testing.T) {
 func TestTwoSilencesWithAnUnseenReturnBetweenThemAreNotTakenForOne(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
-		host := s.holders[0]
-		host.stop()
-		time.Sleep(s.deadline.Grace() * 4 / 5)
-		s.keeper.stop()
-		s.start(host)
-		time.Sleep(s.deadline.Unobserved())
-		host.stop()
-		s.start(s.keeper)
-		time.Sleep(s.deadline.Grace() * 4 / 5)
-		s.start(host)
-		s.must(s.keepsSeat(s.f, host, s.deadline.Grace()))
+		s.must(s.returnUnseenFor(s.deadline.Unobserved()))
 	})
 }
 
@@ -119,4 +110,27 @@ func TestALossKeepsItsDateIfItsNewHolderVanishesAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		knownbug.Shows(t, "B2051", s.returnUnseenFor(s.deadline.Unobserved()/2))
+	})
+}
+
+// returnUnseenFor has a holder go twice, for under a grace. Between those it runs, and the keeper does not.
+// It returns an error if the host loses its seat.
+func (s stored) returnUnseenFor(span time.Duration) error {
+	host := s.holders[0]
+	host.stop()
+	time.Sleep(s.deadline.Grace() * 4 / 5)
+	s.keeper.stop()
+	s.start(host)
+	time.Sleep(span)
+	host.stop()
+	s.start(s.keeper)
+	time.Sleep(s.deadline.Grace() * 4 / 5)
+	s.start(host)
+	return s.keepsSeat(s.f, host, s.deadline.Grace())
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -208,5 +209,32 @@ func TestAJoinedContentWithALostPartIsNotWritten(t *testing.T) {
 		if _, err := s.apply(n, change); err == nil || !strings.Contains(err.Error(), "cannot be read") {
 			t.Errorf("the write: %v", err)
 		}
+	})
+}
+
+// Each try proves one part in sixteen, so twenty that all draw the lost one do not happen.
+func TestALargeJoinedContentWithALostPartIsNotWritten(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.addHosts(s.code.N)
+		change := s.change("a", string(random(ownGroup)))
+		for _, h := range s.awaitWhole(file{cid: change.Content.Stored().CID})[1:] {
+			h.stop()
+			s.erase(h)
+			s.start(h)
+		}
+		sound := s.change("a", string(random(8<<20))).Content
+		change.Content = client.Join(append(slices.Repeat([]client.Content{sound}, 2048), change.Content)...)
+		n, err := s.client.OpenName("n") // by the client that stored it
+		s.must(err)
+		var broken error
+		for try := 0; try < 20 && broken == nil; try++ {
+			if _, err := s.apply(n, change); err == nil {
+				broken = errors.New("an object that cannot be read was acknowledged")
+			} else if !strings.Contains(err.Error(), "cannot be read") {
+				t.Fatal(err)
+			}
+		}
+		knownbug.Shows(t, "B1504", broken)
 	})
 }

@@ -431,3 +431,18 @@ func TestOneKeeperOfSeveralCannotDenyAFile(t *testing.T) {
 		}
 	})
 }
+
+// The new keeper's set names the one that it replaces. Nobody runs end-wait.
+func TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		first := s.replaceKeeper(s.hosts...)
+		s.addHosts(s.code.N)
+		time.Sleep(time.Duration(s.deadline))
+		var denied error
+		if s.anyStatus().Storing {
+			denied = first.denial(s.put(1000))
+		}
+		knownbug.Shows(t, "B2050", denied)
+	})
+}

@@ -285,3 +285,24 @@ func TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored(t *testing.T) {
 		}
 	})
 }
+
+// Every host is invited, so no guest has a say in whether there are more than n.
+func TestALossIsRepairedThoughAllButNHostsAreSmall(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newClosedSwarm(t)
+		s.limitSpace(8<<20, s.hosts[s.code.N:]...)
+		for range 40 {
+			if _, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup); client.CodeOf(err) != client.Busy {
+				s.must(err)
+			}
+			time.Sleep(s.deadline.Prompt())
+		}
+		s.hosts[0].stop()
+		time.Sleep(2 * time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("slots are lost two deadlines after a host has left")
+		}
+		knownbug.Shows(t, "B1985", err)
+	})
+}

@@ -122,29 +122,46 @@ func TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{2 * time.Minute, 270 * time.Second} {
 		simtest.RunNamed(t, delay.String(), func(t *testing.T) {
-			s := newSwarmWith(t, settings.DefaultDeadline)
-			first := s.put(1000)
-			slow := s.awaitWhole(first)[0]
-			restore := s.backup(s.keeper)
-			second := s.put(1000)
-			if s.shelfOf(first, 0) != s.shelfOf(second, 0) {
-				t.Fatal("the files are in two groups")
-			}
-			time.Sleep(s.deadline.Grace())
-			s.keeper.stop()
-			s.putFrontOn(slow).proxy.Behave(liar.Conduct{Delay: delay})
-			others := s.hostsBut(slow)
-			stop(others...)
-			restore()
-			s.start(s.keeper)
-			time.Sleep(s.deadline.CallOverdue())
-			for _, h := range others {
-				s.start(h)
-			}
-			time.Sleep(2 * trueDeadline)
-			if s.isWholeWithout(second, slow) {
-				t.Error("the slow host has lost its seat")
+			if err := listBesideASlowHost(t, delay, 0); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B1940", listBesideASlowHost(t, 270*time.Second, 200*time.Second)) })
+}
+
+// listBesideASlowHost has a restored keeper list a file before a slow holder has answered. It returns an error if that host loses its seat.
+func listBesideASlowHost(t *testing.T, delay, restartAfter time.Duration) error {
+	s := newSwarmWith(t, settings.DefaultDeadline)
+	first := s.put(1000)
+	slow := s.awaitWhole(first)[0]
+	restore := s.backup(s.keeper)
+	second := s.put(1000)
+	if s.shelfOf(first, 0) != s.shelfOf(second, 0) {
+		t.Fatal("the files are in two groups")
+	}
+	time.Sleep(s.deadline.Grace())
+	s.keeper.stop()
+	s.putFrontOn(slow).proxy.Behave(liar.Conduct{Delay: delay})
+	others := s.hostsBut(slow)
+	stop(others...)
+	restore()
+	s.start(s.keeper)
+	time.Sleep(s.deadline.CallOverdue())
+	for _, h := range others {
+		s.start(h)
+	}
+	if restartAfter > 0 {
+		time.Sleep(restartAfter)
+		s.keeper.stop()
+		s.start(s.keeper)
+	}
+	time.Sleep(2 * trueDeadline)
+	if s.isWholeWithout(second, slow) {
+		return errors.New("the slow host has lost its seat")
+	}
+	return nil
 }

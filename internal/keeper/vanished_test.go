@@ -1,10 +1,12 @@
 package keeper_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -13,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// B1671. The host starts from the disk that it would have if the client had vanished, so it must keep the slot in both cases.
+// B1671. The host starts from the disk that it would have if the client had vanished.
 func TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
@@ -58,5 +60,24 @@ func TestAPurgeFreesTheVanishedClientsSlotThatARestartHasKept(t *testing.T) {
 		if time.Sleep(trueDeadline); s.anyStatus().SlotsUnlisted > 0 {
 			t.Error("the slot is still kept after a purge")
 		}
+	})
+}
+
+func TestAVanishedClientsSlotIsFreedThoughItsHostRestarts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		op := s.byHand(s.operator)
+		entry, slots := s.encode(random(1000))
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		op.send(offer, slots, 0)
+		host := s.hostAt(offer.Hosts[0])
+		host.stop()
+		s.start(host)
+		time.Sleep(2 * trueDeadline)
+		var stays error
+		if s.anyStatus().SlotsUnlisted > 0 {
+			stays = errors.New("the slot is still kept after two deadlines")
+		}
+		knownbug.Shows(t, "B1671", stays)
 	})
 }

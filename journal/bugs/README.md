@@ -264,7 +264,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ended after its timeout | fixed |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, hostile hosts can use an unfinished store to have honest hosts' seats moved | **partly fixed** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
@@ -457,13 +457,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) | a sync kept stale bytes after a slow copy, or behind a proxy that buffers | fixed |
 | [B1502](b1502-a-keys-date-went-back.md) | `wget -N` stayed stale, and the gateway spliced, after a slow upload replaced a quick one | fixed |
 | [B1503](b1503-a-complete-wrote-twice.md) | a Complete that was repeated after a 503 undid a later write | fixed |
-| [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete confirmed an upload whose part had been lost | fixed |
+| [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete can confirm an upload of over 1 GiB whose part has just been lost | **partly fixed** |
 | [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
 | [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | **open** |
-| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove`, run again, stored a file a second time, as `.removing` | fixed |
+| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | **partly fixed** |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
 | [B1526](b1526-rclone-emptied-a-folder-with-a-colon.md) | `rclone sync` from the gateway emptied a folder with a colon in its name | fixed |
@@ -479,7 +479,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1562](b1562-a-ban-gave-refused-losses-a-new-date.md) | a ban gave a new date to the losses that a full catalog had refused | fixed |
 | [B1563](b1563-a-stolen-keys-mark-expired-true-permits.md) | after a stolen key was removed, hosts took true permits for expired | fixed |
 | [B1564](b1564-exchanged-seats-after-a-restore.md) | after a restore, two hosts that had exchanged seats rebuilt their old shelves | fixed |
-| [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a host downloads its badly damaged slot twice, which can make the repair late | fixed |
+| [B1565](b1565-a-damaged-slot-is-fetched-twice.md) | a nearly full host downloads its badly damaged slot twice, which can make the repair late | **partly fixed** |
 | [B1566](b1566-no-repair-with-no-free-block.md) | a host whose disk has not one free block cannot mend its slot | fixed |
 | [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` did not warn of an old loss whose new host vanished at once | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
@@ -490,7 +490,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1585](b1585-an-old-keeper-undoes-a-resume.md) | one keeper of 779d6422 made resumed names unavailable | fixed |
 | [B1586](b1586-status-omits-skipped-versions.md) | `status` did not tell of a version that a resume had passed over | fixed |
 | [B1587](b1587-an-old-client-blames-its-connection.md) | after a resume, a client of 779d6422 was told to check its connection | fixed |
-| [B1601](b1601-a-lost-catalog-forgets-quotas.md) | after a lost catalog, an operator could use its whole quota again | fixed |
+| [B1601](b1601-a-lost-catalog-forgets-quotas.md) | with over about 10,000 operators, a lost catalog forgets the quotas of those that have stored least | **partly fixed** |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
 | [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **open** |
@@ -507,8 +507,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members stops stores for up to 40 seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
-| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **limit** |
-| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | fixed |
+| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
+| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **partly fixed** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
@@ -525,7 +525,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
-| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy called private addresses that a joining host named | fixed |
+| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that an invited host names | **partly fixed** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
@@ -544,7 +544,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1905](b1905-keepers-waited-for-revoked-hosts.md) | keepers that restarted while revoked hosts still had seats waited for them for ever | fixed |
 | [B1906](b1906-one-machine-had-a-third-of-the-witnesses.md) | the loss of one machine with many hosts stopped all names | fixed |
 | [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
-| [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | after a restore of the keepers, a slow host lost a seat for files that it had | fixed |
+| [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | if restored keepers soon restart, a slow host can lose a seat for files that it has | **partly fixed** |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
 | [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |
@@ -554,7 +554,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |
 | [B1983](b1983-a-successor-had-no-quota.md) | `operator add --names-of` gave the new key no quota | fixed |
 | [B1984](b1984-on-windows-a-keeper-exits-when-etcd-fails.md) | on Windows, a keeper whose etcd has failed exits | **open** |
-| [B1985](b1985-only-n-hosts-have-room.md) | where only n hosts have room, stores are taken though a loss could not be repaired | **limit** |
+| [B1985](b1985-only-n-hosts-have-room.md) | where only n hosts have room, stores are taken though a loss could not be repaired | **partly fixed** |
 | [B1986](b1986-an-emptied-keeper-went-by-the-old-members.md) | after a change of members, a keeper with an old or empty disk went by the old members | fixed |
 | [B2000](b2000-a-waiting-file-undid-its-later-bytes.md) | `put --name` put a small file's old bytes over newer ones | fixed |
 | [B2001](b2001-an-abandoned-write-undid-an-unchanged-put.md) | an abandoned write landed over a later `put --name` of unchanged bytes | fixed |
@@ -564,8 +564,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2005](b2005-new-bytes-kept-old-sums.md) | a Go program's new bytes kept the ETag and checksum of the old | fixed |
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
-| [B2008](b2008-not-modified-after-a-second-put.md) | a front said 304 of a key that `put --name` had replaced within a second | fixed |
+| [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | **partly fixed** |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |
+| [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers start empty and meet only new hosts while the old ones still run, the old ones deny new files | **open** |
+| [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted | **open** |

@@ -1,6 +1,6 @@
-# B1504: Complete confirmed an upload whose part had been lost
+# B1504: Complete can confirm an upload of over 1 GiB whose part has just been lost
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that tested the fixes to S3 found it on real processes. Over n−k slots of a part were spoiled before the Complete, which then replaced a sound key (P90, P94).
@@ -13,9 +13,10 @@ Complete asks the keepers about each part, and refuses one that cannot be read w
 
 A loss that keepers had not found yet still passed. So the parts are now also proved again by their hosts: all of an upload of up to 1 GiB, and a random GiB of a larger one. If one cannot be read, Complete gives 503.
 
-## Limit
-Each part was acknowledged when it was stored, and to lose one takes over n−k hosts, which lies outside P3. No check can rule that out at the moment of confirming: a part can be lost while the others are being proved.
-To prove all of a large upload would make hosts read it for longer than S3 clients wait.
-
 ## Tests
 `TestInterruptedWrites/copy_of_a_lost_object`, and `TestAJoinedContentWithALostPartIsNotWritten` in `internal/keeper`.
+
+## What is left
+A model that wrote none of the fix reopened this. Parts beyond a random GiB are not proved again, so one that was lost before the Complete began can pass, if keepers have yet to find the loss. That takes over n−k of its hosts.
+It was called a limit, since to prove them all would outlast an S3 client's wait. That is a cost. Only a part that is lost during the proofs is beyond any check.
+Expected failure: `TestALargeJoinedContentWithALostPartIsNotWritten` in `internal/keeper`.

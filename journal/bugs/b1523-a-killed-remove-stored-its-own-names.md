@@ -1,6 +1,6 @@
-# B1523: a killed `put --remove`, run again, stored a file a second time, as `.removing`
+# B1523: a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients killed `put --remove`, and ran it again. The list gained paths such as `.holdfast-X.removing` (P111).
@@ -15,3 +15,7 @@ The file is still stored under its hidden name if its own has been taken since, 
 
 ## Tests
 `TestRemoveFinishesWhatAKilledRunSetAside` in `internal/app/bulk`.
+
+## What is left
+A model that wrote none of the fix reopened this. Only a `put` of the folder gives the name back. One that names the file fails, and the hidden file stays (P111). Its bytes have been stored. Run `put --remove` on the folder.
+Expected failure: `TestRemoveFinishesANamedFileThatAKilledRunSetAside` in `internal/app/bulk`.

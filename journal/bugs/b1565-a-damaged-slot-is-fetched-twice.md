@@ -1,6 +1,6 @@
-# B1565: a host downloads its badly damaged slot twice, which can make the repair late
+# B1565: a nearly full host downloads its badly damaged slot twice, which can make the repair late
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that tested [B441](b441-a-full-host-cannot-repair-its-own-slot.md)'s fix, which caused it, found it on real processes. With just n hosts and a deadline of 60 s, a slot of 8 MB was overwritten on a host with `--down 2500kbit` and ample room.
@@ -18,3 +18,7 @@ The wrong pages are written three times. A host that has no room for them still 
 ## Tests
 `TestAHostWithRoomFetchesADamagedSlotOnce` in `host/shelf`. In `TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell` the room now runs out midway.
 On real processes the case above was whole after 35 s.
+
+## What is left
+A model that wrote none of the fix reopened this. A host with no room for the wrong pages needs twice the time, though its link could carry the slot within the deadline (P4).
+Expected failure: `TestANearlyFullHostFetchesADamagedSlotOnce` in `host/shelf`.

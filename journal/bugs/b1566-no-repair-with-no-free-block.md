@@ -19,3 +19,6 @@ It is never freed to make room, since the other program would take the blocks. T
 ## Tests
 `TestAHostWithNoFreeBlockMendsABadCell` in `host/shelf`. `TestAPowerCutAtAnyWriteOfARepairInBatchesHarmsNoCell` now also runs with no free block.
 On real processes, 900 kB of damage on a full tmpfs was mended in 2 s.
+
+## The argument, checked
+A model that wrote none of it tried to break it, by reading. What remains under "Cost" is beyond any program: it takes blocks that the file system will not give.

@@ -21,3 +21,6 @@ The one case that could be won safely is [an even split with no restart](b1692-g
 
 ## What to do
 Bring the hosts back, or run `holdfast end-wait --yes`. To replace most hosts, use `holdfast host leave`, or stop under a third at a time.
+
+## The argument, checked
+A model that wrote none of it tried to break it, by reading. It holds. To take only plain files would still let the copy deny them. A fixed tie-break could save one of the two halves of an even split, but either half may be the one that is left.

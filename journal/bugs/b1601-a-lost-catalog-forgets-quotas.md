@@ -1,6 +1,6 @@
-# B1601: after a lost catalog, an operator could use its whole quota again
+# B1601: with over about 10,000 operators, a lost catalog forgets the quotas of those that have stored least
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 The drill found it, once its excuse for this was taken back: a store over quota was taken after every keeper had lost its disk (P62).
@@ -20,3 +20,7 @@ A page holds 200 operators, so beyond about 10,000 in all the smallest users are
 
 ## Tests
 `TestAQuotaOutlastsTheCatalog` in `internal/keeper`. The drill's excuse for this bug, and its option `--known`, are gone.
+
+## What is left
+A model that wrote none of the fix reopened this. An operator that its page leaves out loses its count, and any quota that was set later than its key (P62).
+Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper`.

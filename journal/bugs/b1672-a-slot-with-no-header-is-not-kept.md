@@ -1,6 +1,6 @@
 # B1672: a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that compared the documents with the promises found it. Only [the list of attacks](../attacks-and-defences.md#limits) admitted it, against P30.
@@ -20,3 +20,7 @@ A new call between hosts. A successor of release 0.1.0 lacks it, and names nothi
 
 ## Tests
 `TestASlotThatHasLostItsHeaderAndTheLogNeedsItsSuccessorsProof` in `host`. It replaces an expected failure that looked only at `Shelf.Kept`.
+
+## What is left
+A model that wrote none of the fix reopened this. If the packing list is lost too, a drop that names no successor sends the cells to the trash, and a stolen key can order that (P30). That a kept shelf would hold up a leave until a purge is a cost.
+Expected failure: `TestASlotThatHasLostItsHeaderAndTheLogIsNotDroppedWithNoSuccessor` in `host`.

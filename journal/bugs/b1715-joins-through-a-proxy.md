@@ -1,6 +1,6 @@
-# B1715: a keeper behind a proxy called private addresses that a joining host named
+# B1715: a keeper behind a proxy calls private addresses that an invited host names
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P68).
@@ -18,3 +18,7 @@ Under a keeper with a public address or name, a host at a private address needs 
 
 ## Tests
 `TestAGuestThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members`.
+
+## What is left
+A model that wrote none of the fix reopened this. P68 makes no exception for an invited host. And a keeper whose own name looks private still does the same for a guest.
+Expected failure: `TestAnInvitedHostThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members`.

@@ -1,6 +1,6 @@
-# B1940: after a restore of the keepers, a slow host lost a seat for files that it had
+# B1940: if restored keepers soon restart, a slow host can lose a seat for files that it has
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Seed 33013 of `drill promises` broke `not-robbed` (P8), as part of [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md). A host that answered late lost two seats 21 s after the catalog had gone back in time, with no failed proof.
@@ -15,3 +15,7 @@ To wait for it before listing them would have delayed every group that has a fro
 
 ## Tests
 `TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles` in `internal/keeper`.
+
+## What is left
+A model that wrote none of the fix reopened this. A keeper that restarts within that grace can still cost the host its seat (P8). Of eight timings on fake time, one did: answers 270 s late, and a restart after 200 s.
+Expected failure: `TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles` in `internal/keeper`.

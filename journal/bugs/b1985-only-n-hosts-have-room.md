@@ -1,6 +1,6 @@
 # B1985: where only n hosts have room, stores are taken though a loss could not be repaired
 
-Status: limit.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that tested the core found it on real processes (P4, P54). At 2 of 6, six hosts had 1 GB and six had 10 MB. After 70 files a large host died, and two deadlines later 28 files still lacked a slot. `status` had not warned.
@@ -11,9 +11,14 @@ The room for repairs was summed over all hosts, but the large ones had a seat in
 ## What is fixed
 `status` warns once the hosts outside the n largest could not hold a shelf of every group (`report/room.go`). That goes by the mean shelf.
 
-## Why the rest is a limit
+## Why the rest was called a limit
 P28 says that stores are taken once n hosts have joined, and with just n hosts no lost host can be replaced. A network with n large hosts and some full ones is in the same state, so P28 and P54 cannot both hold there.
 To refuse only when there are more than n would let any guest stop the stores of a network of n hosts, by joining with no room. The lost slots are rebuilt when a host with room joins.
 
 ## Tests
 `TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored` in `internal/keeper`.
+
+## Why that argument fails
+A second model reopened this. Keepers could refuse only where over n hosts are invited, which gives a guest no say. And P28 already gives way to P54 in a swarm that is short of room.
+The argument holds only for a network of just n hosts. No refusal has been tried.
+Expected failure: `TestALossIsRepairedThoughAllButNHostsAreSmall` in `internal/keeper`. With no small host, the same steps left no slot lost.

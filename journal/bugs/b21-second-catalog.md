@@ -64,3 +64,6 @@ If you replace keepers that are only cut off, with most hosts on their side, the
 run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
 The guard against this has a price: after a lost catalog, stores are refused while over half of the witnesses are away, until they return or you run `end-wait`.
+
+## The argument, checked
+A model that wrote none of it tried to break it, by reading. It holds where the admin runs `end-wait`. It fails for new keepers that meet only new hosts, since they could wait for that word too. That case is open, as [B2050](b2050-new-keepers-that-meet-only-new-hosts.md).

@@ -59,3 +59,6 @@ had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purg
 ## What to do
 If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
 Nothing is deleted. Always start restored keepers with `--restored`.
+
+## The argument, checked
+A model that wrote none of it tried to break it, by reading. It holds. The only difference left is the time, which a long power cut would explain as well, and no clock need be right (P74).

@@ -1,6 +1,6 @@
-# B722: `verify --json` of a very long list ended after its timeout
+# B722: `verify --json` of a long list ends after its timeout, if its output is slow
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).
@@ -25,3 +25,7 @@ A second of the timeout for each 100,000 files.
 By a model that did not write it, on real processes, with lists of up to 1.5 million files. Written to a file, the output had a line for each, and the exit status was 4.
 A pipe has only ten seconds after the timeout ([B372](b372-a-steady-pipe-outlasted-the-timeout.md)): through `cat`, all of 300,000 lines came, but only 1,452,410 of 1.5 million.
 The exit status is then 4 as well. Standard error says that a pipe was waited for, and nothing in the list shows that it is short.
+
+## What is left
+A model that wrote none of the fix reopened this. The 10 µs are fixed, and the test's disk had been made fast enough for them: 5 µs a line, where it had taken 100 µs a byte. At 20 ms a line, 1,000 lines fit a timeout of 40 s, but the command ends 20 s late (P18).
+Expected failure: `TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk` in `internal/app/cli`.

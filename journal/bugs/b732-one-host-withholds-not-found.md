@@ -26,3 +26,6 @@ A second model saw it show the bug in five runs of five, and not without the fal
 
 ## What users see
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.
+
+## The argument, checked
+A model that wrote none of it tried to break it, by reading. It holds, by P36 against P17. The test's host only claims its slot, and a proof would expose that one. But a host that encodes a file of its own would pass.

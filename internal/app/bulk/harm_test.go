@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // store returns the lines of the files that were stored, and the paths of those that failed.
@@ -235,4 +236,19 @@ func TestRemoveFinishesWhatAKilledRunSetAside(t *testing.T) {
 	}
 	check(t, afterAKill("a b.xdr"))
 	check(t, afterAKill(strings.Repeat("a", 220)))
+}
+
+func TestRemoveFinishesANamedFileThatAKilledRunSetAside(t *testing.T) {
+	dir := tree{"a": "a"}.write(t)
+	root, err := os.OpenRoot(dir)
+	check(t, err)
+	defer root.Close()
+	_, err = setAside(root, "a")
+	check(t, err)
+	_, failed := store(t, &Store{Sink: &memory{}, Remove: true}, filepath.Join(dir, "a"))
+	left, err := os.ReadDir(dir)
+	if check(t, err); len(left) > 0 {
+		err = fmt.Errorf("it failed %v, and left %v", failed, left)
+	}
+	knownbug.Shows(t, "B1523", err)
 }

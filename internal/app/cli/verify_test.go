@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,24 +14,25 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// verifyWithNoTime has `verify --json` go through a thousand files with no more time than their lines take.
-func verifyWithNoTime(t *testing.T, timeout time.Duration, out, complaints io.Writer) error {
+// verifyWithin has `verify --json` go through a thousand files.
+func verifyWithin(t *testing.T, c *client.Client, timeout time.Duration, out, complaints io.Writer) error {
 	cmd := new(cobra.Command)
 	cmd.PersistentFlags().Bool("json", true, "")
 	cmd.SetOut(out)
 	cmd.SetErr(complaints)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	return verify(ctx, cmd, new(client.Client), bulk.List{Items: make([]bulk.Item, 1000)}, client.ProofsOnly)
+	return verify(ctx, cmd, c, bulk.List{Items: make([]bulk.Item, 1000)}, client.ProofsOnly)
 }
 
 // B722. The JSON lines serve as a list, so none may be left out.
 func TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted(t *testing.T) {
 	var out, complaints strings.Builder
-	if err := verifyWithNoTime(t, 0, &out, &complaints); codeOf(err) != rpc.Unavailable || !strings.Contains(err.Error(), "1000 of 1000") {
+	if err := verifyWithin(t, new(client.Client), 0, &out, &complaints); codeOf(err) != rpc.Unavailable || !strings.Contains(err.Error(), "1000 of 1000") {
 		t.Errorf("it ended with %v", err)
 	}
 	if lines := strings.Count(out.String(), "\n"); lines != 1000 || complaints.Len() > 0 {
@@ -49,8 +52,32 @@ func TestVerifyInJSONEndsAtItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 8 * time.Millisecond
 		began := time.Now()
-		if err := verifyWithNoTime(t, timeout, slowDisk(5*time.Microsecond), io.Discard); codeOf(err) != rpc.Unavailable || time.Since(began) > timeout {
+		if err := verifyWithin(t, new(client.Client), timeout, slowDisk(5*time.Microsecond), io.Discard); codeOf(err) != rpc.Unavailable || time.Since(began) > timeout {
 			t.Errorf("it ended after %v with %v", time.Since(began), err)
 		}
+	})
+}
+
+// No keeper answers. The lines take half of the timeout, so there is time for them all.
+func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
+	n := newTestNetwork(t)
+	n.run(n.dir, "operator add alice")
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 40 * time.Second
+		c, err := client.Open(n.ConfigOf("alice"), client.WithDialer(func(ctx context.Context, _, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}))
+		n.check(err)
+		defer c.Close()
+		began := time.Now()
+		if err := verifyWithin(t, c, timeout, slowDisk(20*time.Millisecond), io.Discard); codeOf(err) != rpc.Unavailable {
+			t.Fatalf("it ended with %v", err)
+		}
+		var late error
+		if over := time.Since(began) - timeout; over > outputGrace {
+			late = fmt.Errorf("it ended %v after its timeout", over)
+		}
+		knownbug.Shows(t, "B722", late)
 	})
 }

@@ -2,12 +2,14 @@ package shelf
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -158,15 +160,7 @@ func TestAPowerCutAtAnyWriteOfARewriteInPlaceHarmsNoCell(t *testing.T) {
 // B1565.
 func TestAHostWithRoomFetchesADamagedSlotOnce(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 8<<20).putAll()
-	r.rotEveryPage()
-	s, fetches := r.Slots[0], 0
-	r.want(nil, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
-		fetches++
-		return s.Write(w)
-	}))
-	if r.wantSlots(0); fetches > 1 {
-		t.Errorf("the slot was fetched %d times", fetches)
-	}
+	r.want(nil, r.mendInOneFetch())
 }
 
 // B1566. Another program takes each block that is free, or comes free.
@@ -179,4 +173,25 @@ func TestAHostWithNoFreeBlockMendsABadCell(t *testing.T) {
 		r.want(nil, r.restore(r.Slots[0]))
 		r.wantSlots(0)
 	}
+}
+
+func TestANearlyFullHostFetchesADamagedSlotOnce(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 8<<20).putAll()
+	fsys.SetCapacity(fsys.Used() + maxSlack + 2<<20)
+	knownbug.Shows(t, "B1565", r.mendInOneFetch())
+}
+
+// mendInOneFetch damages all of the first slot, and mends it. It returns an error if that took a second fetch.
+func (r *rig) mendInOneFetch() error {
+	r.rotEveryPage()
+	s, fetches := r.Slots[0], 0
+	r.want(nil, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
+		fetches++
+		return s.Write(w)
+	}))
+	if r.wantSlots(0); fetches > 1 {
+		return fmt.Errorf("the slot was fetched %d times", fetches)
+	}
+	return nil
 }

@@ -1,10 +1,12 @@
 package members
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -32,5 +34,19 @@ func TestAGuestThatJoinsThroughAProxyHasNoPrivateAddressDialled(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAnInvitedHostThatJoinsThroughAProxyHasNoPrivateAddressDialled(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, network := newService(t)
+		s.Addr = "k1.example.org:7400"
+		proxy := rpc.Caller{ID: network.Anyone().ID(), IP: netip.MustParseAddr("10.0.0.1")}
+		req := api.JoinRequest{Addr: "10.0.0.2:1", Voucher: network.Voucher("friends", proxy.ID)}
+		var broken error
+		if _, ok := dialable(proxy.ID, s.minScopeOf(proxy, req), req); ok {
+			broken = errors.New("the keeper would dial the proxy's neighbour")
+		}
+		knownbug.Shows(t, "B1715", broken)
 	})
 }

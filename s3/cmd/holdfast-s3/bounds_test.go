@@ -3,13 +3,17 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -46,6 +50,7 @@ func TestAFrontAtItsBounds(t *testing.T) {
 		check(t, err)
 	})
 	t.Run("long keys", func(t *testing.T) { testLongKeys(t, f, c) })
+	t.Run("two writes by a program in one second", func(t *testing.T) { testTwoWritesWithOneDate(t, f, c) })
 }
 
 func testTooManyDownloads(t *testing.T, f server) {
@@ -90,4 +95,20 @@ func testLongKeys(t *testing.T, f server, c *client.Client) {
 	if got := f.unsigned().do("GET /b/long/0"+strings.Repeat("%26", 4000), ""); got.status != 200 {
 		t.Errorf("a key of 4,006 bytes got %d", got.status)
 	}
+}
+
+func testTwoWritesWithOneDate(t *testing.T, f server, c *client.Client) {
+	name, err := c.OpenName("b")
+	check(t, err)
+	date := time.Now().UTC()
+	for _, data := range []string{"first", "second"} {
+		content, err := c.Upload(t.Context(), strings.NewReader(data))
+		check(t, err)
+		_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "twice", Content: content, Attributes: client.Attributes{Modified: date}}})
+		check(t, err)
+	}
+	if f.do("GET /b/twice", "", "If-Modified-Since: "+date.Format(http.TimeFormat)).status == 304 {
+		err = errors.New("a reader of the first bytes is told that they are current")
+	}
+	knownbug.Shows(t, "B2008", err)
 }
