@@ -108,6 +108,7 @@ class World:
             self.by[event["ev"]].append(event)
         self.setup = s = self.by["setup"][0]
         self.k, self.n, self.deadline, self.grace = s["k"], s["n"], s["deadline"], s["deadline"] / 6
+        self.hearing = self.grace / 5  # in which a node must have heard that another is back
         self.end = events[-1]["t"] + 1
         self.always = span(0, self.end)
         self.hosts, self.keepers = ([x["name"] for x in s["nodes"] if x["role"] == role] for role in ("host", "keeper"))
@@ -148,6 +149,7 @@ class World:
         self.down = {x: self.must[x, "down"] for x in nodes}
         self.silent = {x: self.down[x] | self.must[x, "crippled"] for x in nodes}
         self.long_up = {x: self.steady(self.up[x]) for x in nodes}
+        self.heard = {x: self.steady(self.up[x], self.hearing) for x in nodes}
         self.room = at_least(self.n, (self.up[h] & ~self.may[h, "full"] for h in self.hosts))
 
     def useless(self, host, cid):
@@ -175,7 +177,9 @@ class World:
         self.working = union(works.values())
         self.long_works = {x: self.steady(mask) for x, mask in works.items()}
         self.keepers_well = at_least(count, works.values())
-        self.repair_clock = self.steady(self.working) & self.steady(self.room)
+        most_down = at_least(count - majority + 1, (self.down[x] for x in self.keepers))
+        half_away = at_least(self.n // 2 + 1, (self.always & ~self.up[h] for h in self.hosts))  # No host has more than one shelf in n.
+        self.copying = most_down & ~half_away & ~lingering(self.catalog_lost, self.end)
 
     def read_ledger(self):
         self.copies = collections.defaultdict(lambda: collections.defaultdict(lambda: collections.defaultdict(Copy)))
@@ -212,13 +216,31 @@ class World:
                 self.place(cid, index, host, groups or copy.groups, before["t0"])
             last[host] = look
             self.looked[host] |= span(look["t"], look["t"])
-        self.enough, self.readable, self.lost, self.rotten = {}, {}, {}, {}
+        self.enough, self.readable, self.lost = {}, {}, {}
         for cid, ack in self.acked.items():
             slots = [self.copies[cid][i] for i in range(self.n)]
             self.enough[cid] = at_least(self.k, (union(c.surely & self.up[h] for h, c in slot.items()) for slot in slots))
-            self.readable[cid] = at_least(self.k, (union(self.settled(c, ack) & self.long_up[h] for h, c in slot.items()) for slot in slots))
+            self.readable[cid] = at_least(self.k, (union(self.settled(c, ack) & self.heard[h] for h, c in slot.items()) for slot in slots))
             self.lost[cid] = [span(ack + .1, self.end - 1) & ~union(c.maybe & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
-            self.rotten[cid] = [union(c.speck & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
+
+    def room_for(self, cid, index):
+        """When n hosts could write, or one could that was not leaving and had no other slot of the file."""
+        others = [slot for i, slot in self.copies[cid].items() if i != index]
+        taken = lambda h: self.during(h, "full", "leaving") | union(slot[h].maybe | slot[h].speck for slot in others if h in slot)
+        return self.room | union(self.up[h] & ~taken(h) for h in self.hosts)
+
+    def can_order(self, cid, holders):
+        """When some keeper could order the repair of a slot. Without a quorum it can, if the slot's hosts are silent."""
+        if not self.copying or not holders:
+            return self.working
+        troubled = union(self.during(x, "blind", "isolated", "full") for x in self.keepers)
+        return self.working | self.copying & self.informed(cid) & ~troubled & at_least(len(holders), (self.down[h] for h in holders))
+
+    def prompt(self, cid):
+        """When k slots were on running hosts that were not slow, and no reader's own link was."""
+        readers = union(mask for (x, effect), mask in self.may.items() if effect == "slow" and x not in self.hosts + self.keepers + ["any"])
+        slots = (union(c.surely & self.up[h] & ~self.may[h, "slow"] for h, c in slot.items()) for slot in self.copies[cid].values())
+        return at_least(self.k, slots) & ~readers
 
     def place(self, cid, index, host, groups, since):
         copy = self.copies[cid][index][host]
@@ -245,9 +267,9 @@ class World:
         return len({index for index, *_ in in_time}) == self.n and later
 
     def settled(self, copy, ack):
-        """When a slot is surely there, and has been since the store or for a grace."""
+        """When a slot is surely there, and has been since the store or for long enough to be heard of."""
         first = next(runs(copy.surely), None)
-        return self.steady(copy.surely) | (span(first[0], first[1] - .15) if first and first[0] <= ack + .2 else 0)
+        return self.steady(copy.surely, self.hearing) | (span(first[0], first[1] - .15) if first and first[0] <= ack + .2 else 0)
 
     def informed(self, cid, running=None):
         """When some keeper has run for a grace, or for `running` seconds, and has worked in a quorum for a grace since the store and since it last lost its disk."""
@@ -334,11 +356,8 @@ class Judge:
                 self.hold([15] + [5] * overloaded, ran_out, "a stored file was said to have failed, with time left or nothing to remove", tell)
             if file["acked"]:
                 self.hold([14], (file["said_cid"], file["said_size"]) == (cid, file["size"]), "a wrong ID or size", tell)
-                holders = [[h for h, c in w.copies[cid][i].items() if (c.maybe | c.speck) & ~w.down[h] & when] for i in range(w.n)]
+                holders = [[h for h, c in w.copies[cid][i].items() if c.maybe & ~w.down[h] & when] for i in range(w.n)]
                 placed = distinct(holders)
-                sound = sum(any(c.maybe & when for c in w.copies[cid][i].values()) for i in range(w.n))
-                if placed == w.n:
-                    self.hold([1], sound >= w.k, "a store was acknowledged on fewer than k whole slots", lambda: f"{sound} whole: {tell()}")
                 lacking = [f"{i} (was on {','.join(w.copies[cid][i]) or 'no host'})" for i in range(w.n) if not holders[i]]
                 self.hold([1] + [5] * overloaded, placed == w.n, f"a store ({call['why']}) was acknowledged with slots missing",
                           lambda: f"{placed} of {w.n} on running hosts, lacking {' '.join(lacking[:4])}: {tell()} "
@@ -390,10 +409,11 @@ class Judge:
         if not covers(w.enough[cid], when):
             return
         informed = covers(w.informed(cid), when)
-        fresh = not covers(w.readable[cid], when) or call["via"] == "gateway" and not covers(w.long_up["g1"], when)
-        if call.get("timeout") and not informed and not fresh and covers(w.informed(cid, w.grace / 2), span(call["t1"], call["t1"])):
+        ending = span(call["t1"], call["t1"])
+        fresh = not covers(w.readable[cid], ending) or call["via"] == "gateway" and not covers(w.heard["g1"], ending)
+        if call.get("timeout") and not informed and not fresh and covers(w.informed(cid, w.grace / 2), ending):
             self.hold([18], ok, f"{call['op']} made no use of a keeper that was back for half a grace", lambda: self.tell(call, cid))
-        excuse = "just-back" if fresh else "no-keeper" if not informed and when & w.may["any", "slow"] else None
+        excuse = "just-back" if fresh else "no-keeper" if not ok and not informed and not covers(w.prompt(cid), when) else None
         promises = [3] + [6] * bool(when & w.may["any", "storm"]) + [29] * (informed and not covers(w.quorum, when))
         self.hold(promises, ok, f"{call['via']} {call['op']} failed with k sound slots" + (f" ({excuse})" if excuse else ""),
                   lambda: self.tell(call, cid) + f" acknowledged at {w.acked[cid]:.1f}; {self.census(cid, call['t1'])}", excuse)
@@ -438,8 +458,7 @@ class Judge:
         # If most keepers lost their disks, one that did not may still have had the whole catalog, so either answer can be right.
         self.hold([16], not (denied and w.every_copy_lost), "not_found from a catalog that was lost", tell)
         if call.get("after_admin"):
-            may_blame_loss = bool(w.catalog_lost or self.seats_lost())  # end-wait accepts a loss only if it gives hosts up
-            self.hold([17], (denied or blames_loss and may_blame_loss) and w.by["admin"][-1]["exit"] == 0, "no final answer after end-wait", tell)
+            self.hold([17], (denied or blames_loss and w.catalog_lost) and w.by["admin"][-1]["exit"] == 0, "no final answer after end-wait", tell)
         elif blames_loss:
             self.hold([17], bool(w.catalog_lost), "a catalog that was never lost says that it was", tell)
         else:
@@ -451,23 +470,19 @@ class Judge:
         harmed = [h for h in w.hosts if w.during(h, "forgot", "damaged") or w.down[h] & span(w.final, w.final)]
         report = next((call["report"] for call in reversed(w.calls) if call["op"] == "status" and call["report"]), {})
         unheard = 1 - report.get("seats_heard", 0) / report["seats_awaited"] if report.get("seats_awaited") else math.inf
-        return "seats-lost" if 1.5 * len(harmed) / len(w.hosts) >= unheard and w.always & ~w.quorum else None
+        return "seats-lost" if 1.5 * len(harmed) / len(w.hosts) >= unheard and w.catalog_lost else None
 
     def check_verify(self, call):
         w, when = self.w, span(call["t0"], call["t1"])
         for file in call["files"]:
             cid = file["cid"]
             if self.check_denial(call, file):
-                gone = [i for i in range(w.n) if covers(w.lost[cid][i] & ~w.rotten[cid][i], when)
+                gone = [i for i in range(w.n) if covers(w.lost[cid][i], when)
                         and not any(c.maybe & ~w.down[h] & when for h, c in w.copies[cid][i].items())]
                 proved = w.n if call["exit"] == 0 else file["proved"] or 0
                 self.hold([24], proved <= w.n - len(gone), "verify proved a slot that is gone", lambda: f"{proved} proved, {gone} gone: {self.tell(call, cid)}")
-                if proved == w.n:
-                    sound = sum(any(c.maybe & when for c in w.copies[cid][i].values()) for i in range(w.n))
-                    self.hold([24], sound >= w.k, "verify passed a file with fewer than k whole slots", lambda: self.tell(call, cid))
                 if call["t0"] >= w.final and covers(w.enough[cid], when):
-                    self.hold([48], proved == w.n, "verify fails at the end", lambda: f"{proved} proved: {self.tell(call, cid)}",
-                              "speck" if union(w.rotten[cid]) & when else None)
+                    self.hold([48], proved == w.n, "verify fails at the end", lambda: f"{proved} proved: {self.tell(call, cid)}")
 
     def check_losses(self):
         """Judges the time of every repair, and notes when stat and status had to know of a loss."""
@@ -481,11 +496,11 @@ class Judge:
                     loss = span(a + .05, b - .05)
                     holders = [h for h, c in w.copies[cid][i].items() if c.maybe & ~w.useless(h, cid) & span(a - .3, a)]
                     holders = holders or [h for h, c in w.copies[cid][i].items() if c.maybe & span(a, a)]
-                    counted = loss & ~w.rotten[cid][i]
-                    late = seconds(counted & clock & w.repair_clock & w.steady(clock))
-                    excuse = (None if late > w.deadline else "speck" if seconds(counted & clock) <= w.deadline else
-                              "no-quorum" if seconds(counted & clock & w.steady(w.working)) <= w.deadline else
-                              "no-room" if seconds(counted & clock & w.repair_clock) <= w.deadline else "just-back")
+                    ordered = loss & clock & w.steady(w.can_order(cid, holders))
+                    placeable = ordered & w.steady(w.room_for(cid, i))
+                    late = seconds(placeable & w.steady(clock, w.hearing))
+                    excuse = (None if late > w.deadline else "no-quorum" if seconds(ordered) <= w.deadline else
+                              "no-room" if seconds(placeable) <= w.deadline else "just-back")
                     self.slowest = max(self.slowest, late)
                     text = (f"slot {i} of {short(cid)} on {','.join(holders)} was lost {a:.0f}-{b:.0f}{' (the end)' if b >= w.end - 1.2 else ''}, "
                             f"{late:.0f} s on the repair clock") if b - a > w.deadline else ""
@@ -495,8 +510,8 @@ class Judge:
                     if b - a > w.deadline:
                         # A silence shows to any keeper that runs. Damage shows only to one that works, and challenges.
                         silent = all(w.silent[h] & span(a, a + .3) for h in holders)
-                        seen = counted & (w.steady(w.working) if not silent else union(w.long_up[x] for x in w.keepers))
-                        for name, mask in ((None, seen), ("no-quorum", counted), ("speck", loss)):
+                        seen = loss & (w.steady(w.working) if not silent else union(w.long_up[x] for x in w.keepers))
+                        for name, mask in ((None, seen), ("no-quorum", loss)):
                             self.overdue[name][cid] |= self.after(mask, w.deadline) & loss
                             self.overdue[name]["any"] |= self.after(mask, w.deadline) & loss
                         self.unwarned[None] |= self.after(seen, w.deadline + (2 if silent else 5.5) * w.grace) & loss
@@ -512,7 +527,7 @@ class Judge:
 
     def overdue_during(self, cid, when):
         """Returns whether a slot had been lost for a deadline, and the excuse for not knowing."""
-        for excuse in (None, "no-quorum", "speck"):
+        for excuse in (None, "no-quorum"):
             if covers(self.overdue[excuse][cid], when):
                 return True, excuse
         return False, None

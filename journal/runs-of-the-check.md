@@ -918,3 +918,11 @@ An unknown ID then stays `unavailable`, `status` says why, and `end-wait --yes` 
 | 33014 | 0.6 s | `kept` | As in 33009, for three shelves and up to 3.9 s. In both a call to etcd had just failed, but that it delayed the orders was not shown |
 
 In each case of `kept`, another host had the slot that was dropped. Seed 33012 also shows the rebuilds of 31201 again: several in a row passed their limit, for a file that could not be rebuilt then.
+
+## Under narrower excuses
+45b36cf9 ran once in each scenario, on two cores, under the judge of [B2020](bugs/b2020-the-judges-excused-too-much.md).
+
+| scenario and seed | result |
+|---|---|
+| `quiet` 2020001, `exodus` 2020002, `keepers` 2020003, `rollback` 2020005, `rot` 2020006, `catalog-away` 2020007, `tight` 2020009, `mixed` 2020010 | kept, with no excuse |
+| `thin-reader` 2020011 | kept, with `no-room` 488 times. It has just n hosts |

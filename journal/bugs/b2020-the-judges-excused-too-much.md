@@ -21,8 +21,22 @@ Without a quorum, a silent host's slot must be copied within the deadline, as fa
 
 One case is looser. `kept` takes a successor for seated once it has had its slot for a grace, and that grace now also runs while hosts are few.
 
+## Fix in the check
+| excuse | now |
+|---|---|
+| `no-room` | Only for a slot that has no host to go to |
+| `just-back` | A fifth of a grace, which for a read is counted back from its end. A read could be excused for three graces |
+| `speck` | Gone: the check's hosts are small enough to scrub within the deadline (B18). A slot with a flipped bit no longer counts as held for a store or `verify` |
+| `no-quorum` | As in the drill |
+| `no-keeper` | Only if the read needed a slow node. Any slow node used to do |
+| `seats-lost` | Only after a lost catalog. Any lost quorum used to do |
+| `half-away` | Unchanged: it is P28's scope |
+
 ## Tests
 `stops_test.go` in `internal/drill/verdict`.
 
-The records of 226 of CI's seeds at 75bacbbb were judged again, and all passed. They are 501 to 540, and mostly those with `shortage`, an `exodus` or `keeper-minority`.
+The records of 334 of CI's seeds at 75bacbbb were judged again, and all passed. They include 501 to 540, and all the others but 420 and 500 that have `shortage`, an `exodus` or `keeper-minority`.
 Both seeds of `make promises` failed on four cores of a busy machine, with the drill's timers over a second late. The old judge found the same rules broken in those records.
+
+The check [kept nine scenarios](../runs-of-the-check.md#under-narrower-excuses). In the record of `exodus`, with every `get` forged to fail, `just-back` excused 30 reads before, and 9 now.
+In that of `thin-reader`, with an idle host forged in, `no-room` excused 488 slots before, and none now. No run or forgery has shown a difference for the other four.
