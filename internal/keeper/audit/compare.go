@@ -58,7 +58,7 @@ func (s *Service) startComparisons(v *view.View) {
 	started := s.Tasks.Start(comparisonTask, nil, func(ctx context.Context) error {
 		var due []group.ID
 		for rec := range s.Catalog.Groups() {
-			if !NextComparison(s.Deadline, rec.ID, from).After(now) && v.Ours(rec.ID) {
+			if !NextComparison(s.Deadline, rec.ID, from).After(now) && s.View().Ours(rec.ID) {
 				due = append(due, rec.ID)
 			}
 		}
