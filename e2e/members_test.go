@@ -102,7 +102,7 @@ func TestMembersChangeWithNoStepOnTheirMachines(t *testing.T) {
 	}
 
 	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2") // which goes on running
-	alice.put(files[1])
+	alice.tryPut(done, files[1:2], "--timeout", waitLimit.String()) // It may meet the pause that is left of B1669.
 	alice.awaitStoring(3, 4)
 	stop1()
 	alice.awaitStoring(2, 4) // The fourth keeper votes.

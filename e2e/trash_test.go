@@ -174,6 +174,11 @@ func (d dev) abandon(f load.File) (holder *swarm.Node) {
 	challenge.Shelf.Group = ticket.ID.Group
 	_, err = api.Verify.Do(d.t.Context(), c.Client, ticket.Hosts[0], challenge)
 	check(d.t, err)
+	if f.Size < 1<<20 && ticket.ID.Offset == 0 { // On a slow machine an open group is sealed as idle, and it begins a new one. Others must join it.
+		for _, other := range someFiles(34, slices.Repeat([]int64{1000}, 20)...) {
+			d.put(other)
+		}
+	}
 	return d.Node(ticket.Hosts[0].ID.String())
 }
 
