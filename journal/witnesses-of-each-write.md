@@ -23,6 +23,15 @@ A write needs half of a short list of hosts to save a mark. Belief needs a quoru
 - At 2 of 4 there were seven witnesses, so on real processes the loss of three hosts in twelve stopped all names. A closed network now has up to 47 under any code. An open one does not, as free keys would fill the list.
 - A dozen tests stored a file just after most hosts were stopped, which is now refused. They run `end-wait` first, or stop the hosts in turn.
 
+## What they did not replace
+Three older checks were taken out, to see whether the witnesses had made them needless. All three were put back.
+
+| check | without it |
+|---|---|
+| A later version on the shelves (`isOvertakenOnShelves`) | `TestANameThatABriefRollbackForgotIsListedAndRemembered` fails. Hosts of release 0.1.0 save no mark |
+| The wait in a swarm with no file (`awaitsWitnesses`) | A backup takes stores beside the keeper that it was copied from |
+| k hosts have answered lately (`isCurrent`) | No test of recovery or names failed. But it alone keeps a keeper that has been cut off from telling a host that its trash may go, and that must not wait for witnesses |
+
 ## Cost
 - Each batch of stores waits for one more round trip and one sync, at the median of up to 47 hosts. Stores that overlap share those calls. The witnesses bear that traffic, whatever the size of the network. It was not measured.
 - With over half of the witnesses gone at once, stores wait for them or for `end-wait --yes`. That goes beyond the scope of P28 ([B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md)).

@@ -82,6 +82,9 @@ func TestNothingIsAcknowledgedWithoutTheWitnesses(t *testing.T) {
 		if r := s.awaitWarning("stores wait for them"); r.Storing || r.Complete {
 			t.Errorf("status says that stores are taken: %v, and that it is sure: %v", r.Storing, r.Complete)
 		}
+		if a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, witnesses[0].self), s.keeper.peer(), api.AccountRequest{}); err != nil || a.Complete {
+			t.Errorf("a witness that is needed back is free to go (B1902): %+v, %v", a, err)
+		}
 		s.startEach(witnesses[:s.code.N])
 		s.put(10)
 	})

@@ -9,10 +9,10 @@ Two models that tested on real processes found it. Seven hosts of 15 were told w
 Keepers hold a witness back only once they know that it is leaving, which they learn at their next ping. The command asked before that.
 
 ## Fix
-A leave is safe only once the keepers have the host as leaving or given up. And `status` no longer waits for probers before it counts a silent witness as away.
+A leave is safe only once the keepers have the host as leaving or given up, and it is no witness any more. And `status` no longer waits for probers before it counts a silent witness as away.
 
 ## Cost
 A host with no seat takes a beat or two to leave. One that is stopped must be started, or wait out the grace.
 
 ## Tests
-`TestALeaveIsSafeOnlyOnceTheKeepersKnowOfIt` in `app/volunteer`.
+`TestALeaveIsSafeOnlyOnceTheKeepersKnowOfIt` in `app/volunteer`, and `TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper`.
