@@ -67,6 +67,7 @@ func (h *Host) pingReply() api.PingReply {
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
 	v.Leaving, v.Shed = h.leaving(), h.store.Surplus()
 	v.Trashed, v.Untrashed = h.store.Trashed(), h.state.get().Untrashed
+	v.NoTally = h.state.get().Tally == nil
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v
 }

@@ -3,17 +3,15 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"net/netip"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -50,38 +48,70 @@ func TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain(t *testing.T) {
 		s.write(s.name("n"), contents{"a": ""})
 		time.Sleep(s.deadline.Grace())
 		stop(s.hosts[:s.code.N-s.code.K]...)
-		for end := time.Now().Add(3 * s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
-			_, err := s.name("n").Snapshot(client.WithoutRetries(t.Context()))
+		time.Sleep(3 * s.deadline.Grace())
+		s.put(10)
+		_, err := s.name("n").Snapshot(client.WithoutRetries(t.Context()))
+		if client.CodeOf(err) != client.Unavailable {
 			s.must(err)
 		}
-		s.write(s.name("n"), contents{"b": ""})
+		knownbug.Shows(t, "B1692", err)
 		s.restartAndSettle()
-		s.write(s.name("n"), contents{"c": ""})
+		s.put(10)
 	})
 }
 
-// The first keeper has the casting vote, so its copy must not make do with half.
-func TestOnlyOneSideOfAnEvenSplitGoesOn(t *testing.T) {
-	t.Parallel()
-	for name, declared := range map[string]bool{"with --restored": true, "without": false} {
-		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := startClosedSwarmOf(t, 6, 8)
-			far := netip.MustParseAddr("127.0.2.1")
-			s.moveApart(s.hosts[:4]...)()
-			first := *s
-			s.keeper, _ = s.newKeeper(first.keeper.self)
-			s.snapshot(first.keeper)(s.keeper)
-			s.keeper.restored, s.keeper.addr, s.keeper.dial = declared, netip.AddrPortFrom(far, 0).String(), s.dialFrom(far)
-			s.start(s.keeper)
-			time.Sleep(time.Duration(s.deadline))
-			first.awaitNotFound()
-			entry, _ := s.encode(random(1000))
-			_, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
-			if err == nil || !strings.Contains(err.Error(), "witness") {
-				t.Errorf("an offer to the copy: %v", err)
+// A copy beside the other half takes stores, as one of release 0.1.0 does.
+func TestAKeeperWithHalfOfItsWitnessesDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 6, 8)
+		s.moveApart(s.hosts[:4]...)()
+		time.Sleep(time.Duration(s.deadline))
+		s.wantNoDenial()
+	})
+}
+
+// B1907. While it was away, it may have saved the mark of other keepers.
+func TestAWitnessThatComesBackEmptyDoesNotMakeAReplacedKeeperSure(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 5)
+		time.Sleep(s.deadline.Grace())
+		stop(s.hosts[2:]...)
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		s.erase(s.hosts[2])
+		s.start(s.hosts[2])
+		for range 20 {
+			time.Sleep(s.deadline.Beat() / 2)
+			s.wantNoDenial()
+			if s.anyStatus().Complete {
+				t.Fatal("the keeper is sure")
 			}
-		})
-	}
+		}
+		s.endWait()
+		s.awaitSure()
+	})
+}
+
+// B1907. A shelf that was rebuilt on an empty disk shows nothing of what the host has forgotten.
+func TestWitnessesThatHaveShelvesAndNoMemoryDoNotVouchForAnOldCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(startClosedSwarmOf(t, 4, 6))
+		time.Sleep(s.deadline.Grace())
+		away, rest := s.holders[:2], s.hostsBut(s.holders[:2]...)
+		stop(away...)
+		restore := s.backup(s.keeper)
+		f := s.put(1000)
+		stop(s.keeper)
+		stop(rest...)
+		restore()
+		for _, h := range rest {
+			s.erase(h)
+		}
+		s.start(s.keeper)
+		s.startEach(s.hosts)
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.restartAndSettle()
+		s.must(s.denial(f))
+	})
 }
 
 // The hosts that keep their disks have most of the seats, and are off while the file is stored.

@@ -512,7 +512,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
-| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stopped names and S3, however many guests remained | fixed |
+| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **open** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
@@ -543,6 +543,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1904](b1904-outages-passed-for-a-theft.md) | after outages of hosts, `status` warned of a stolen key | fixed |
 | [B1905](b1905-keepers-waited-for-revoked-hosts.md) | keepers that restarted while revoked hosts still had seats waited for them for ever | fixed |
 | [B1906](b1906-one-machine-had-a-third-of-the-witnesses.md) | the loss of one machine with many hosts stopped all names | fixed |
+| [B1907](b1907-emptied-witnesses-still-vouched.md) | a witness that had lost its disk could still vouch for an old catalog, or for replaced keepers | fixed |
 | [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
 | [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | if restored keepers soon restart, a slow host can lose a seat for files that it has | **partly fixed** |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |

@@ -8,13 +8,13 @@ It is the cost of the [witnesses](../witnesses-of-each-write.md). P28 promises s
 ## Why no fix is possible
 Keepers that lose over half of their witnesses at once see the same whether those are dead, or are beyond a partition with a copy of the catalog.
 That copy sees a restart after which a minority is missing, so it must go on by itself (P9, P28). If the first keepers go on too, there are two catalogs: each takes a different version under one number (P83, P89), and the copy denies the other's files (P16).
-So one side must wait, and only the smaller can. An even split after a restart has two such sides, and both wait. Guests cannot decide it, since they may answer both.
+So one side must wait, and only the smaller can. Guests cannot decide it, since they may answer both.
 A network with no file yet is no exception: its copy would say `not_found` all the same.
 
 ## What was tried
 A write was given the smallest quorum that still overlaps belief: 17 of 47, or 3 of 7. Nine tests that had been changed for this limit were put back as they were. Four then passed, and five still failed.
 But a keeper that had been replaced acknowledged a file (`TestAReplacedKeeperAcknowledgesNoFile`), and one lying witness could have had a file denied, where it now takes eight. It was not kept.
-The one case that could be won safely is [an even split with no restart](b1692-guests-do-not-keep-names-going.md).
+With exactly half gone, stores go on and names wait ([B1692](b1692-guests-do-not-keep-names-going.md)).
 
 ## Tests
 `TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper` has the expected failure.

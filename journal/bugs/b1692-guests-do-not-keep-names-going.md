@@ -1,6 +1,6 @@
-# B1692: in a closed network with few invited hosts, losing n−k of them stopped names and S3, however many guests remained
+# B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain
 
-Status: fixed.
+Status: open. Effect: requests.
 
 ## How it showed
 A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes, in 2 runs of 2. At 2 of 6, with 8 invited hosts and 8 guests, four invited hosts were killed.
@@ -11,14 +11,14 @@ That breaks P3 for files that are read by name. Release 779d6422 kept names and 
 By reading: `ChooseWitnesses` in `keeper/view/witnesses.go` leaves guests out, and the catalog is believed only while five of eight witnesses answer.
 Guests cannot simply be counted, as they may answer both sides of a partition ([B940](b940-guests-on-both-sides-of-a-partition.md)).
 
-## Fix
-Where n−k can be exactly half of the witnesses, the catalog has a casting vote (`view.QuorumOf`). It takes that once a majority has vouched for it and saved its mark, and loses it at any start from disks.
-With the vote, half are enough. Without it, both belief and writes need a majority, so a copy beside the other half can do neither.
-
-One guest as an extra witness would also break the tie, and would outlast a restart. It was not built, since that guest could answer both halves.
-
-## Cost
-If exactly half go, and all keepers restart before one of those has been given up, stores now wait as well as names. That case, and the loss of over half, are [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md).
+## What was tried
+A casting vote: a catalog that a majority had answered since it last started from disks needed only half, and any other needed a majority even to store. The test passed.
+But a model that tested it on real processes had a file denied. A backup that runs release 0.1.0 stores with half, and so does any after `end-wait --yes`.
+A restart just after the loss also stopped stores. The right answer wins, so it was undone.
 
 ## Tests
-`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` and `TestOnlyOneSideOfAnEvenSplitGoesOn` in `internal/keeper`, and `TestQuorumsOverlapAndOutlastNMinusKHosts` in `keeper/view`.
+`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure.
+
+## Known issue
+If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.
+To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24.

@@ -47,9 +47,8 @@ type Generation struct {
 	History  History `cbor:"15,keyasint,omitempty"`
 	LastLoss Loss    `cbor:"30,keyasint,omitzero"` // handed on likewise
 	// Former has the last list of witnesses, until they have been told that it has changed. A backup from before would ask only them.
-	Former group.Holders `cbor:"32,keyasint,omitempty"`
-	// CastingVote is the last [Generation.Origin] since which over half of the witnesses have vouched for the catalog, and saved its mark.
-	CastingVote uint64 `cbor:"31,keyasint,omitempty"`
+	Former   group.Holders `cbor:"32,keyasint,omitempty"`
+	ListedMS int64         `cbor:"33,keyasint,omitempty"` // when the witnesses were last chosen, in Unix time
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with

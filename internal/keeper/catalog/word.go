@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
@@ -69,19 +70,7 @@ func (c *Catalog) BeginReplacingWitnesses(ctx context.Context, number uint64, ol
 func (c *Catalog) setWitnesses(ctx context.Context, number uint64, old, next, former group.Holders) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
 		stands := slices.Equal(g.Witnesses, old)
-		g.Witnesses, g.Former = next, former
+		g.Witnesses, g.Former, g.ListedMS = next, former, time.Now().UnixMilli()
 		return stands
-	})
-}
-
-// HasCastingVote reports whether this catalog wins if its witnesses are evenly split. Any start from disks ends that, so no copy inherits it.
-func (g Generation) HasCastingVote() bool { return g.CastingVote == g.Origin() }
-
-// TakeCastingVote sets [Generation.CastingVote]. It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) TakeCastingVote(ctx context.Context, number uint64) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		news := !g.HasCastingVote()
-		g.CastingVote = g.Origin()
-		return news
 	})
 }

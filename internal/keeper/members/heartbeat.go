@@ -318,7 +318,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
 	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
-	p.Version = reply.Version.Sanitized()
+	p.Version, p.NoTally = reply.Version.Sanitized(), reply.NoTally
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
 	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)

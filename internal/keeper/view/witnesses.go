@@ -38,8 +38,10 @@ func (v *View) WitnessedSince(list group.Holders, code erasure.Code) time.Time {
 	return times[:len(list)][QuorumOf(g, code).Read-1]
 }
 
-// CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and had kept its disk.
-func (v *View) CanTestify(h *Host) bool { return h.Status.Heard >= v.Generation.Origin() }
+// CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and has kept its disk.
+func (v *View) CanTestify(h *Host) bool {
+	return h.Status.Heard >= v.Generation.Origin() && (!h.Status.NoTally || v.Generation.History == catalog.Unfounded)
+}
 
 // MissedWitnesses returns those that have not answered since a time, if the rest are too few for the catalog to be believed.
 func (v *View) MissedWitnesses(since time.Time) group.Holders {

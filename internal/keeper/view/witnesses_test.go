@@ -25,12 +25,10 @@ func TestQuorumsOverlapAndOutlastNMinusKHosts(t *testing.T) {
 	for _, code := range []erasure.Code{{K: 1, N: 2}, {K: 2, N: 4}, {K: 2, N: 10}, {K: 8, N: 24}, {K: 20, N: 24}} {
 		for hosts := 1; hosts < 3*code.N; hosts++ {
 			witnesses := min(hosts, 2*code.N-1)
-			g := catalog.Generation{Number: 2, Witnesses: make(group.Holders, witnesses)}
-			rival := QuorumOf(g, code)
-			g.CastingVote = g.Number
-			own, read, write := QuorumOf(g, code), rival.Read, rival.Write
-			if min(read+write, read+read, read+own.Write, read+own.Read, write+own.Read) <= witnesses {
-				t.Errorf("%v, %d witnesses: %+v and %+v need not overlap", code, witnesses, own, rival)
+			q := QuorumOf(catalog.Generation{Witnesses: make(group.Holders, witnesses)}, code)
+			read, write := q.Read, q.Write
+			if read+write <= witnesses || 2*read <= witnesses {
+				t.Errorf("%v, %d witnesses: %d and %d need not overlap", code, witnesses, read, write)
 			}
 			if gone := max(0, min(code.N-code.K, hosts-code.N)); max(read, write) > witnesses-gone {
 				t.Errorf("%v, %d hosts, %d gone: %d and %d witnesses are needed", code, hosts, gone, read, write)

@@ -34,7 +34,6 @@ func (s *Service) Tick(v *view.View) {
 	} else if !s.IsWitnessed(v) && !slices.ContainsFunc(old, s.isRevoked) {
 		return
 	}
-	s.seekCastingVote(v.Generation)
 	s.tellOfCharges()
 	due := s.SteadyTime()-s.chosen >= s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
 	if !due && !slices.ContainsFunc(old, s.hasLeft) {
@@ -47,20 +46,6 @@ func (s *Service) Tick(v *view.View) {
 	}
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next, s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
-	}
-}
-
-var voteTask = &task.Kind{Name: "take the casting vote", Limit: 1}
-
-// seekCastingVote first gives a majority this catalog's mark, so that any other which had the vote finds that in its own half.
-func (s *Service) seekCastingVote(g catalog.Generation) {
-	if s.quorumOf(g).WantsCastingVote {
-		s.Tasks.Start(voteTask, nil, func(ctx context.Context) error {
-			if !s.saveMark(ctx, g) {
-				return nil
-			}
-			return s.Catalog.TakeCastingVote(ctx, g.Number)
-		})
 	}
 }
 

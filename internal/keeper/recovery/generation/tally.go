@@ -66,7 +66,11 @@ func KeptItsDisk(w catalog.Wait, host identity.ID, hasTally bool, oldest uint64)
 func (s *Service) awaitsTestimony(v *view.View, host identity.ID) bool {
 	g := v.Generation
 	lossCounted := g.WentBack || g.History.Lost() && g.UnbrokenSince(g.LastLoss.At)
-	return g.Wait.Tally.Witnesses.Has(host) && !lossCounted && !s.IsWitnessed(v)
+	// It may also have forgotten a rival, unless the last witnesses or the admin have just ruled one out.
+	justListed := time.Since(time.UnixMilli(g.ListedMS)).Abs() < s.Deadline.HeardLately()
+	recovering := g.WentBack || g.Word.State == catalog.Wanted && v.ScanAge < time.Duration(s.Deadline)
+	mayHideRival := g.Witnesses.Has(host) && !recovering && g.History != catalog.Unfounded && !justListed
+	return (g.Wait.Tally.Witnesses.Has(host) && !lossCounted || mayHideRival) && !s.IsWitnessed(v)
 }
 
 // newsFor returns the tally, if a host should be given it.
