@@ -130,7 +130,9 @@ func TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles(t *testing.T) {
 }
 
 func TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B1940", listBesideASlowHost(t, 270*time.Second, 200*time.Second)) })
+	simtest.Run(t, func(t *testing.T) {
+		knownbug.Shows(t, "B1940", listBesideASlowHost(t, 270*time.Second, 200*time.Second))
+	})
 }
 
 // listBesideASlowHost has a restored keeper list a file before a slow holder has answered. It returns an error if that host loses its seat.
