@@ -30,14 +30,6 @@ func startOf(request context.Context) time.Time {
 // modified is in whole seconds, as the dates that it is compared with are.
 func modified(a client.Attributes) *time.Time { return new(a.Modified.UTC().Truncate(time.Second)) }
 
-// dateOf tells one write of a key from another, as it has nanoseconds. It is zero for no object.
-func dateOf(o *client.Object) time.Time {
-	if o == nil {
-		return time.Time{}
-	}
-	return o.Modified
-}
-
 func httpDate(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 
 // changedAt returns the time to compare with the date in a condition.
