@@ -13,5 +13,8 @@ The group then has enough invited hosts, but not in the right seats. The same ho
 The invited host gave its seat to a guest, handed its shelf over, and then rebuilt the other (d2d907de). The test passed, but the change was undone.
 It takes a seat from a host that has done no wrong, so seed 91034 of the simulator broke `not-robbed` (P33). It also gives guests one more seat meanwhile, and its two rebuilds leave the file no safer.
 
+[A second attempt](../unmerged/b825-attempt.patch) rebuilds both shelves first, and changes both seats in one write, as for a ring. Guests then never have a seat more. The test passed three times of three, and so did seeds 91030 to 91034.
+It was not kept. It still takes a seat from an honest host, which `not-robbed` allows only in a ring, and we did not check that those seeds make such a move. It also needs a free guest.
+
 ## Known issue
 In a closed network with fewer than n invited hosts, `status` may go on warning that guests stand in, though each group has enough invited hosts. Storing a file of such a group again makes a second copy. Add an invited host.
