@@ -60,7 +60,9 @@ These are single runs on a shared machine, with 60 s of flood on three cores. Ea
 | | after | 268, 614 | 4.1, 5.1 | 1.1 |
 
 On two cores the p99 was 11 and 24 times calm in two runs, and in a third a fetch failed. In a trace, pings took 2 s within the flood's first seconds, before any pause, and stayed late at one ticket in 8 s.
-The drill's links run on the same cores, so hosts had taken the delay for a full link, and cut their own rates to an eighth. What the pause costs with cores to spare was not measured.
+The drill's links run on the same cores, so hosts had taken the delay for a full link, and cut their own rates to an eighth.
+
+On five cores, in one run each, the p99 went from 2.4 and 4.8 times calm to 1.1 and 2.1, but stores from 7.8 a second to 0.8. So the pause gives up far more than it need. It was not run on more cores.
 
 ## What we got wrong
 The queue first served the operator with least under way, and then the oldest offer. An operator whose tickets ended quickly always had nothing under way, so another waited behind its whole queue (B1051). Equals now take turns.

@@ -15,7 +15,7 @@ In a flood, a keeper now gives out tickets ever more slowly while most of its ho
 On three cores the median fetch is then 2 to 6 times quicker, but the p99 is still four or five times calm. On two it is not enough, and a fetch failed.
 
 ## Cost
-In that flood, 1.1 stores a second instead of about 3. A keeper whose own link or route has grown slower also slows a flood, for up to 20 minutes.
+In that flood, 1.1 stores a second instead of about 3, and on five cores 0.8 instead of 7.8. A keeper whose own link or route has grown slower also slows a flood, for up to 20 minutes.
 
 ## Tests
 `TestAFloodGivesWayWhileMostHostsAnswerLate` in `keeper/intake`.

@@ -3,3 +3,4 @@
 Apply one with `git am -3`, finish it, and delete its file.
 
 The attempts at B89, B250 and B1717 were not kept. Each has a test that shows how it is got round.
+That at B825 is a plain diff, for `git apply`.
