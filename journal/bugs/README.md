@@ -550,6 +550,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
 | [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |
 | [B1944](b1944-a-test-counted-callers-that-were-not-accepted.md) | the test of a keeper's descriptors failed at random | fixed |
+| [B1960](b1960-the-reserve-was-given-away-or-not-used.md) | a host on a full disk gave its reserve away after a kill, and did not use it when inodes ran out | fixed |
 | [B1980](b1980-status-counted-on-hosts-that-refuse-shelves.md) | `status` said that stores were taken while hosts refused every new shelf | fixed |
 | [B1981](b1981-ban-of-a-healthy-host-succeeded.md) | `ban` of a host whose ban did not wait exited 0, and banned nobody | fixed |
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |

@@ -76,14 +76,29 @@ func (s *Shelf) overwrite(b batch, sync func() error) error {
 	} else if len(b) == 0 {
 		return sync()
 	}
+	err := s.saveAndWrite(b, sync)
+	if !errors.Is(err, errNoBatchFile) || !s.store.space.hasReserve {
+		return err
+	}
+	for small := range slices.Chunk(b, minBatchPages*batchEntry) { // Free bytes say nothing of inodes or quotas.
+		if err := s.saveAndWrite(small, sync); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errNoBatchFile = errors.New("no room for the file of a batch")
+
+func (s *Shelf) saveAndWrite(b batch, sync func() error) error {
 	remove := s.store.removeBatch
 	var err error
 	if s.store.space.fitsReserve(b.pages()) {
 		s.store.reserve.Lock()
 		defer s.store.reserve.Unlock()
 		remove, err = s.store.returnReserve, s.store.saveInReserve(s.ID, b)
-	} else {
-		err = b.saveAs(s.store.fs, batchName(s.ID))
+	} else if err = b.saveAs(s.store.fs, batchName(s.ID)); disk.IsFull(err) {
+		err = errors.Join(errNoBatchFile, err)
 	}
 	if err = errors.Join(err, s.store.fs.Sync()); err == nil {
 		err = s.store.space.noticeFull(b.writeTo(s.file))
@@ -123,6 +138,11 @@ func (s *Shelf) finishBatch() error {
 		if err := errors.Join(batch(saved[n:]).writeTo(s.file), s.file.Sync()); err != nil {
 			return err
 		}
+	}
+	if s.store.space.fitsReserve(batch(saved[n:]).pages()) && len(saved) >= minBatchPages*batchEntry {
+		s.store.reserve.Lock()
+		defer s.store.reserve.Unlock()
+		return s.store.returnReserve(s.ID)
 	}
 	return s.store.removeBatch(s.ID)
 }

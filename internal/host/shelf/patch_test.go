@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -194,4 +196,31 @@ func (r *rig) mendInOneFetch() error {
 		return fmt.Errorf("the slot was fetched %d times", fetches)
 	}
 	return nil
+}
+
+// noInodes is a disk that has blocks to spare, but makes no new file.
+type noInodes struct{ disk.FS }
+
+func (noInodes) Create(string) (disk.File, error) { return nil, syscall.ENOSPC }
+
+// B1960.
+func TestAHostThatCanMakeNoFileMendsASlotWheneverItIsKilled(t *testing.T) {
+	fsys, opts := disktest.New(), Options{Reserve: true}
+	r := newRig(t, fsys, opts, 100_000).putAll()
+	r.rotEveryPage()
+	r = r.restart(noInodes{fsys}, opts)
+	var kills []*disktest.FS
+	fsys.SetHook(func(op disktest.Op) error {
+		if op != disktest.Read && op != disktest.Open {
+			kills = append(kills, fsys.Clone())
+		}
+		return nil
+	})
+	r.want(nil, r.restore(r.Slots[0]))
+	fsys.SetHook(nil)
+	for _, killed := range kills {
+		restarted := r.restart(noInodes{killed}, opts)
+		restarted.want(nil, restarted.restore(r.Slots[0]))
+		restarted.wantSlots(0)
+	}
 }
