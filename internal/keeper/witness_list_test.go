@@ -79,12 +79,12 @@ func TestAWitnessThatComesBackEmptyDoesNotMakeAReplacedKeeperSure(t *testing.T) 
 		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
 		s.erase(s.hosts[2])
 		s.start(s.hosts[2])
-		for range 20 {
-			time.Sleep(s.deadline.Beat() / 2)
-			s.wantNoDenial()
+		for range 20 { // The first time, status calls it before any heartbeat does.
 			if s.anyStatus().Complete {
 				t.Fatal("the keeper is sure")
 			}
+			time.Sleep(s.deadline.Beat() / 2)
+			s.wantNoDenial()
 		}
 		s.endWait()
 		s.awaitSure()

@@ -16,6 +16,7 @@ import (
 
 // contact is what this keeper has itself heard from a witness. It makes one call to each at a time.
 type contact struct {
+	forgetful   bool // its last answer was that of a host that has lost its memory
 	calling     bool
 	answeredAt  time.Time // when the last call that succeeded was sent
 	failedAt    time.Time
@@ -105,9 +106,13 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	if _, refused := errors.AsType[*rpc.Error](err); refused && save {
 		c.told, c.refusedAt = mark, time.Now()
 	}
-	if err != nil {
+	if err != nil || c.forgetful && !save {
 		c.failedAt = time.Now()
-	} else if c.answeredAt = sent; save {
+		return
+	} else if !c.forgetful {
+		c.answeredAt = sent
+	}
+	if save {
 		c.told, c.saved, c.refusedAt = mark, mark, time.Time{}
 	}
 }
@@ -126,5 +131,9 @@ func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.P
 	if err != nil {
 		return reply, err
 	}
+	founded := s.Catalog.Generation().History != catalog.Unfounded
+	s.mu.Lock()
+	s.contacts[h.Peer.ID].forgetful = reply.NoTally && founded // A contact is kept while it is being called.
+	s.mu.Unlock()
 	return reply, s.generation.CheckMark(ctx, h, reply)
 }
