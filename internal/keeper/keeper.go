@@ -235,7 +235,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 func (k *Keeper) register(server *rpc.Server) {
 	api.Clock.Handle(server, func(context.Context, rpc.Caller, rpc.None) (int64, error) { return time.Now().UnixNano(), nil })
 	for _, service := range []interface{ Register(*rpc.Server) }{
-		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.roster, k.report,
+		k.witness, k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.roster, k.report,
 	} {
 		service.Register(server)
 	}

@@ -24,15 +24,3 @@ func (s *Service) listOperators(ctx context.Context, _ rpc.Caller, _ rpc.None) (
 	}
 	return s.Catalog.Operators(), nil
 }
-
-func (s *Service) setQuota(ctx context.Context, _ rpc.Caller, quota api.Quota) (rpc.None, error) {
-	if quota.Bytes < 0 {
-		return rpc.None{}, rpc.Errorf(rpc.Usage, "a quota cannot be negative")
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
-	defer cancel()
-	if s.Catalog.SetQuota(ctx, quota) != nil {
-		return rpc.None{}, s.Unavailable()
-	}
-	return rpc.None{}, nil
-}

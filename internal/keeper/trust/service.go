@@ -31,7 +31,6 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Revoke.Handle(server, s.revoke)
 	api.Revoked.Handle(server, s.revoked)
 	api.ListOperators.Handle(server, s.listOperators)
-	api.SetQuota.Handle(server, s.setQuota)
 }
 
 // HearSet adopts a set that came with some other message, if it is true and newer.

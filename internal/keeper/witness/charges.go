@@ -3,12 +3,14 @@ package witness
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // pageMarks says when each [api.ChargePage] last changed.
@@ -34,7 +36,7 @@ func (s *Service) pingWithCharges(ctx context.Context, h catalog.Host, c *contac
 	} else if c.boot != 0 && reply.Boot != c.boot { // It may have lost its disk.
 		now = pageMarks{}
 	}
-	c.charges, c.boot = now, reply.Boot
+	c.charges, c.boot, c.protocol = now, reply.Boot, reply.Version.Protocol
 	return nil
 }
 
@@ -54,16 +56,37 @@ func (s *Service) pagesSince(has, now pageMarks) (news []identity.Signed[api.Cha
 	return news
 }
 
-var chargesTask = &task.Kind{Name: "tell the witnesses of charges and quotas", Limit: 1}
-
-// tellOfCharges is for those that came with no store. The witnesses are given the rest with the store's mark.
+// tellOfCharges calls each witness that answers and may lack a page, since no store may come to bring it.
+// Only a call shows that one has restarted, so each is called when it is upgraded, and once in a deadline.
 func (s *Service) tellOfCharges() {
-	now, told := s.Catalog.ChargesChanged(), s.chargesTold.Load()
-	if now != (pageMarks{}) && (told == nil || now != *told) && s.SteadyTime()-s.chargesDue >= s.Deadline.Beat() {
-		s.chargesDue = s.SteadyTime()
-		s.Tasks.Start(chargesTask, nil, func(ctx context.Context) error {
-			_ = s.Record(ctx) // It is tried again, and status says why stores wait.
-			return nil
-		})
+	now, lately := s.Catalog.ChargesChanged(), s.lately()
+	if now == (pageMarks{}) || s.SteadyTime()-s.chargesDue < s.Deadline.Beat() {
+		return
 	}
+	s.chargesDue = s.SteadyTime()
+	s.callMissing(poll{list: s.Catalog.Generation().Witnesses, save: true,
+		asks: func(h *view.Host) bool { return h.StatusAt.After(lately) },
+		counts: func(h *view.Host, c *contact) bool {
+			return !c.calling && c.charges == now && c.protocol == h.Status.Version.Protocol && time.Since(c.answeredAt) < time.Duration(s.Deadline)
+		}})
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) { api.SetQuota.Handle(server, s.setQuota) }
+
+var errQuotaNotSaved = rpc.Errorf(rpc.Unavailable, "the keepers have the quota, but would forget it with their catalog: too few of the hosts that witness the catalog have saved it")
+
+// setQuota makes no first list of witnesses, which could be too short to last. [Service.Tick] makes one, and gives it the quota.
+func (s *Service) setQuota(ctx context.Context, _ rpc.Caller, quota api.Quota) (rpc.None, error) {
+	if quota.Bytes < 0 {
+		return rpc.None{}, rpc.Errorf(rpc.Usage, "a quota cannot be negative")
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	if s.Catalog.SetQuota(ctx, quota) != nil {
+		return rpc.None{}, s.Unavailable()
+	} else if g := s.Catalog.Generation(); len(g.Witnesses) > 0 && (!s.saveMark(ctx, g) || !s.tellFormer(ctx, g)) {
+		return rpc.None{}, errQuotaNotSaved
+	}
+	return rpc.None{}, nil
 }

@@ -22,8 +22,9 @@ type contact struct {
 	failedAt    time.Time
 	refusedAt   time.Time // when it last answered that it could not save a mark
 	told, saved group.Mark
-	charges     pageMarks // that it has saved; only the call uses this and boot
+	charges     pageMarks // that it has saved; a call changes this and the next two without the lock
 	boot        uint64
+	protocol    rpc.Protocol
 }
 
 // poll is a question to the witnesses.

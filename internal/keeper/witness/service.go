@@ -14,7 +14,6 @@ package witness
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -33,8 +32,7 @@ type Service struct {
 	contacts map[identity.ID]*contact
 	answered chan struct{} // closed, and replaced, when any call ends
 
-	pages       chargePages
-	chargesTold atomic.Pointer[pageMarks]
+	pages chargePages
 
 	chosen, chargesDue time.Duration // steady times; only the tick uses them
 }
@@ -50,11 +48,9 @@ func (s *Service) Record(ctx context.Context) error {
 	if v := s.View(); len(s.Catalog.Generation().Witnesses) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
-	g, charges := s.Catalog.Generation(), s.Catalog.ChargesChanged()
-	if len(g.Witnesses) == 0 || !s.saveMark(ctx, g) || !s.tellFormer(ctx, g) {
+	if g := s.Catalog.Generation(); len(g.Witnesses) == 0 || !s.saveMark(ctx, g) || !s.tellFormer(ctx, g) {
 		return node.ErrNoWitnesses
 	}
-	s.chargesTold.Store(&charges)
 	return nil
 }
 
