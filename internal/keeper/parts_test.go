@@ -217,20 +217,21 @@ func TestACrowdThatReadsInOrderFetchesPartsAhead(t *testing.T) {
 		}
 		s.awaitGoodHosts()
 		var crowd sync.WaitGroup
-		var anyAhead atomic.Bool
-		for range 6 {
+		var ahead atomic.Int64
+		const readers = 16 // Each asks two hosts at a time. Six would leave links idle, and parts are fetched ahead only while they are full.
+		for range readers {
 			c, want := s.clientWith(s.operator, nil, client.WithPartsAhead()), f.data[777:len(f.data)-999]
 			crowd.Go(func() {
 				var got burstRecorder
 				if err := c.GetRange(t.Context(), f.cid, &got, 777, int64(777+len(want))); err != nil || !bytes.Equal(got.bytes, want) {
 					t.Errorf("read %d bytes of %d: %v", len(got.bytes), len(want), err)
 				} else if got.longest > testPart { // The next part was at hand as soon as one had ended.
-					anyAhead.Store(true)
+					ahead.Add(1)
 				}
 			})
 		}
-		if crowd.Wait(); !anyAhead.Load() {
-			t.Error("no part was fetched ahead")
+		if crowd.Wait(); ahead.Load() < readers/2 {
+			t.Errorf("only %d readers of %d fetched a part ahead", ahead.Load(), readers)
 		}
 	})
 }
