@@ -10,7 +10,7 @@ What each operator has used is only in the catalog. A shelf does not say who sto
 
 ## Fix
 The [witnesses](../witnesses-of-each-write.md) keep a copy of each operator's count and quota, signed by a keeper. A lost catalog takes the highest count, and the latest quota, that any host shows.
-All counts are 150 KB at 3,000 operators, so they are cut into 64 pages, and a store's mark carries only those that have changed. A change of quota follows within a beat.
+All counts are 150 KB at 3,000 operators, so they are cut into 64 pages, and a store's mark carries only those that have changed. A change of quota is [saved before it is confirmed](b2041-a-quota-was-confirmed-too-soon.md).
 
 To name the operator in each row of a packing list was considered. Files of open groups would still go free, and readers would learn who stored what.
 
