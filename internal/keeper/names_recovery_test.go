@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -100,6 +101,7 @@ func TestAPlainRestartChangesNoAnswer(t *testing.T) {
 			s.keeper.stop()
 			restore()
 			s.keeper.restored = true
+			synctest.Wait() // It reads its settings as it starts.
 			s.start(s.keeper)
 			s.keeper.restored = false
 		},
