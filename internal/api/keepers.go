@@ -87,7 +87,7 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 	if err != nil {
 		return Welcome{}, err
 	}
-	k.adopt(welcome.Set)
+	k.adopt(welcome.Set, welcome.Overruled...)
 	k.Learn(welcome.Keepers, welcome.Resting...)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -99,14 +99,16 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 }
 
 // adopt ignores a set that the network's key did not sign. The one held still stands.
-func (k *Keepers) adopt(set identity.SignedSet) { _, _ = k.client.Self().Trust().Adopt(set) }
+func (k *Keepers) adopt(set identity.SignedSet, overruled ...identity.SignedSet) {
+	_, _ = k.client.Self().Trust().Adopt(append([]identity.SignedSet{set}, overruled...)...)
+}
 
 // AskAnother asks some keeper other than the usual one for its set. A keeper that
 // has been removed need not say so, and could otherwise keep its callers for ever.
 func (k *Keepers) AskAnother(ctx context.Context) {
 	if keepers := k.Ranked(k.rankKey); len(keepers) > 1 {
 		if welcome, err := Hello.Do(ctx, k.client, keepers[1+mathrand.N(len(keepers)-1)], rpc.None{}); err == nil {
-			k.adopt(welcome.Set)
+			k.adopt(welcome.Set, welcome.Overruled...)
 		}
 	}
 }

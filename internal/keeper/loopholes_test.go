@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -54,6 +55,11 @@ func TestASetInAKeepersSettingsUndoesNoRevocation(t *testing.T) {
 		}
 		s.start(s.keeper)
 		wantGuest("with its disk and no host")
+		reader := s.network.Operator()
+		_, err := api.NewKeepers(rpctest.Client(t, reader), []rpc.Peer{s.keeper.peer()}).Welcome(t.Context())
+		if s.must(err); reader.Trust().Set().Honours(s.network.InvitationID("leaked")) {
+			t.Error("a client honours the invitation again")
+		}
 
 		s.keeper.stop()
 		s.erase(s.keeper)
@@ -131,6 +137,21 @@ func TestAFailedStoreDeniesNoneThatFitsTheQuota(t *testing.T) {
 		s.must(leaveUnfinished(s.byHand(key), data))
 		if _, err := s.clientOf(key).Put(t.Context(), bytes.NewReader(data), ownGroup); err != nil {
 			t.Errorf("a second try: %v", err)
+		}
+	})
+}
+
+// B1903
+func TestANewNetworkStoresAfterARestartUnderALaterSet(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 7, settings.DefaultDeadline, false)
+		s.awaitGoodHosts()
+		s.put(1000)
+		s.announce(s.network.Set(2, s.code, s.deadline))
+		s.keeper.stop()
+		s.start(s.keeper)
+		if time.Sleep(s.deadline.Grace() / 2); !s.anyStatus().Storing {
+			t.Error("stores are refused")
 		}
 	})
 }

@@ -10,6 +10,7 @@ A node went by the revocations of the newest set alone. At first keepers only re
 
 ## Fix
 An invitation stays revoked once any set has revoked it (`identity/overruled.go`). Keepers and hosts save the older sets that show this, and keepers get them from each other and from hosts.
+Clients and `host status` get them from keepers; a model that tested the fix found that they did not.
 The admin's commands then call the folder old, until `keeper announce --overrule` has signed a set with every revocation.
 To refuse the later set was rejected: an admin who had lost the newer folder and every keeper could never give hosts a set again.
 

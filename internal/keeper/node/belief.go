@@ -67,7 +67,7 @@ var (
 // CheckStore returns why the witnesses allow no new store now, or nil.
 func (n *Node) CheckStore(v *view.View) error {
 	// An empty catalog under a later set probably replaces another, whose hosts need time to join and say so.
-	untested := v.Generation.History == catalog.Unfounded && v.Generation.Continues == 0 && v.SetNumber > 1 && v.ScanAge < n.Deadline.Grace()
+	untested := v.Generation.History == catalog.Unfounded && v.Generation.Continues == 0 && v.SetNumber > 1 && v.ScanAge < n.Deadline.Grace() && n.Catalog.Totals().Files == 0
 	if untested || v.RivalMayDeny() || v.Generation.Wait.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
 		return ErrRival
 	} else if !n.IsWitnessed(v) && v.LacksWriteQuorum() {
