@@ -145,30 +145,24 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 
 // The swarm is full before its first outage, so to refuse stores sooner is no help.
 func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
-	for name, graces := range map[string]time.Duration{"short": 2, "long": 4} {
-		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := newSwarm(t)
-			s.limitSpace(14<<20, s.hosts...)
-			s.fill()
-			for _, h := range s.hosts[1:] {
-				h.stop()
-				time.Sleep(graces * s.deadline.Grace())
-				s.start(h)
-				time.Sleep(s.deadline.Grace())
-			}
-			s.hosts[0].stop()
-			time.Sleep(time.Duration(s.deadline))
-			var err error
-			if s.anyStatus().SlotsLost > 0 {
-				err = errors.New("slots are lost a deadline after a host has left")
-			}
-			if name == "long" {
-				knownbug.Shows(t, "B490", err)
-			} else {
-				s.must(err)
-			}
-		})
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.limitSpace(14<<20, s.hosts...)
+		s.fill()
+		for _, h := range s.hosts[1:] {
+			h.stop()
+			time.Sleep(2 * s.deadline.Grace())
+			s.start(h)
+			time.Sleep(s.deadline.Grace())
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("slots are lost a deadline after a host has left")
+		}
+		knownbug.Shows(t, "B490", err)
+	})
 }
 
 // B490: a host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
@@ -182,7 +176,7 @@ func TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired(t *testing.T)
 		}
 		for next := 1; next < len(s.hosts) && s.anyStatus().Storing; next++ {
 			s.hosts[next].stop()
-			time.Sleep(4 * s.deadline.Grace())
+			time.Sleep(2 * s.deadline.Grace())
 			s.start(s.hosts[next])
 			time.Sleep(s.deadline.Grace())
 		}

@@ -1,6 +1,6 @@
-# B1715: a keeper behind a proxy calls private addresses that an invited host names
+# B1715: a keeper behind a proxy calls private addresses that a joining host names
 
-Status: partly fixed. Effect: requests.
+Status: open. Effect: requests.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P68).
@@ -8,17 +8,15 @@ A model that reviewed the known limits read it in the code (P68).
 ## Cause
 A host may name an address as private as the one that it calls from. Behind a proxy, that is the proxy's.
 
-## Fix
-A keeper cannot tell a proxy from a neighbour, but it can tell a stranger from an invited host. If its own address is public, it dials only public addresses for a guest (`members/callback.go`).
-A name counts as public unless it has one label, or ends in `.local`, `.localhost`, `.internal`, `.lan`, `.arpa` or `.test`. It is not looked up, since a machine often gets a private address for its own name.
-An invited host may still name a private address. The threat model trusts it with far more.
-
-## Cost
-Under a keeper with a public address or name, a host at a private address needs a private invitation.
+## Why it is open
+A keeper cannot tell a proxy from a host on its own network, so a fix needs a new setting. To go by whether the keeper's own address is public would shut such hosts out. No fix was built.
 
 ## Tests
-`TestAGuestThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members`.
+`TestAGuestThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members` is expected to fail.
 
-## What is left
-A model that wrote none of the fix reopened this. P68 makes no exception for an invited host. And a keeper whose own name looks private still does the same for a guest.
-Expected failure: `TestAnInvitedHostThatJoinsThroughAProxyHasNoPrivateAddressDialled` in `members`.
+## Known issue
+The keeper sends only a TLS greeting, and gives one error whatever it finds. Forward its port in a way that keeps callers' addresses.
+
+## A fix that was undone
+A keeper with a public address or name dialled only public addresses for a guest.
+A model that tested it then showed that the guests of a private network with such a name were shut out once they moved, or once the catalog was lost. Their files could not be read, which is worse. [The patch](../unmerged/b1715-attempt.patch) is kept.

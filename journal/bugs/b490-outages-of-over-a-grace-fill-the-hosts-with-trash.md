@@ -1,6 +1,6 @@
-# B490: outages of over half a deadline fill the hosts with trash, and leave no room for repairs
+# B490: outages of over a grace fill the hosts with trash, and leave no room for repairs
 
-Status: partly fixed. Effect: repair.
+Status: open. Effect: repair.
 
 ## How it showed
 Found by a model that tested fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.
@@ -15,16 +15,14 @@ So each such outage takes as much room as the host held, for a day.
 Stores now stop sooner. Outages tend to recur, so admission keeps free as much room again as hosts have moved to the trash in the last day. `status` warns once the room that is left for stores
 is less than that too. Hosts give their own counts, so guests' are ignored, and the room kept is at most a quarter of what the swarm holds.
 
-That does not help a swarm that was full before its first outage, as in the runs above. So if a silent host's rebuilds would take room that is kept for the next loss, they now wait
-until half of the deadline is over (`awaitsReturn` in `repair/schedule.go`), and a host that is back by then keeps its seats. They do not wait in a storm, for a large shelf, or once a group has lost over half of its spare slots.
-A first try waited only once there was trash, and mended nothing: one outage had taken the room by then.
+That does not help a swarm that was full before its first outage, as in the runs above.
 
-## What is left
+## Why it is a limit
 No complete fix is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
 Whichever copy then goes keeps its room for a day (P31), and that day is what saves files from a stolen key, which can order both drops and rebuilds (P71). So every such outage of another host takes room for a day,
 and enough of them fill any swarm. Giving the seat back to the old holder only puts the other copy in the trash.
 
-Two partial fixes were built earlier. Each ran on a full swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
+Two partial fixes were built, and neither was kept. Each ran on a full swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
 
 | | six hosts away in turn, two graces each | the same, four graces or more | two hosts away three times each |
 |---|---|---|---|
@@ -33,15 +31,19 @@ Two partial fixes were built earlier. Each ran on a full swarm of 7 hosts, six t
 | rebuild after three graces, unless only k slots are left | 6 | 0 | not run |
 
 The first does not mend the case that showed the bug, and gives a host that has lost a seat the first claim on it. The second only moves the length of outage that does harm, and for that
-takes half of the deadline from the repair of every true loss. So it is now used only where room is short.
+takes half of the deadline from the repair of every true loss.
 
 ## Cost
-A swarm with many outages holds up to a fifth less. In a nearly full one, a small loss is repaired after 15 minutes instead of five.
+A swarm with many outages holds up to a fifth less.
 
 ## Tests
 `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
-`TestOutagesOfOverAGraceLeaveRoomForRepairs` has outages of two graces, and of four as the expected failure.
+`TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure that shows the limit.
 
 ## Known issue
-A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. A nearly full network waits three graces for it. If many hosts stay away for longer within a day, they can take all the free room.
+A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. If many hosts do that within a day, they can take all the free room.
 `status` warns of it, and then stores stop. If the outages go on, a further loss is not repaired until that day is over. Add hosts or raise `--space`, and keep restarts shorter than a grace.
+
+## A fix that was undone
+Where room was short, a silent host's rebuilds waited for half of the deadline. That mended outages of two graces.
+A model that tested it then showed that the few hosts with room cannot take the backlog in the time that is left: one dead host's repair took 113 s of a deadline of 90, against 77 s. A plain loss matters more than repeated outages. [The patch](../unmerged/b490-attempt.patch) is kept.

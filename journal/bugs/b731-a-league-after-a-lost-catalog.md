@@ -1,6 +1,6 @@
-# B731: after a lost catalog, hostile hosts can use an unfinished store to have honest hosts' seats moved
+# B731: after a lost catalog, k hosts can have honest hosts' seats moved
 
-Status: partly fixed. Effect: requests.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -14,21 +14,14 @@ Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves pro
 Outside a recovery such a file is partial, and no seat moves for it. We treated it so here too. A lying holder then kept a true file short of a slot for good,
 and `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` failed. So it was not kept. To tell the two files apart needs a receipt on the shelves.
 
-## Fix
-The two files need not be told apart, if neither's repair depends on those seats. A recovered file is *disputed* if at most n−k shelves prove it, and the holder of a seat answers that it has no such slot (`recovery/grow.go`).
-It is then partial in its group, so no seat moves for it, and it is rescued to a new group, as it already was after `end-wait`. A true file is repaired there in full. Holders that are only away dispute nothing.
-
-## What is left
-A file that over n−k shelves prove, of which fewer than k are honest. That takes an operator, to give honest hosts the slots of a store that it does not finish. We did not dispute those files too:
-after a keeper's removal no list is signed, so one liar in each group could have the whole archive copied.
-
-## Cost
-A disputed file takes a new group, and its old slots stay. An interrupted store can leave one. Each shelf has one rescue at most.
-
 ## Tests
-In `internal/keeper`, `TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` failed without the fix. `TestAFileThatItsOtherHoldersDenyAfterALostCatalogIsRepaired` has the true file.
-`TestHostsAndAnOperatorCannotTakeSeatsWithAnUnfinishedStoreAfterALostCatalog` is expected to fail.
+`TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper` is an expected failure.
+A second model saw it show the bug in five runs of five, and not when nothing was withheld. The loop that it shares with an older test was moved unchanged.
 
 ## Known issue
-After a lost catalog, an unfinished store that over n−k hosts have kept is listed. If fewer than k of those are honest, the rest can withhold it from rebuilders. The group's other hosts cannot fill those holes, and lose their seats.
+After a lost catalog, k hostile hosts of one group can have a file of their own listed, and then withhold it from rebuilders. The group's honest hosts cannot fill those holes, and lose their seats.
 That costs repair traffic, and each seat is drawn anew, so it may go to another hostile host. A file stays readable while at most n−k of its hosts are hostile.
+
+## A fix that was undone
+A recovered file that a seated holder denied was rescued to a new group, so that no seat moved for it. That passed this bug's test.
+A model that tested it then showed that half-full hosts have no room for the second copy: after an ordinary restore, 18 files stayed at 4 of 6 slots, which 779d6422 healed in 26 s. That is worse, and needs no hostile host. To fill holes in place first, and rescue only if that fails, is untried. [The patch](../unmerged/b731-attempt.patch) is kept.

@@ -3,15 +3,10 @@ package members
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
-	"path"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -34,14 +29,7 @@ type answer struct {
 // there from then on, whether or not the catalog can be written.
 func (s *Service) callBack(from rpc.Caller, req api.JoinRequest, known catalog.Host) (answer, error) {
 	ctx := s.Tasks.Context()
-	least := s.minScopeOf(from, req)
-	claimed, ok := dialable(from.ID, least, req)
-	if !ok && least > minScopeFor(from.IP) {
-		return answer{}, api.NoCallBack(req.Addr + ", since on a public network only an invited host may have a private address")
-	} else if !ok {
-		return answer{}, api.NoCallBack(req.Addr)
-	}
-	a, err := s.callEachFamily(ctx, claimed)
+	a, err := s.callEachFamily(ctx, from, req)
 	if err != nil {
 		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
 		return answer{}, api.NoCallBack(req.Addr)
@@ -60,13 +48,17 @@ func (s *Service) callBack(from rpc.Caller, req api.JoinRequest, known catalog.H
 
 // callEachFamily pings a host over IPv4 and IPv6 at once, and fails if neither is answered. The host's machine
 // goes by IPv4 if that is answered, so a second address gives it no choice of subnet.
-func (s *Service) callEachFamily(ctx context.Context, claimed rpc.Peer) (answer, error) {
+func (s *Service) callEachFamily(ctx context.Context, from rpc.Caller, req api.JoinRequest) (answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var calls [2]struct {
 		reached netip.AddrPort
 		reply   api.PingReply
 		err     error
+	}
+	claimed, ok := dialable(from, req)
+	if !ok {
+		return answer{}, errors.New("the address is more private than the caller's")
 	}
 	task.Each(len(calls), func(i int) {
 		c := &calls[i]
@@ -94,15 +86,15 @@ func (s *Service) callEachFamily(ctx context.Context, claimed rpc.Peer) (answer,
 
 // dialable returns those of a host's claimed addresses that it may have others dial, and false if there is none.
 // An IP address is checked here, once. A name gets a limit, which every node checks at every dial.
-func dialable(host identity.ID, least rpc.Scope, req api.JoinRequest) (rpc.Peer, bool) {
-	peer := rpc.Peer{ID: host, Addr: req.Addr}
+func dialable(from rpc.Caller, req api.JoinRequest) (rpc.Peer, bool) {
+	peer := rpc.Peer{ID: from.ID, Addr: req.Addr}
 	if peer.Named() {
-		peer.MinScope = least
+		peer.MinScope = minScopeFor(from.IP)
 		return peer, true
 	}
 	peer.Addr = ""
 	for _, addr := range []string{req.Alt, req.Addr} {
-		if at, err := netip.ParseAddrPort(addr); err == nil && rpc.ScopeOf(at.Addr()) >= least {
+		if at, err := netip.ParseAddrPort(addr); err == nil && mayCallBack(from.IP, at.Addr()) {
 			peer.Addr, peer.Alt = addr, peer.Addr
 		}
 	}
@@ -128,24 +120,7 @@ func (s *Service) heardWithinGrace(h catalog.Host) bool {
 // which it could have dialled itself.
 func minScopeFor(caller netip.Addr) rpc.Scope { return max(rpc.ScopeOf(caller), rpc.ThisMachine) }
 
-// minScopeOf is [minScopeFor] a host that joins. A proxy gives strangers its own private address, so a keeper that strangers
-// can reach takes every guest for one of them.
-func (s *Service) minScopeOf(from rpc.Caller, req api.JoinRequest) rpc.Scope {
-	if isPublished(s.Addr) && !s.Self.Trust().Invited(from.ID, req.Voucher) {
-		return rpc.Internet
-	}
-	return minScopeFor(from.IP)
-}
-
-// isPublished reports whether an address may lead here from the internet. It does not look a name up, since
-// the machine that has a name often gets a private address for it.
-func isPublished(addr string) bool {
-	if at, err := netip.ParseAddrPort(addr); err == nil {
-		return rpc.ScopeOf(at.Addr()) == rpc.Internet
-	}
-	name, _, _ := net.SplitHostPort(strings.ToLower(addr))
-	return !slices.Contains([]string{"", ".local", ".localhost", ".internal", ".lan", ".arpa", ".test"}, path.Ext(strings.TrimSuffix(name, ".")))
-}
+func mayCallBack(caller, target netip.Addr) bool { return rpc.ScopeOf(target) >= minScopeFor(caller) }
 
 // altOfName returns the second address of a host that goes by a name: the public one that the name led to.
 // On the host's own network the name may lead to a private address, which its neighbours may not dial.

@@ -46,7 +46,7 @@ func TestNeitherAddressMayBeMorePrivateThanTheCallers(t *testing.T) {
 		{"10.0.0.1:1", ""}:                 {},
 		{"host.test:1", "[::1]:1"}:         {Addr: "host.test:1", MinScope: rpc.Internet},
 	} {
-		if got, ok := dialable(from.ID, minScopeFor(from.IP), api.JoinRequest{Addr: claimed[0], Alt: claimed[1]}); got != want || ok != (want.Addr != "") {
+		if got, ok := dialable(from, api.JoinRequest{Addr: claimed[0], Alt: claimed[1]}); got != want || ok != (want.Addr != "") {
 			t.Errorf("%v: got %#v, %v", claimed, got, ok)
 		}
 	}

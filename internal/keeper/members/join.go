@@ -140,7 +140,7 @@ func (s *Service) welcomeHost(h catalog.Host) api.Welcome {
 // noteRevoked records as gone a revoked host that the catalog lacks, since a lost one may have had its shelves, which
 // are still read from. A record that exists is left alone, or whoever stole the key could lead readers away from them.
 func (s *Service) noteRevoked(from rpc.Caller, req api.JoinRequest) {
-	peer, ok := dialable(from.ID, s.minScopeOf(from, req), req)
+	peer, ok := dialable(from, req)
 	if _, enrolled := s.Catalog.HostByID(from.ID); enrolled || !ok || s.View().Session == 0 {
 		return
 	}

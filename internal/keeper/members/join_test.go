@@ -7,7 +7,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
@@ -24,8 +23,7 @@ func TestAKeeperCallsBackNoAddressMorePrivateThanTheCallers(t *testing.T) {
 		for _, caller := range callers {
 			want := func(allowed bool, targets ...string) {
 				for _, target := range targets {
-					req := api.JoinRequest{Addr: netip.AddrPortFrom(netip.MustParseAddr(target), 1).String()}
-					if _, ok := dialable(identity.ID{}, minScopeFor(netip.MustParseAddr(caller)), req); ok != allowed {
+					if mayCallBack(netip.MustParseAddr(caller), netip.MustParseAddr(target)) != allowed {
 						t.Errorf("from %s to %s: allowed should be %v", caller, target, allowed)
 					}
 				}

@@ -58,11 +58,8 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		return nil // To list a file seals its group, which would break the stores under way. The owner seals it instead.
 	}
 	v := s.View()
-	early := s.RepairsWait(v)
-	needed, shelves := shelvesNeeded(rec.Code, early), s.describeGroup(ctx, v, rec, first)
-	for i := range shelves {
-		shelves[i].MayRescue = shelves[i].Forgotten && !early
-	}
+	needed := shelvesNeeded(rec.Code, s.RepairsWait(v))
+	shelves := s.describeGroup(ctx, v, rec, first)
 
 	// A shelf of another code has no seat here. A removed keeper's key could label k hosts of its
 	// own, and add junk to any group. The files of such shelves can only be rescued.

@@ -27,8 +27,6 @@ type extras struct {
 	// Recovered means that the catalog may not know of every file yet, and the shelf
 	// is from that time. Its files may have been acknowledged, however few shelves show them.
 	Recovered bool
-	// MayRescue means that repairs do not wait, so that a file which is left partial gets its rescue.
-	MayRescue bool
 	// Forgotten is [catalog.Unlisted.Forgotten], whether or not the admin has given the word.
 	Forgotten bool
 	// Revoked means that the label's signer has been revoked, and a thief may have signed it since. Or its host was away,
@@ -166,13 +164,13 @@ func noteHoles(rec *group.Record, added group.List, proved []extras, wasEmpty bo
 }
 
 // notePartial records the added files that some seat has not proved, and no keeper signed for.
-// One that is being recovered may have been acknowledged, so it is repaired in full, unless it is disputed. But k
+// One that is being recovered may have been acknowledged, so it is repaired in full. But k
 // hosts may have added it themselves, so no store counts on its group again.
 func notePartial(rec *group.Record, added group.List, proved []extras) {
-	recovered, supports := map[group.Place]bool{}, supportsOf(proved)
+	recovered := map[group.Place]bool{}
 	for _, shelf := range proved {
 		for _, p := range shelf.Kept {
-			recovered[p] = recovered[p] || shelf.Recovered && !(shelf.MayRescue && isDisputed(rec, p, supports[p], proved))
+			recovered[p] = recovered[p] || shelf.Recovered
 		}
 	}
 	for _, p := range partial(rec, added, proved) {
@@ -183,15 +181,6 @@ func notePartial(rec *group.Record, added group.List, proved []extras) {
 		}
 	}
 	slices.Sort(rec.Partial)
-}
-
-// isDisputed reports whether a file rests on hosts that may all be lying, while the holder of a seat says that it has no such slot. Those
-// hosts could unseat that holder by withholding the file. So it stays partial here, and is rescued to a group in which nobody has a seat to lose.
-func isDisputed(rec *group.Record, p group.Place, s support, proved []extras) bool {
-	return s.shelves() <= rec.Code.N-rec.Code.K && slices.ContainsFunc(proved, func(shelf extras) bool {
-		seated := rec.Seats[shelf.Shown.Label.Shelf.Index].Host == shelf.Host
-		return seated && !slices.Contains(s.hosts, shelf.Host) && !shelf.Unanswered.Has(p)
-	})
 }
 
 // partial returns those of some files that rest on the proofs of only some seats.

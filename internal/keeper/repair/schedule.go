@@ -64,8 +64,6 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	early := planner.Early(s.Deadline, forecast.TransferTime(backlog, float64(v.Capacity.Links)))
 	if early {
 		s.load.NoteStorm()
-	} else if v.Room.Reserve > 0 && float64(v.Room.Short)+backlog > 0 {
-		needs = slices.DeleteFunc(needs, func(need seats.Need) bool { return s.awaitsReturn(v, need) })
 	}
 	s.startReadingLostFiles(needs)
 	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
@@ -81,18 +79,6 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	return s.scheduler.planner.Queue(time.Now(), needs, early)
-}
-
-// awaitsReturn reports whether a silent host's shelf can wait, for half of the deadline, when its rebuild would take room that is kept
-// for the next loss. If the host came back after the rebuild, its own shelf would not give that room back for a day.
-func (s *Service) awaitsReturn(v *view.View, need seats.Need) bool {
-	standing, away := v.Host(need.Holder).Standing(), time.Since(time.UnixMilli(need.SinceMS))
-	if standing != api.Silent && standing != api.Gone || need.Extant || need.Unanswered || away < 0 || away > time.Duration(s.Deadline)/2 {
-		return false
-	}
-	rec, ok := s.Catalog.Group(need.Shelf.Group)
-	return ok && need.Holder != group.Vacant && 2*need.Margin >= rec.Code.N-rec.Code.K && seats.FaultOf(rec, need.Shelf.Index).Kind == 0 &&
-		forecast.TransferTime(float64(need.Bytes)*rec.Code.RepairCost(), float64(v.Swarm.Link)) < s.Deadline.Move()
 }
 
 // duringScan returns a need as it stands while slow hosts may yet show their shelves. Any of them may be a
