@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -150,8 +151,14 @@ func TestANewNetworkStoresAfterARestartUnderALaterSet(t *testing.T) {
 		s.announce(s.network.Set(2, s.code, s.deadline))
 		s.keeper.stop()
 		s.start(s.keeper)
-		if time.Sleep(s.deadline.Grace() / 2); !s.anyStatus().Storing {
+		const soon = 30 * time.Second
+		var paused error
+		if time.Sleep(soon); !s.anyStatus().Storing {
+			paused = fmt.Errorf("stores are refused %v after a plain restart", soon)
+		}
+		if time.Sleep(s.deadline.Grace()/2 - soon); !s.anyStatus().Storing {
 			t.Error("stores are refused")
 		}
+		knownbug.Shows(t, "B2011", paused)
 	})
 }

@@ -101,8 +101,8 @@ func TestAPlainRestartChangesNoAnswer(t *testing.T) {
 			s.keeper.stop()
 			restore()
 			s.keeper.restored = true
-			synctest.Wait() // It reads its settings as it starts.
 			s.start(s.keeper)
+			synctest.Wait() // It reads its settings as it starts.
 			s.keeper.restored = false
 		},
 		func(s *swarm) { s.revoke(s.network.Operator().ID()) },

@@ -206,7 +206,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
-| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over half a deadline fill the hosts with trash, and leave no room for repairs | **partly fixed** |
+| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
@@ -266,7 +266,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
-| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, hostile hosts can use an unfinished store to have honest hosts' seats moved | **partly fixed** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
@@ -525,7 +525,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
-| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that an invited host names | **partly fixed** |
+| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
@@ -569,6 +569,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | **partly fixed** |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
+| [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores wait a minute or more if all keepers restart just after `code` or `keeper add` | **open** |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
