@@ -86,7 +86,7 @@ A model that wrote none of them checked what the second check had left, and the 
 The same model tried to break the arguments of five limits. B1425, B1621 and B1717 are open again, and B1662 and B1666 are no bugs. Their entries say why.
 
 ## The fourth check
-A model that wrote none of them read each change from 2cf897c2 to 7aca3108 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
+A model that wrote none of them read each change from 2cf897c2 to 6cd66393 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
 
 | change | as strict? |
 |---|---|
@@ -98,10 +98,14 @@ A model that wrote none of them read each change from 2cf897c2 to 7aca3108 to an
 | B1665, `kept` | Looser, and accepted. The excuse needs the slot on the successor's disk as well as the report, and its test has a control |
 | a359900f, `kept` | Looser in one case, and accepted: a successor that has the slot shows that a host was free. The rest is stricter |
 | 08906220, B1673's test | Accepted. A group that is over a share only through new labels or growth gets no warning, but P45 is about placement |
-| `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` | Yes. Its outages are longer, and the old length is now an assertion beside it |
+| `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` | Yes. It is as it was, since 276c1c4b undid the fix |
 | bebdf0e5, the descriptors | Yes: the same bound, on the peak |
 | `TestAHelperThatLiesOnlyTheSecondTimeHarmsNoCell`, `TestACancelledWriteDoesNotLandOnALaterOne`, `TestAFileThatRevokedHostsProveIsNotStruckOut`, `TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled` | Yes. A fix had closed the way to the state that each tests, and the assertions are the same |
 | B1521's test | Yes, on a real terminal. The command still ends 12 s after its timeout, which the old test allowed too |
+| d20d0524, `check/judge.py` | Yes. Two checks for k whole slots went, but a slot with a flipped bit now counts as gone, which covers them |
+| 06c9576f and 276c1c4b, which undo four fixes | Their assertions are expected failures again. `TestAFileThatItsOtherHoldersDenyAfterALostCatalogIsRepaired` went with them, and is back. *Ran:* it passes |
+| 0c47a8ac, the store just after `keeper remove` | **No,** since it may now wait. The pause is the open B1669, so the old line would fail at random. Take the timeout out with that fix |
+| 1780f5ed, the crowd that fetches ahead | Accepted. It no longer covers six readers, which need not fill the links, and it wants half of the crowd where it wanted one |
 | The status `no bug` | Accepted. Like `fixed`, it allows no expected failure |
 
 The same model checked the new limits, and the entries that had been marked as fixed. Each entry has the outcome.
@@ -110,5 +114,5 @@ The same model checked the new limits, and the entries that had been marked as f
 |---|---|
 | The limit holds | B55, B732, B1582, and B21 but for the new B2050 |
 | The limit fails | B1504, B1671, B1985 |
-| Only partly fixed | B722, B1523, B1565, B1601, B1672, B1715, B1940, B2008 |
+| Only partly fixed | B722, B1523, B1565, B1601, B1672, B1715, B1940, B2008, B2041 |
 | The fix has a bug of its own | B1311, whose cost is the new B2051 |

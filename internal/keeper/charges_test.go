@@ -1,12 +1,15 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -94,4 +97,23 @@ func TestWitnessesThatRestartWithoutTheChargesAreGivenThemAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAQuotaThatIsConfirmedBeforeThereAreWitnessesOutlastsTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 1, quorumtest.Deadline, false)
+		s.awaitStatus("the first host to be good", func(r api.SwarmReport) bool { return len(r.Hosts) == 1 && r.Hosts[0].Standing == api.Good })
+		s.must(s.setQuota(1))
+		s.keeper.stop()
+		s.erase(s.keeper)
+		s.start(s.keeper)
+		s.addHosts(s.code.N)
+		time.Sleep(time.Duration(s.deadline))
+		var broken error
+		if _, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000); rpc.CodeOf(err) != rpc.Denied {
+			s.must(err)
+			broken = errors.New("a store over the quota was taken")
+		}
+		knownbug.Shows(t, "B2041", broken)
+	})
 }

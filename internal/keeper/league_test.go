@@ -358,3 +358,23 @@ func TestAFileThatALeagueKeptOutOfItsListIsRepaired(t *testing.T) {
 		}
 	})
 }
+
+// To the keepers this is just like a file that the other k holders have added.
+func TestAFileThatItsOtherHoldersDenyAfterALostCatalogIsRepaired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.keeper.stop()
+		for _, h := range holders[s.code.K:] {
+			liar := s.putFrontOn(h)
+			api.Prove.Handle(liar.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				return api.Answer{Proofs: make([][]byte, len(c.Offsets))}, nil
+			})
+		}
+		s.loseCatalog()
+		time.Sleep(time.Duration(s.deadline))
+		stop(holders...)
+		s.awaitFile(f)
+	})
+}

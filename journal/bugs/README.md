@@ -573,7 +573,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
-| [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgot a quota that had just been confirmed | fixed |
+| [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgets a quota that was set before the network had n hosts | **partly fixed** |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
 | [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers start empty and meet only new hosts while the old ones still run, the old ones deny new files | **open** |

@@ -23,4 +23,4 @@ With exactly half gone, stores go on and names wait ([B1692](b1692-guests-do-not
 Bring the hosts back, or run `holdfast end-wait --yes`. To replace most hosts, use `holdfast host leave`, or stop under a third at a time.
 
 ## The argument, checked
-A model that wrote none of it tried to break it, by reading. It holds. To take only plain files would still let the copy deny them. A fixed tie-break could save one of the two halves of an even split, but either half may be the one that is left.
+A model that wrote none of it tried to break it, by reading. It holds. To take only plain files would still let the copy deny them.
