@@ -129,7 +129,7 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
 	defer cancel()
 	task.Each(len(states), func(i int) {
-		if file == api.FileLost && c.mayServeOthers(v, i) {
+		if file == api.FileLost && (c.mayServeOthers(v, i) || states[i] == view.Lost && s.spareProves(ctx, v, c, i)) {
 			states[i] = view.Suspect
 			return
 		}
@@ -143,6 +143,17 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 		}
 	})
 	return states
+}
+
+// spareProves reports whether a shelf with no seat passes a challenge for one of a copy's slots.
+func (s *Service) spareProves(ctx context.Context, v *view.View, c copyOf, index int) bool {
+	return slices.ContainsFunc(s.groups.WithSpares(v, c.record, nil), func(spare api.Source) bool {
+		if spare.Index != index {
+			return false
+		}
+		a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(spare.Peer, group.ShelfID{Group: c.record.ID, Index: index}, group.List{c.place}))
+		return err == nil && a.Slots == judge.Passed
+	})
 }
 
 // mayServeOthers reports whether all that is known against a slot is that keepers cannot reach its host.
