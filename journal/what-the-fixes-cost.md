@@ -11,6 +11,15 @@
 | lone fetches a second | 375, 397, 424 | 370, 435, 440 | 1.10 |
 | large fetches, MB/s | 1267, 1351, 1342 | 1345, 1281, 1381 | 1.00 |
 
+| | 779d6422 | 6cd66393 | ratio of the medians |
+|---|---|---|---|
+| small stores a second | 263, 404, 399 | 261, 277, 277 | 0.69 |
+| lone stores a second | 52, 65, 58 | 34, 36, 35 | 0.61 |
+| large stores, MB/s | 138, 294, 282 | 289, 277, 289 | 1.02 |
+| small fetches a second | 1256, 1614, 1543 | 1596, 1556, 1517 | 1.01 |
+| lone fetches a second | 387, 373, 394 | 391, 469, 459 | 1.19 |
+| large fetches, MB/s | 1324, 1349, 1393 | 1407, 1359, 1339 | 1.01 |
+
 The likely cause is that witnesses now sync a mark before each store is acknowledged. Here they all share one disk and eight cores. No fix was timed by itself.
 [Performance](../docs/performance.md) still has the earlier figures for stores.
 
