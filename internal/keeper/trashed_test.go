@@ -119,6 +119,11 @@ func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
 			s.wantTrashNeeded(old[0], shelf)
 			s.start(old[1])
 			time.Sleep(time.Duration(s.deadline))
+			if !s.anyStatus().Complete { // That host had a later mark than any other, which begins the wait again. All trash is needed meanwhile.
+				t.Log("the keepers wait again")
+				s.endWait()
+				time.Sleep(s.deadline.Grace())
+			}
 			want := api.Unneeded
 			if s.awaitWhole(s.f, dead...)[0] == old[0] { // It was drawn for its old seat.
 				want = api.Needed
