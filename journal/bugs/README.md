@@ -570,6 +570,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores wait a minute or more if all keepers restart just after `code` or `keeper add` | **open** |
+| [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host that has been slow can lose a seat whose shelf it has | **open** |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |

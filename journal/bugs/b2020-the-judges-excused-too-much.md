@@ -40,3 +40,6 @@ Both seeds of `make promises` failed on four cores of a busy machine, with the d
 
 The check [kept nine scenarios](../runs-of-the-check.md#under-narrower-excuses). In the record of `exodus`, with every `get` forged to fail, `just-back` excused 30 reads before, and 9 now.
 In that of `thin-reader`, with an idle host forged in, `no-room` excused 488 slots before, and none now. No run or forgery has shown a difference for the other four.
+
+Seeds 160 and 420 later broke `settled`, which had skipped such runs. Each ended with slots that only liars were free to take, and keepers went on trying those.
+A move is now let pass while a file lacks a fit host and some host lies.

@@ -26,7 +26,7 @@ func checkSettled(h *history, f *Finding) {
 		f.violate(lately, "no keeper gave a status at the end")
 	case r.Incomplete:
 		f.violate(r.Span, "the keepers were still unsure of their catalog: %q", r.Warnings)
-	case r.Moving > 0:
+	case r.Moving > 0 && !slices.ContainsFunc(h.ackedPlacings(), func(p *placing) bool { return h.hasOnlyLiars(p, lately) }):
 		f.violate(r.Span, "%d shelves were still moving, %v after the last fault", r.Moving, f.Longest)
 	case r.Lost > doubted:
 		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)
@@ -84,6 +84,11 @@ func (h *history) slotsInDoubt(s record.Span) (slots int64) {
 		}
 	}
 	return slots
+}
+
+// hasOnlyLiars reports whether a file [history.lackedAHost] while some host lied. Keepers cannot tell which will fail, and must keep trying.
+func (h *history) hasOnlyLiars(p *placing, s record.Span) bool {
+	return h.lackedAHost(p, s) && slices.ContainsFunc(h.hosts, func(host string) bool { return h.under(host, record.Dishonest).Touches(s) })
 }
 
 // lackedAHost reports whether a file was short of a slot during s, and some slot of it then had no host to go to.
