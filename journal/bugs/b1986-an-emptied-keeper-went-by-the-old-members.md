@@ -16,7 +16,7 @@ A disk that has come through a change of members now beats any that has not.
 A folder that is put back whole from before the change has the old settings, as it always had. The runbook has it started with `--restored`, and now says to take `keeper.toml` from the network's folder.
 
 ## Cost
-A keeper that cannot write that file exits when the members change.
+A keeper that cannot write that file waits until it can (B2070).
 
 ## Tests
 `TestMembersChangeWithNoStepOnTheirMachines` in `e2e`, and `TestADiskFromBeforeAChangeOfMembersIsNeverTheBest` in `catalog/quorum`.

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 func newKeeper() *cobra.Command {
@@ -53,7 +54,7 @@ func newKeeper() *cobra.Command {
 				return nil
 			}
 			log.Info("starting again, since the members have changed")
-			if err := config.NoteMembers(*dir, changed.Set); err != nil {
+			if saved, err := saveMembers(cmd.Context(), *dir, changed.Set, log); !saved {
 				return err
 			}
 			err = runKeeper(cmd.Context(), *dir, settings, false, metricsAddr, log)
@@ -65,6 +66,22 @@ func newKeeper() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// saveMembers waits until the disk takes a set with new members, since a keeper must not run with
+// members that it could forget. It gives up if the folder goes, or, with no error, if ctx ends.
+func saveMembers(ctx context.Context, dir string, set identity.SignedSet, log *slog.Logger) (saved bool, _ error) {
+	for first := true; first || pause.For(ctx, folderCheckInterval); first = false {
+		if _, err := os.Stat(config.KeyFile(dir)); disk.IsMissing(err) {
+			return false, folderGone(dir, disk.ErrGone)
+		}
+		if err := config.NoteMembers(dir, set); err == nil {
+			return true, nil
+		} else if first {
+			log.Error("cannot save the new members, so this keeper waits until its folder can be written", "err", err)
+		}
+	}
+	return false, nil
 }
 
 // restartKeeper replaces this process with a new run of its command, and returns only if it
@@ -124,7 +141,10 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 	was := cfg.Self.Trust().Set()
 	k, err := keeper.New(cfg)
 	if is := cfg.Self.Trust().Set(); err == nil && !slices.Equal(is.Keepers[:is.Members], was.Keepers[:was.Members]) {
-		err = config.NoteMembers(dir, cfg.Self.Trust().SignedSet()) // It was stopped just after it had heard of them.
+		// It was stopped just after it had heard of them.
+		if saved, err := saveMembers(ctx, dir, cfg.Self.Trust().SignedSet(), log); !saved {
+			return err
+		}
 	}
 	if err != nil {
 		return err
