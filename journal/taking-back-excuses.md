@@ -116,3 +116,15 @@ The same model checked the new limits, and the entries that had been marked as f
 | The limit fails | B1504, B1671, B1985 |
 | Only partly fixed | B722, B1523, B1565, B1601, B1672, B1715, B1940, B2008, B2041 |
 | The fix has a bug of its own | B1311, whose cost is the new B2051 |
+
+## The fifth check
+A model that wrote neither change read both, and the traces of seeds 160 and 420. It did not run them again.
+
+| change | as strict? |
+|---|---|
+| 8b9bada3, `hasOnlyLiars` in `settled` | Yes, as before a359900f: the excuse needs `groupless`, under which the old judge skipped this check. It is looser than a359900f, and wider than its name: one file without a host, and any liar, excuse every move |
+| ab7e70b1, the second `end-wait` in `TestAFileThatWasStruckOutIsListedAgainFromTheTrash` | **No,** like 2cf897c2. The last assertion is the same, but it ends any second wait, even where no catalog was lost, and checks neither the later mark nor that the trash is needed meanwhile. `TestAHostThatReturnsWithNoLaterMarkBeginsNoSecondWait` covers a wait without a cause, though not for a host that has only trash |
+
+In both seeds the judge was wrong to demand that the moves end, since each file needs six hosts.
+Seed 160 has four honest hosts left, and its last failed moves are all of one shelf, to four liars in turn. In seed 420 all 13 hosts lie, and 1,446 moves fail in the last 65 minutes.
+In both, `status` warns that repair is late.
