@@ -581,4 +581,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted | **open** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | **partly fixed** |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
+| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members makes a sound catalog count as lost | **open** |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 stop if half of a small network's hosts return at once with empty disks | **open** |
