@@ -128,3 +128,4 @@ A model that wrote neither change read both, and the traces of seeds 160 and 420
 In both seeds the judge was wrong to demand that the moves end, since each file needs six hosts.
 Seed 160 has four honest hosts left, and its last failed moves are all of one shelf, to four liars in turn. In seed 420 all 13 hosts lie, and 1,446 moves fail in the last 65 minutes.
 In both, `status` warns that repair is late.
+The test of ab7e70b1 now also demands that the trash is needed during the second wait.

@@ -121,6 +121,9 @@ func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
 			time.Sleep(time.Duration(s.deadline))
 			if !s.anyStatus().Complete { // That host had a later mark than any other, which begins the wait again. All trash is needed meanwhile.
 				t.Log("the keepers wait again")
+				if need := s.needOfTrash(old[0], shelf); need != api.Needed {
+					t.Errorf("meanwhile the old shelf has need %d", need)
+				}
 				s.endWait()
 				time.Sleep(s.deadline.Grace())
 			}

@@ -25,3 +25,5 @@ The runs on a busy machine had the fixes of B1940 and B1943. In the first row th
 
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.
+
+At 6cd66393, on four cores of a machine with other work, seed 33013 broke `readable`, `repaired`, `not-robbed` and `liars-caught`. The drill's timers were up to 1.9 s late.
