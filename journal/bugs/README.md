@@ -583,3 +583,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members makes a sound catalog count as lost | **open** |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 stop if half of a small network's hosts return at once with empty disks | **open** |
+| [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -26,7 +27,7 @@ func checkSettled(h *history, f *Finding) {
 		f.violate(lately, "no keeper gave a status at the end")
 	case r.Incomplete:
 		f.violate(r.Span, "the keepers were still unsure of their catalog: %q", r.Warnings)
-	case r.Moving > 0 && !slices.ContainsFunc(h.ackedPlacings(), func(p *placing) bool { return h.hasOnlyLiars(p, lately) }):
+	case r.Moving > 0 && !h.mustKeepTryingLiars(lately):
 		f.violate(r.Span, "%d shelves were still moving, %v after the last fault", r.Moving, f.Longest)
 	case r.Lost > doubted:
 		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)
@@ -73,49 +74,65 @@ func (h *history) slotsInDoubt(s record.Span) (slots int64) {
 	for _, store := range h.Stores {
 		forged[store.Root] = forged[store.Root] || store.Manner == record.Forged
 	}
-	for root, placings := range h.placings {
-		for _, p := range placings {
-			if p.began > s.To || p.acked == 0 && !p.unfreed(s.To) {
-				continue
-			}
-			if forged[root] || h.readableSlots(p, s) < h.run.K || h.lostDuring(p, s) || h.lackedAHost(p, s) {
-				slots += int64(h.run.N)
-			}
+	for _, p := range h.listable(s.To) {
+		if forged[p.root] || h.readableSlots(p, s) < h.run.K || h.lostDuring(p, s) || h.lackedAHost(p, s) {
+			slots += int64(h.run.N)
 		}
 	}
 	return slots
 }
 
-// hasOnlyLiars reports whether a file [history.lackedAHost] while some host lied. Keepers cannot tell which will fail, and must keep trying.
-func (h *history) hasOnlyLiars(p *placing, s record.Span) bool {
-	return h.lackedAHost(p, s) && slices.ContainsFunc(h.hosts, func(host string) bool { return h.under(host, record.Dishonest).Touches(s) })
+// listable returns the placings that the catalog may have at some time.
+func (h *history) listable(at record.Time) []*placing {
+	return slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(h.placings))...), func(p *placing) bool {
+		return p.began > at || p.acked == 0 && !p.unfreed(at)
+	})
 }
 
-// lackedAHost reports whether a file was short of a slot during s, and some slot of it then had no host to go to.
+// mustKeepTryingLiars reports whether, while some host lied, a file lacked a slot that no honest host could rebuild.
+// Keepers cannot tell that, and a liar may sit on each try. What is left of a failed store is a file only with k slots.
+func (h *history) mustKeepTryingLiars(s record.Span) bool {
+	beyondRepair := func(p *placing) bool {
+		if h.readableSlots(p, s) < h.run.K {
+			return p.acked != 0
+		}
+		return h.lackedAHost(p, s)
+	}
+	return slices.ContainsFunc(h.hosts, func(host string) bool { return h.under(host, record.Dishonest).Touches(s) }) &&
+		slices.ContainsFunc(h.listable(s.To), beyondRepair)
+}
+
+// lackedAHost reports whether a file was short of a slot during s, and that slot then had no host to go to.
+// A copy that a host made while it lied does not count, since it may never say that it has finished.
 func (h *history) lackedAHost(p *placing, s record.Span) bool {
-	if !h.groupless.Touches(s) || h.readableSlots(p, s) == h.run.N {
+	if !h.groupless.Touches(s) {
 		return false
 	}
-	for i := range p.holdings {
-		if h.immovable(p, i).Touches(s) {
+	had := func(c *holding) bool {
+		return h.servedThroughout(p, c, s) && (c.came.From <= p.acked || !h.under(c.host, record.Dishonest).Touches(c.came))
+	}
+	for i, holdings := range p.holdings {
+		if !slices.ContainsFunc(holdings, had) && h.immovable(p, i).Touches(s) {
 			return true
 		}
 	}
 	return false
 }
 
-// readableSlots returns at how many indexes some one host served a file throughout
-// the part of s for which it has existed.
+// readableSlots returns at how many indexes some one host served a file throughout s.
 func (h *history) readableSlots(p *placing, s record.Span) (count int) {
-	s.From = min(max(s.From, p.acked), s.To)
 	for _, holdings := range p.holdings {
-		if slices.ContainsFunc(holdings, func(c *holding) bool {
-			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
-		}) {
+		if slices.ContainsFunc(holdings, func(c *holding) bool { return h.servedThroughout(p, c, s) }) {
 			count++
 		}
 	}
 	return count
+}
+
+// servedThroughout reports whether a slot could be read throughout the part of s for which its file has existed.
+func (h *history) servedThroughout(p *placing, c *holding, s record.Span) bool {
+	s.From = min(max(s.From, p.acked), s.To)
+	return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
 }
 
 // lostDuring reports whether some slot of a file was on a liar during s, or was

@@ -1,0 +1,54 @@
+package verdict
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// B2250
+func TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry(t *testing.T) {
+	lie := func(s *story, hosts ...string) {
+		for _, host := range hosts {
+			s.fault(host, 15, forGood, record.Dishonest)
+		}
+	}
+	for name, c := range map[string]struct {
+		excused bool
+		tell    func(*story)
+	}{
+		"nothing is lost": {false, func(s *story) { lie(s, "d", "e", "x", "y", "z") }},
+		"an honest host is free": {false, func(s *story) {
+			lie(s, "d", "x", "y", "z")
+			s.fault("a", 20, forGood, down)
+		}},
+		"nobody lies": {false, func(s *story) {
+			s.fault("a", 20, forGood, down)
+			s.fault("b", 20, forGood, down)
+		}},
+		"a failed store left one slot": {false, func(s *story) {
+			lie(s, "d")
+			s.place("half", "g", 12, "a")
+		}},
+		"a liar has made the slot and does not say so": {true, func(s *story) {
+			lie(s, "d", "e", "x", "y", "z")
+			s.fault("a", 20, forGood, down)
+			s.gain("d", 0, 30)
+		}},
+		"fewer than k slots are left": {true, func(s *story) {
+			lie(s, "d")
+			s.fault("a", 20, forGood, down)
+			s.fault("b", 20, forGood, down)
+		}},
+	} {
+		s := newStory()
+		c.tell(s)
+		report := s.settle(end)
+		if s.breaks(t, "settled") {
+			t.Errorf("%s: unsettled with no move", name)
+		}
+		if report.Moving = 1; s.breaks(t, "settled") == c.excused {
+			t.Errorf("%s: want excused = %v", name, c.excused)
+		}
+	}
+}
