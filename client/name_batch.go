@@ -172,10 +172,8 @@ type overlay struct {
 // add decides some changes in order. What it keeps shares their pieces, so that those are packed only once.
 func (o overlay) add(ctx context.Context, changes []Change) error {
 	for _, c := range changes {
-		if c.If != nil || c.From != "" || c.Describe != nil || c.Checksum != "" || c.MD5 != c.Content.MD5() {
-			if err := o.resolve(ctx, &c); err != nil {
-				return err
-			}
+		if err := o.resolve(ctx, &c); err != nil {
+			return err
 		}
 		o.changes[c.Key] = &c
 	}
@@ -209,7 +207,19 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 	} else if current != nil && current.Content.Sum() != c.Content.Sum() {
 		attributes.dropSumsOf(current.Attributes)
 	}
-	return c.setAttributes(attributes)
+	err = c.setAttributes(attributes)
+	c.noteWritten(o.latestDateS(c.Key, current))
+	return err
+}
+
+// latestDateS returns the latest date that a key may have had.
+func (o overlay) latestDateS(key string, current *Object) int64 {
+	if c := o.changes[key]; c != nil {
+		return c.latestDateS()
+	} else if current != nil {
+		return current.latestDateS()
+	}
+	return o.base.record.DeletedS
 }
 
 // object returns a copy of what a key has, or nil.
@@ -263,6 +273,8 @@ type draft struct {
 	inline []listing.Row // that have some in packed
 	packed []byte
 	turn   *turn
+
+	deletedS int64 // see [listing.Record]
 }
 
 // hasNodes reports whether nodes of the tree must be stored before the version.
@@ -271,6 +283,9 @@ func (d *draft) hasNodes() bool { return !d.base.record.With(d.rows).IsSettled(l
 // add must be called in the order of the keys.
 func (d *draft) add(c *Change) {
 	row, before := c.row(), len(d.packed)
+	if c.Delete {
+		d.deletedS = max(d.deletedS, c.latestDateS())
+	}
 	for i, p := range c.Content.pieces {
 		if p.isUnstored() {
 			row.Extents[i].Offset, d.packed = int64(len(d.packed)), append(d.packed, p.unstored...)

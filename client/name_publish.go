@@ -33,6 +33,7 @@ func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	record.DeletedS = max(d.base.record.DeletedS, d.deletedS)
 	encoded := listing.EncodeVersion(record.With(d.inline), d.packed)
 	if _, err := listing.DecodeVersion(encoded, d.number, Root{1}); err != nil { // No later version could be built on it.
 		return false, err

@@ -22,7 +22,35 @@ type Object struct {
 
 	listedMD5      [16]byte // with which it was read from a name
 	listedChecksum string   // likewise
+
+	writtenS, earlierS int64 // see [listing.Row]
 }
+
+// Written returns when the key got the object, to the second, or Modified if that is later.
+func (o Object) Written() time.Time {
+	if o.writtenS == 0 || o.writtenS <= o.Modified.Unix() {
+		return o.Modified
+	}
+	return time.Unix(o.writtenS, 0)
+}
+
+// SharesDate reports whether an earlier object of the key may have had a date, to the second, as its Modified or its
+// [Object.Written]. If so, a copy that has the date may be stale.
+func (o Object) SharesDate(date time.Time) bool { return o.earlierS != 0 && date.Unix() <= o.earlierS }
+
+// noteWritten records that the object now gets its key, whose dates so far go up to earlierS.
+func (o *Object) noteWritten(earlierS int64) {
+	o.writtenS, o.earlierS = 0, 0
+	if now := time.Now().Unix(); now > o.Modified.Unix() {
+		o.writtenS = now
+	}
+	if earlierS >= o.Modified.Unix() {
+		o.earlierS = earlierS
+	}
+}
+
+// latestDateS returns the latest date that the key has had.
+func (o Object) latestDateS() int64 { return max(o.Written().Unix(), o.earlierS) }
 
 // Attributes are kept with an object for its readers. Nothing checks them against its bytes. But new bytes do not
 // inherit the MD5 or Checksum of those that the object was read with, or that they replace.
@@ -61,7 +89,7 @@ func objectOf(name *slot.Name, r listing.Row) Object {
 	for i, extent := range r.Extents {
 		content.pieces[i] = piece{Extent: extent, name: name}
 	}
-	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, listedChecksum: r.Checksum, Attributes: Attributes{
+	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, listedChecksum: r.Checksum, writtenS: r.WrittenS, earlierS: r.EarlierS, Attributes: Attributes{
 		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,
 	}}
 }
@@ -73,6 +101,7 @@ func (c Change) row() listing.Row {
 	}
 	r := listing.Row{
 		Key: listing.Key(c.Key), ModifiedNS: c.Modified.UnixNano(), MD5: c.MD5, Parts: c.Parts, ContentType: c.ContentType, Meta: c.Meta, Checksum: c.Checksum,
+		WrittenS: c.writtenS, EarlierS: c.earlierS,
 	}
 	for _, p := range c.Content.pieces {
 		r.Extents = append(r.Extents, p.Extent)

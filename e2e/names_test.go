@@ -187,11 +187,11 @@ func TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser(t *testing.T) {
 	}
 	get("/page.html", 200, "If-Modified-Since", header.Get("Last-Modified"))
 
-	const written = "Fri, 01 Jan 2021 00:00:00 GMT" // by an S3 upload that began long before
-	_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "slow", Attributes: client.Attributes{Modified: time.Unix(1e9, 0), Meta: map[string]string{"http:written": written}}}})
+	_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "slow", Attributes: client.Attributes{Modified: time.Unix(1e9, 0)}}}) // as by an S3 upload that began long before
 	check(t, err)
 	get("/slow", 412, "If-Unmodified-Since", "Wed, 01 Jan 2020 00:00:00 GMT")
-	get("/slow", 200, "If-Unmodified-Since", written)
+	_, header = get("/slow", 200)
+	get("/slow", 200, "If-Unmodified-Since", header.Get("Last-Modified"))
 
 	longest := strings.Repeat("é", client.MaxKey/2)
 	for _, key := range []string{"12:00", "a/12:00", "c/12:00", "./a/b", "slash/", longest} {

@@ -145,8 +145,8 @@ func TestAPutIntoANameMarksADateThatItsKeyHasHadBefore(t *testing.T) {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 		s.putFolder(dir, contents{"key": "first"})
 		s.putFolder(dir, contents{"key": "second"})
-		if object, err := s.snapshotOf("n").Stat(t.Context(), "key"); err != nil || object.Meta["http:shared-date"] == "" {
-			t.Errorf("it has %v (%v)", object.Meta, err)
+		if object, err := s.snapshotOf("n").Stat(t.Context(), "key"); err != nil || !object.SharesDate(object.Modified) {
+			t.Errorf("it alone is said to have the date %v (%v)", object.Modified, err)
 		}
 	})
 }

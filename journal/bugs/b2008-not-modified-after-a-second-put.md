@@ -1,6 +1,6 @@
 # B2008: a front says 304 of a key that a Go program has replaced within a second
 
-Status: partly fixed. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that tested names found it on real processes. `If-Modified-Since` with the first date still got 304 (P187).
@@ -9,11 +9,14 @@ A model that tested names found it on real processes. `If-Modified-Since` with t
 Only the front marked an object whose date its key has had before.
 
 ## Fix
-`put --name` uses the same rule (`conditional.Replacing`). A Go program's attributes come back as it wrote them (P212), so its readers need the ETag.
+At first `put --name` took over the front's marks, which lay in an object's metadata. A model that wrote none of that reopened the bug: `Name.Apply` set none, and could not, since attributes come back as they were written (P212).
+
+Now every write records two dates in its row, outside the attributes: when the key got it, and the latest date that the key has had. The listing keeps the same for deleted keys.
+A front gives 304 only for a later date. That also mends a date that goes back, and a key that is deleted and written again within a second.
+
+## Cost
+`Name.Apply` reads what each key has, as fronts and `put --name` always did. In a large name that takes up to three nodes for a key, which are cached.
+A row grows by up to 12 bytes. Release 0.1.0 skips the new fields, and drops them from the rows that it writes again.
 
 ## Tests
-`TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.
-
-## What is left
-A model that wrote none of the fix reopened this. `Name.Apply` sets no mark, so its writes get the same 304 (P187). A mark that lay outside the attributes would keep P212. Until then, use `If-None-Match`.
-Expected failure: `TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`.
+`TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.

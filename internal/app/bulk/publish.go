@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/app/conditional"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -268,7 +267,7 @@ func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error
 	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old || f.mayBeAsItWas()) {
 		return client.Attributes{}, errStale
 	}
-	return conditional.Replacing(current, client.Attributes{Modified: time.Now()}), nil
+	return client.Attributes{}, nil
 }
 
 // mayBeAsItWas reports whether the file has its old bytes again, or is gone. A store of those leaves no trace in the name.

@@ -76,7 +76,7 @@ func redirectToFolder(w http.ResponseWriter, folder string) error {
 
 // serveObject disregards the object's content type: a page that a browser ran would have the dashboard's origin.
 func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object client.Object) error {
-	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: conditional.Written(object.Attributes)})
+	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: object.Written()})
 	if d.answerByPreconditions() {
 		return nil
 	}

@@ -21,6 +21,8 @@ const MaxSize = 4 << 20
 type Record struct {
 	Tree    slot.ContentID `cbor:"1,keyasint,omitzero"`  // the top node, if there is one
 	Changes []Row          `cbor:"2,keyasint,omitempty"` // all since that was written, sorted
+	// DeletedS is the latest date that any deleted key had, in Unix time. A tombstone cannot keep that, as the tree drops it.
+	DeletedS int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // EncodeVersion returns the bytes of a version. In the record's changes,

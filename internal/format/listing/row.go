@@ -62,6 +62,10 @@ type Row struct {
 	ContentType string            `cbor:"7,keyasint,omitempty"`
 	Meta        map[string]string `cbor:"8,keyasint,omitempty"`
 	Checksum    string            `cbor:"9,keyasint,omitempty"` // the writer's algorithm, a colon and its value
+
+	// These are Unix times, and are left out where the row's own date makes them needless.
+	WrittenS int64 `cbor:"10,keyasint,omitempty"` // when the key got the row
+	EarlierS int64 `cbor:"11,keyasint,omitempty"` // the latest date that an earlier row of the key may have had
 }
 
 // Extent is a stretch of a stored file, or of a version of the same name.
@@ -143,7 +147,8 @@ func (r Row) attributesAreText() bool {
 
 func (r Row) equal(o Row) bool {
 	return r.Key == o.Key && r.Deleted == o.Deleted && slices.Equal(r.Extents, o.Extents) && r.ModifiedNS == o.ModifiedNS &&
-		r.MD5 == o.MD5 && r.Parts == o.Parts && r.ContentType == o.ContentType && maps.Equal(r.Meta, o.Meta) && r.Checksum == o.Checksum
+		r.MD5 == o.MD5 && r.Parts == o.Parts && r.ContentType == o.ContentType && maps.Equal(r.Meta, o.Meta) && r.Checksum == o.Checksum &&
+		r.WrittenS == o.WrittenS && r.EarlierS == o.EarlierS
 }
 
 // Weight estimates the bytes that a row takes when encoded. Only writers use it, to decide where to cut.

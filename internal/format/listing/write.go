@@ -22,7 +22,8 @@ var DefaultShape = Shape{RecordBytes: 20 << 10, BufferBytes: 80 << 10, LeafBytes
 
 // With returns the listing with some rows added to its changes. They must be valid, and sorted with no key twice.
 func (r Record) With(rows []Row) Record {
-	return Record{Tree: r.Tree, Changes: overlay(r.Changes, rows)}
+	r.Changes = overlay(r.Changes, rows)
+	return r
 }
 
 // IsSettled reports whether a record has no more changes than a shape allows.

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -100,15 +98,19 @@ func testLongKeys(t *testing.T, f server, c *client.Client) {
 func testTwoWritesWithOneDate(t *testing.T, f server, c *client.Client) {
 	name, err := c.OpenName("b")
 	check(t, err)
-	date := time.Now().UTC()
-	for _, data := range []string{"first", "second"} {
-		content, err := c.Upload(t.Context(), strings.NewReader(data))
-		check(t, err)
-		_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "twice", Content: content, Attributes: client.Attributes{Modified: date}}})
-		check(t, err)
+	now, deleted := time.Now().UTC(), time.Time{}
+	for key, dates := range map[string][]time.Time{
+		"twice": {now, now}, "back": {now, now.Add(-time.Hour)}, "back-and-forth": {now, now.Add(-time.Hour), now}, "deleted-between": {now, deleted, now},
+	} {
+		for i, date := range dates {
+			content, err := c.Upload(t.Context(), strings.NewReader(fmt.Sprint(i)))
+			check(t, err)
+			_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: key, Content: content, Attributes: client.Attributes{Modified: date}}, Delete: date.IsZero()})
+			check(t, err)
+		}
+		if got := f.do("GET /b/"+key, "", "If-Modified-Since: "+now.Format(http.TimeFormat)); got.status != 200 {
+			t.Errorf("a reader of the first bytes of %s got %d", key, got.status)
+		}
+		f.want(t, 304, "GET /b/"+key, "", "If-Modified-Since: "+time.Now().UTC().Add(time.Second).Format(http.TimeFormat))
 	}
-	if f.do("GET /b/twice", "", "If-Modified-Since: "+date.Format(http.TimeFormat)).status == 304 {
-		err = errors.New("a reader of the first bytes is told that they are current")
-	}
-	knownbug.Shows(t, "B2008", err)
 }

@@ -58,7 +58,7 @@ func (c conditions) checkWrite(current *client.Object) error {
 }
 
 func (c conditions) checkRead(o *client.Object) error {
-	if o.Meta[conditional.SharedDateKey] != "" && c.IfModifiedSince == httpDate(o.Modified) {
+	if since, err := http.ParseTime(c.IfModifiedSince); err == nil && o.SharesDate(since) {
 		c.IfModifiedSince = "" // The reader may have the earlier object.
 	}
 	statusBy := func(date string) int {

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 // An object is dated from the start of its upload, as Amazon's are, so that a tool that syncs sends a file
 // that was rewritten meanwhile. That date alone cannot say whether the key has changed since some
-// other, so an object's metadata has [conditional.WrittenKey] and [conditional.SharedDateKey] where it needs them.
+// other, so conditions also go by [client.Object.Written] and [client.Object.SharesDate].
 
 // slowestSender, in bytes a second, bounds how far back a write is dated. Its sender may only have a slow clock.
 const slowestSender = 64 << 10
@@ -35,7 +34,7 @@ func httpDate(t time.Time) string { return t.UTC().Format(http.TimeFormat) }
 // changedAt returns the time to compare with the date in a condition.
 func changedAt(o *client.Object, date string) time.Time {
 	if date != httpDate(o.Modified) {
-		return conditional.Written(o.Attributes)
+		return o.Written()
 	}
 	return o.Modified
 }

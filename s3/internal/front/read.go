@@ -9,7 +9,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 func (f *front) stat(bucket, key string) (client.Object, error) {
@@ -41,7 +40,7 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 		return out, o.Content, 0, err
 	}
 	if since, err := http.ParseTime(conditions.IfModifiedSince); err == nil && !out.LastModified.After(since) {
-		out.LastModified = new(conditional.Written(o.Attributes).UTC()) // `wget -N` drops an answer that is dated no later than its copy.
+		out.LastModified = new(o.Written().UTC()) // `wget -N` drops an answer that is dated no later than its copy.
 	}
 	part := conditions.part(&o)
 	out.ContentLength = new(part.To - part.From)

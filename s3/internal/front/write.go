@@ -13,15 +13,11 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
 // writing returns the change that gives a key an object, if the request's conditions hold in the version just before.
 func writing(request context.Context, o client.Object) client.Change {
-	conditions := conditionsOf(request, "")
-	return client.Change{Object: o, If: conditions.checkWrite, Describe: func(_, current *client.Object) (client.Attributes, error) {
-		return conditional.Replacing(current, o.Attributes), nil
-	}}
+	return client.Change{Object: o, If: conditionsOf(request, "").checkWrite}
 }
 
 func (f *front) PutObject(request context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, _ error) {
@@ -72,7 +68,7 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	if within {
 		change.From = first.Key
 	}
-	change.Describe = func(source, current *client.Object) (a client.Attributes, _ error) {
+	change.Describe = func(source, _ *client.Object) (a client.Attributes, _ error) {
 		if !within {
 			source = &first
 		}
@@ -90,7 +86,7 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 			a.Modified = a.Modified.Add(time.Nanosecond)
 		}
 		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
-		return conditional.Replacing(current, a), nil
+		return a, nil
 	}
 	return s3response.CopyObjectOutput{CopyObjectResult: result}, f.apply(request, *in.Bucket, change)
 }
