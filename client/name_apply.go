@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +59,7 @@ func IfAbsent(current *Object) error {
 // It begins the name if need be. Any number of writers may use a name at once, on any machines.
 //
 // Calls that change the same key never share a version. Within one call, the last change to a key counts.
-// Content that this client did not upload is first proved to be readable, as by [Client.Verify]. So is a random GiB of one from [Join].
+// Content that this client did not upload is first proved to be readable, as by [Client.Verify]. So is one from [Join].
 //
 // After an error other than a condition's, the changes may yet take effect, but never
 // over a change that began after ctx ended. Apply waits for a busy swarm as [Client.Put] does.
@@ -157,19 +156,15 @@ func (c *Change) setAttributes(a Attributes) error {
 	return nil
 }
 
-// maxProvedAgain is how many bytes of a joined content's own parts are proved again, since the first may be a day old.
-// Hosts read all that they prove, and an S3 client waits only a minute.
-const maxProvedAgain = 1 << 30
-
 // proveBorrowed checks that the stored files which some changes point at can be read, but for those that c has
-// stored itself. Any other may have been lost since it was listed, or be in another network.
+// stored itself. Any other may have been lost since it was listed, or be in another network. So may a part of a
+// joined content, since the first may be a day old.
 func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
 	borrowed := map[Stored]bool{}
 	for _, change := range changes {
-		pieces, again := change.Content.pieces, int64(0)
-		for _, i := range rand.Perm(len(pieces)) {
-			if p := pieces[i]; !p.isUnstored() && (p.storedBy != c || change.Content.parts > 0 && again < maxProvedAgain) {
-				borrowed[p.holder()], again = true, again+p.Length
+		for _, p := range change.Content.pieces {
+			if !p.isUnstored() && (p.storedBy != c || change.Content.parts > 0) {
+				borrowed[p.holder()] = true
 			}
 		}
 	}

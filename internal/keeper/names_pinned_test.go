@@ -11,7 +11,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -212,7 +211,7 @@ func TestAJoinedContentWithALostPartIsNotWritten(t *testing.T) {
 	})
 }
 
-// Each try proves one part in sixteen, so twenty that all draw the lost one do not happen.
+// A sample of a GiB would not draw the lost part twenty times.
 func TestALargeJoinedContentWithALostPartIsNotWritten(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newPatientSwarm(t)
@@ -227,14 +226,10 @@ func TestALargeJoinedContentWithALostPartIsNotWritten(t *testing.T) {
 		change.Content = client.Join(append(slices.Repeat([]client.Content{sound}, 2048), change.Content)...)
 		n, err := s.client.OpenName("n") // by the client that stored it
 		s.must(err)
-		var broken error
-		for try := 0; try < 20 && broken == nil; try++ {
-			if _, err := s.apply(n, change); err == nil {
-				broken = errors.New("an object that cannot be read was acknowledged")
-			} else if !strings.Contains(err.Error(), "cannot be read") {
-				t.Fatal(err)
+		for range 20 {
+			if _, err := s.apply(n, change); err == nil || !strings.Contains(err.Error(), "cannot be read") {
+				t.Fatalf("the write: %v", err)
 			}
 		}
-		knownbug.Shows(t, "B1504", broken)
 	})
 }

@@ -5,10 +5,15 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -187,4 +192,39 @@ func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
 		}
 	}
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
+}
+
+// TestACompleteOutlastsItsCallersTimeout has the hosts keep the proofs waiting (B1504).
+func TestACompleteOutlastsItsCallersTimeout(t *testing.T) {
+	s := startSwarmWith(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: 30 * time.Minute})
+	f := startFront(t, s.Config)
+	f.want(t, 200, "PUT /b", "")
+	complete := func(data string, afterStatus func(*swarm.Node) error) error {
+		u := f.begin(t, "/b/large")
+		_, id, _ := strings.Cut(u, "uploadId=")
+		parts := make([]types.CompletedPart, 130)
+		for i := range parts {
+			etag := f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), data).header.Get("ETag")
+			parts[i] = types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etag}
+		}
+		for _, host := range s.Hosts() {
+			check(t, host.Pause())
+		}
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotFirstResponseByte: sync.OnceFunc(func() {
+			for _, host := range s.Hosts() {
+				if err := afterStatus(host); err != nil {
+					t.Error(err)
+				}
+			}
+		})})
+		_, err := f.sdk().CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: new("b"), Key: new("large"), UploadId: &id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		return err
+	}
+	check(t, complete("a", (*swarm.Node).Resume))
+	f.wantObject(t, "/b/large", strings.Repeat("a", 130))
+	if err := complete("b", (*swarm.Node).Kill); err == nil || !strings.Contains(err.Error(), "ServiceUnavailable") {
+		t.Errorf("with its parts lost, the Complete gave %v", err)
+	}
 }

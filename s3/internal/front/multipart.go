@@ -89,6 +89,8 @@ func (f *front) CompleteMultipartUpload(request context.Context, in *s3.Complete
 	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
 	if err != nil {
 		return out, "", err
+	} else if u.received.Load() > quickBytes || u.listed.Load() > quickParts {
+		keepCallerWaiting(request)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

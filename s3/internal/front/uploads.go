@@ -34,6 +34,7 @@ type upload struct {
 	mu        sync.Mutex   // held throughout a Complete or an Abort, so that one of them wins
 	ended     atomic.Bool  // set under mu
 	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
+	received  atomic.Int64 // bytes, in all parts
 	parts     map[int32]part
 	inDoubt   *completion // one that failed after its version may have been offered
 	completed *completion
@@ -49,6 +50,7 @@ func (u *upload) setPart(from caller, number int32, p part) error {
 		return err
 	}
 	u.parts[number] = p
+	u.received.Add(p.content.Size())
 	u.listed.Store(int64(len(u.parts)))
 	return nil
 }
