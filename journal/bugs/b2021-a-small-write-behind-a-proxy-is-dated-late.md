@@ -1,20 +1,23 @@
 # B2021: behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that checked changes to tests found it. `testDates` had held back a write of ten bytes for three seconds. The second fix of [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) made that 1 MiB, and the first case, put back, fails.
 If the source is rewritten meanwhile at the same size, `aws s3 sync` would take the object for current (P195). That last step was not run.
 
 ## Cause
-`startOf` dates a write back by no more than its body takes at 64 KiB a second. The front gets the same bytes from a writer whose clock is slow, and to date those back hides them from a sync between buckets.
+`startOf` dated a write back by no more than its body takes at 64 KiB a second. The front gets the same bytes from a writer whose clock is slow, and to date those back hides them from a sync between buckets.
+Dating every write by its signature, and that bound, each mend one of the two cases and break the other.
 
-## What was tried
-Dating every write by its signature, and this bound. Each mends one of the two cases and breaks the other, and no rule on the request alone can mend both.
-A proxy could say when the request began, or the front could learn a writer's clock from its other requests. Neither has been built.
+## Fix
+A proxy does not hold back a request with no body, so the age of its signature shows its sender's clock. A sync begins with one: its listing.
+The front keeps the latest such reading of each sender (`front/clocks.go`), and dates an upload back by whatever age the clock does not explain.
+A sender is an address, the forwarded addresses and the first word of `User-Agent`. One that this front has had no such request from keeps the old bound.
 
-## What to do
-Have the proxy pass uploads on as they come: in nginx, `proxy_request_buffering off`.
+## Why no further fix is possible
+If an upload is all that a front ever sees of a sender, a slow clock and a proxy give it the same bytes at the same time. The same goes for two senders that a proxy makes alike in every byte.
+So send all of a sync's requests to one front, as multipart uploads need anyway.
 
 ## Tests
-`TestProtocol/dates` in `s3/cmd/holdfast-s3` has the expected failure.
+`TestProtocol/dates` in `s3/cmd/holdfast-s3`. Its two small writes were alike but for their keys, so no program could pass. The one from a slow clock now has a sender of its own, and a third comes from a clock that is known to be slow.

@@ -91,6 +91,8 @@ type server struct {
 	url     string
 	keys    aws.Credentials
 	process *os.Process
+
+	clockLag time.Duration // of its caller
 }
 
 func startFront(t testing.TB, config string) server {
@@ -117,7 +119,7 @@ func startFront(t testing.TB, config string) server {
 	if !ok {
 		t.Fatal("the front did not start")
 	}
-	return server{url, aws.Credentials{AccessKeyID: keys["access_key"], SecretAccessKey: keys["secret_key"]}, cmd.Process}
+	return server{url, aws.Credentials{AccessKeyID: keys["access_key"], SecretAccessKey: keys["secret_key"]}, cmd.Process, 0}
 }
 
 func (f server) unsigned() server { return server{url: f.url} }
@@ -162,7 +164,7 @@ func (f server) signed(request, body string, headers []string) (*http.Request, e
 	}
 	if f.keys.HasKeys() {
 		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-		err = signer.SignHTTP(req.Context(), f.keys, req, req.Header.Get(payloadHash), "s3", "us-east-1", time.Now())
+		err = signer.SignHTTP(req.Context(), f.keys, req, req.Header.Get(payloadHash), "s3", "us-east-1", time.Now().Add(-f.clockLag))
 	}
 	return req, err
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 const longAgo, farAhead = "Mon, 01 Jan 2001 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
@@ -116,7 +115,7 @@ func testDates(t *testing.T, a, b server) {
 	u := a.begin(t, "/dates/a")
 	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
 	heldSmall := a.wire(t, "PUT /dates/held-small", "by a proxy")
-	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back")
+	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back", "X-Forwarded-For: 192.0.2.1")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
 	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
@@ -151,11 +150,15 @@ func testDates(t *testing.T, a, b server) {
 	late = a.dial(t)
 	late.send(t, heldSmall)
 	late.status(t)
-	var tooNew error
 	if date, _ := http.ParseTime(dateOf("/dates/held-small")); !date.Before(rewritten) {
-		tooNew = fmt.Errorf("a small upload that a proxy held back is dated %v", date)
+		t.Errorf("a small upload that a proxy held back is dated %v", date)
 	}
-	knownbug.Shows(t, "B2021", tooNew)
+	a.clockLag = time.Minute
+	a.want(t, 200, "GET /dates", "")
+	a.want(t, 200, "PUT /dates/lagging", "by a clock that has been set back")
+	if date, _ := http.ParseTime(dateOf("/dates/lagging")); date.Before(rewritten) {
+		t.Errorf("a write from a clock that is known to be slow is dated %v", date)
+	}
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
 	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
 }

@@ -12,18 +12,21 @@ import (
 // that was rewritten meanwhile. That date alone cannot say whether the key has changed since some
 // other, so conditions also go by [client.Object.Written] and [client.Object.SharesDate].
 
-// slowestSender, in bytes a second, bounds how far back a write is dated. Its sender may only have a slow clock.
+// slowestSender, in bytes a second, bounds how far back a write is dated while its sender may only have a slow clock.
 const slowestSender = 64 << 10
 
 // startOf returns when a request's sender began it. A proxy may have held it back until its last byte.
-func startOf(request context.Context) time.Time {
-	arrived := httpOf(request).Time()
-	signed, err := time.Parse("20060102T150405Z", string(httpOf(request).Request.Header.Peek("X-Amz-Date")))
-	if err != nil || signed.After(arrived) {
-		return arrived
+func (f *front) startOf(request context.Context) time.Time {
+	r := httpOf(request)
+	age, isSigned := ageOf(r)
+	if !isSigned || age < 0 || !hasBody(r) {
+		return r.Time()
 	}
-	longest := time.Duration(max(httpOf(request).Request.Header.ContentLength(), 0)/slowestSender) * time.Second
-	return arrived.Add(-min(arrived.Sub(signed).Truncate(time.Second), longest))
+	longest := time.Duration(r.Request.Header.ContentLength()/slowestSender) * time.Second
+	if lag, isKnown := f.clocks.lagOf(r); isKnown {
+		longest = max(longest, age-lag)
+	}
+	return r.Time().Add(-min(age, longest).Truncate(time.Second))
 }
 
 // modified is in whole seconds, as the dates that it is compared with are.
