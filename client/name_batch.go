@@ -254,8 +254,10 @@ func (b *versionBatch) draft(ctx context.Context, base *Snapshot, changes map[st
 // store has a version acknowledged.
 func (b *versionBatch) store(ctx context.Context, next draft) error {
 	began := time.Now()
-	contended, err := b.name.publish(ctx, next)
-	if b.version = next.number; contended {
+	commit, err := b.name.publish(ctx, next)
+	if b.version = next.number; CodeOf(err) == Denied && !commit.tried {
+		b.version = 0 // It cannot take effect, and the empty version that would settle a doubt would be refused too.
+	} else if commit.contended {
 		// The other writer must read the head and this version, and then offer its own. That takes no more round trips than two stores.
 		b.giveWay = min(2*time.Since(began), b.name.client.timing().brief)
 	}

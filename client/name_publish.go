@@ -21,33 +21,38 @@ type versionStore struct {
 	abandons  slot.VersionRef // likewise
 	fences    uint64          // likewise
 
-	ref       slot.VersionRef // once it is encoded
-	contended bool            // see [api.CommitReply]
+	ref slot.VersionRef // once it is encoded
+	commitOutcome
+}
+
+type commitOutcome struct {
+	tried     bool // by a store that then failed
+	contended bool // see [api.CommitReply]
 }
 
 // publish stores a draft's nodes, and then the version that points at them. Nil means that the version was made the name's
 // head, and is acknowledged. [api.ErrOvertaken] means that it surely was not, and never will be.
-func (n *Name) publish(ctx context.Context, d draft) (contended bool, _ error) {
+func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ error) {
 	c := n.client
 	record, err := c.settle(ctx, d.base.record.With(d.rows), d.turn)
 	if err != nil {
-		return false, err
+		return none, err
 	}
 	record.DeletedS = max(d.base.record.DeletedS, d.deletedS)
 	encoded := listing.EncodeVersion(record.With(d.inline), d.packed)
 	if _, err := listing.DecodeVersion(encoded, d.number, Root{1}); err != nil { // No later version could be built on it.
-		return false, err
+		return none, err
 	}
 	v := &versionStore{statement: n.id.Version(d.number), writer: d.writer, abandons: d.abandons, fences: d.base.fences}
 	v.statement.Parent, v.statement.Nonce, v.statement.Succession = d.base.ref, rand.Uint64(), c.succession.Signature
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
-		return false, err
+		return v.commitOutcome, err
 	}
 	c.names.versions.add(Stored{v.statement.ID(), v.ref.Root}, encoded, cap(encoded))
 	if s, err := c.snapshotAt(ctx, n.id, v.ref); err == nil {
 		n.remember(*s, 0)
 	}
-	return v.contended, nil
+	return v.commitOutcome, nil
 }
 
 // settle is [listing.Record.Settle], and stores the new nodes.
@@ -69,15 +74,16 @@ func (c *Client) settle(ctx context.Context, record listing.Record, t *turn) (li
 // storeVersion finds out what became of a version that is refused after a commit was tried. That commit may have
 // succeeded unheard, and another writer built on it. Making its changes again could then undo that writer's, or fail their own conditions.
 func (n *Name) storeVersion(ctx context.Context, v *versionStore, encoded []byte) error {
-	store := func() (triedCommit bool, _ error) {
+	store := func() error {
 		o := putOptionsOf(nil)
 		o.as, o.version = slot.Entry{Kind: slot.Version, Param: v.statement.Number}, v
 		s := n.client.newStore(o)
 		_, err := s.run(ctx, bytes.NewReader(encoded), int64(len(encoded)))
-		return s.copiesLeft > 0, err
+		v.tried = v.tried || s.copiesLeft > 0
+		return err
 	}
-	triedCommit, err := store()
-	if !errors.Is(err, api.ErrOvertaken) || !triedCommit {
+	err := store()
+	if !errors.Is(err, api.ErrOvertaken) || !v.tried {
 		return err
 	}
 	if won, err := n.hasWon(ctx, v); err != nil {
@@ -86,7 +92,7 @@ func (n *Name) storeVersion(ctx context.Context, v *versionStore, encoded []byte
 		return api.ErrOvertaken
 	}
 	v.writer = 0
-	if _, err = store(); CodeOf(err) == Usage {
+	if err = store(); CodeOf(err) == Usage {
 		return rpc.Errorf(Unavailable, "version %d of %q was committed, but a keeper does not know of it", v.ref.Number, n.id.Label)
 	}
 	return err

@@ -21,6 +21,7 @@ const partSize = 1 << 20
 func TestLimits(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4, PartSize: unit.Size(partSize), Deadline: time.Minute})
 	t.Run("large objects", func(t *testing.T) { testLargeObjects(t, s) })
+	t.Run("abort over quota", func(t *testing.T) { testAbortOverQuota(t, s) })
 	t.Run("quota", func(t *testing.T) { testQuota(t, s) })
 	t.Run("lost catalog", func(t *testing.T) { testLostCatalog(t, s) })
 }
@@ -62,6 +63,17 @@ func addOperator(t *testing.T, s *swarm.Swarm, name, quota string) server {
 	f := startFront(t, added.Config)
 	f.want(t, 200, "PUT /"+name, "")
 	return f
+}
+
+// B2190.
+func testAbortOverQuota(t *testing.T, s *swarm.Swarm) {
+	f := addOperator(t, s, "full", "100000")
+	u := f.begin(t, "/full/a")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", "one")
+	for f.do("PUT /full/b", "").status == 200 {
+	}
+	f.want(t, 403, "POST "+u, completion(partXML(1, "one")))
+	f.want(t, 204, "DELETE "+u, "")
 }
 
 // testQuota has each kind of write that adds no bytes to any object use up a quota by itself.

@@ -16,6 +16,8 @@ func (f *front) s3Error(err error) error {
 		return nil
 	} else if answer, ok := errors.AsType[s3err.S3Error](err); ok {
 		return answer
+	} else if f.life.Err() != nil {
+		return s3err.APIError{Code: "ServiceUnavailable", Description: "the front is stopping", HTTPStatusCode: http.StatusServiceUnavailable}
 	}
 	code, status := "InternalError", http.StatusInternalServerError
 	switch client.CodeOf(err) {
