@@ -457,7 +457,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) | a sync kept stale bytes after a slow copy, or behind a proxy that buffers | fixed |
 | [B1502](b1502-a-keys-date-went-back.md) | `wget -N` stayed stale, and the gateway spliced, after a slow upload replaced a quick one | fixed |
 | [B1503](b1503-a-complete-wrote-twice.md) | a Complete that was repeated after a 503 undid a later write | fixed |
-| [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete can confirm an upload of over 1 GiB whose part has just been lost | **partly fixed** |
+| [B1504](b1504-complete-confirmed-a-lost-part.md) | Complete can confirm an upload of over 1 GiB whose part has just been lost | fixed |
 | [B1505](b1505-a-copy-waited-for-a-paused-host.md) | one paused host held up each S3 copy for a minute | fixed |
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
@@ -566,13 +566,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2005](b2005-new-bytes-kept-old-sums.md) | a Go program's new bytes kept the ETag and checksum of the old | fixed |
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
-| [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | **partly fixed** |
+| [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | fixed |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores wait a minute or more if all keepers restart just after `code` or `keeper add` | **open** |
 | [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host that has been slow can lose a seat whose shelf it has | **open** |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
-| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | **open** |
+| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | fixed |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
 | [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgets a quota that was set before the network had n hosts | **partly fixed** |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
@@ -583,4 +583,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members makes a sound catalog count as lost | **open** |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 stop if half of a small network's hosts return at once with empty disks | **open** |
+| [B2190](b2190-an-abort-over-quota-was-refused.md) | after a Complete was refused over quota, the upload's Abort got 403 | fixed |
+| [B2191](b2191-a-stopping-front-answered-500.md) | a front that stops answered 500 to the requests that it cut short | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

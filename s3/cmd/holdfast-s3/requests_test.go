@@ -115,7 +115,7 @@ func testDates(t *testing.T, a, b server) {
 	u := a.begin(t, "/dates/a")
 	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
 	heldSmall := a.wire(t, "PUT /dates/held-small", "by a proxy")
-	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back", "X-Forwarded-For: 192.0.2.1")
+	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back", "X-Forwarded-For: 192.0.2.21")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
 	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
