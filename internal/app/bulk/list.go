@@ -198,6 +198,9 @@ func parseLine(line string) (item Item, err error) {
 }
 
 func parseRecord(line string) (Item, error) {
+	if !utf8.ValidString(line) { // The decoder would put U+FFFD in the path without a word.
+		return Item{}, errors.New("it is not UTF-8, as JSON must be: if an editor has changed the list's encoding, save it as UTF-8")
+	}
 	var r record
 	err := json.Unmarshal([]byte(line), &r)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {

@@ -32,6 +32,7 @@ func TestAListAsPeopleSaveItIsReadRightlyOrRefusedWithTheCause(t *testing.T) {
 		"trailing spaces":   {strings.ReplaceAll(clean, "\n", " \n"), "from line 1 on, every line of the list ends in a space"},
 		"wrapped":           {strings.Replace(clean, " 1\n", "\n1\n", 1), "line 2: it is not a content ID and a path"},
 		"a decimal size":    {`{"path":"a","cid":"` + id + `","size":18.0}`, `line 1: its "size" is not as`},
+		"Windows-1252":      {"{\"path\":\"M\xe4rz\",\"cid\":\"" + id + "\"}\n", "line 1: it is not UTF-8"},
 		"pretty JSON":       {"{\n  \"path\": \"a\"\n}\n", "line 1: it is not one whole JSON object"},
 	} {
 		list, err := ReadList(strings.NewReader(c.text))
