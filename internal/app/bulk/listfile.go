@@ -66,13 +66,34 @@ func (l *ListFile) Read() (List, error) {
 	return ReadList(io.NewSectionReader(l.file, 0, l.Info.Size()))
 }
 
-// Append adds a line. After one failure the list takes no more: a failed write
-// may have left half a line, and a failed sync may have lost earlier ones.
+// Append adds a line. After one failure the list takes no more: a failed write may
+// have left half a line that could not be erased, and a failed sync may have lost earlier ones.
 func (l *ListFile) Append(line string) error {
 	return l.attempt(func() error {
-		_, err := l.file.WriteString(line + "\n")
+		n, err := l.file.WriteString(line + "\n")
+		if err != nil && n > 0 {
+			l.erase(line[:n])
+		}
 		return err
 	})
+}
+
+// erase turns the start of a line, which has just been written, into a blank line. It does not
+// truncate, since another program may have appended meanwhile. If it fails, [OpenListFile] refuses the list.
+func (l *ListFile) erase(start string) {
+	end, err := l.file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return
+	}
+	f, err := os.OpenFile(l.path, os.O_RDWR, 0) // The other descriptor can only append.
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	found, at := make([]byte, len(start)), end-int64(len(start))
+	if _, err := f.ReadAt(found, at); err == nil && string(found) == start {
+		_, _ = f.WriteAt(fmt.Appendf(nil, "%*s", len(start), "\n"), at)
+	}
 }
 
 // Sync makes the lines so far durable, under the list's name.
