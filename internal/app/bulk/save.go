@@ -15,7 +15,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/sections"
 )
@@ -36,8 +35,8 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 }
 
 // Save fetches one file to path, and returns its size. If it fails, it leaves
-// what was at path as it was, and nothing beside it: except what it has of a file of over
-// 256 MiB, under a hidden name, which the next Save of that file to that path goes on from.
+// what was at path as it was, and nothing beside it: except what it has of a large
+// file, under a hidden name, which the next Save of that file to that path goes on from.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
 	old, missing := os.Stat(path)
 	if missing == nil && (!old.Mode().IsRegular() || isDescriptor(path)) {
@@ -65,14 +64,18 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	}
 	defer root.Close()
 
-	p := part{root: root, name: name, cid: cid, tally: progress.add(), replace: true}
+	p := part{root: root, name: name, cid: cid, tally: progress.add(), replace: true, resumable: true, exclusive: true}
 	defer p.tally.finish()
 	file, err := source.Find(ctx, client.Stored{CID: cid})
 	if err != nil {
 		return 0, err
 	}
-	p.resumable = file.Size() > slot.DefaultPartSize || inParts(file) != nil
-	return file.Size(), p.fetch(ctx, file)
+	err = p.fetch(ctx, file)
+	if errors.Is(err, errPartTaken) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		p.resumable = false // Another run has the usual hidden file, or has renamed it, or it is another user's.
+		err = p.fetch(ctx, file)
+	}
+	return file.Size(), err
 }
 
 // descriptor matches a path that stands for a file that some process has open.
@@ -112,6 +115,8 @@ func openFolderOf(path string) (root *os.Root, name string, err error) {
 
 var errInTheWay = errors.New("something else has this path, and is left as it is: move it away, restore into another folder, or give --replace")
 
+var errPartTaken = errors.New("another program took the unfinished file: run one restore into a folder at a time")
+
 // part is a file on its way to its name. The order is: write under a hidden
 // name, sync, rename, sync the folders.
 type part struct {
@@ -122,6 +127,7 @@ type part struct {
 	tally     *tally
 	replace   bool // whatever has the name
 	resumable bool // the hidden name is the same in every run, so the next takes up what one leaves
+	exclusive bool // the hidden file is locked, and left alone if another run has locked it
 }
 
 func (p part) hiddenName() string {
@@ -169,6 +175,9 @@ func (p part) fetch(ctx context.Context, file File) error {
 	f, err := p.open(hidden)
 	if err != nil {
 		return err
+	} else if p.exclusive && !disk.TryLock(f) {
+		f.Close()
+		return errPartTaken
 	}
 	p.keepMode(f, 0o600) // The next run may have to open it.
 	if err = p.fill(ctx, f, file); err == nil {
@@ -264,7 +273,7 @@ func (p part) settle(f *os.File, hidden string) error {
 		return err
 	}
 	if named, err := p.root.Lstat(hidden); err != nil || !os.SameFile(ours, named) {
-		return errors.New("another program took the unfinished file: run one restore into a folder at a time")
+		return errPartTaken
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func newGet() *cobra.Command {
 A name is restored as a list is, and each file gets its whole path within the name.
 
 Every byte is checked against its content ID before it is written, and a file gets
-its name only when it is whole. With -o, a file of over 256 MiB that was interrupted
+its name only when it is whole. With -o, a large file that was interrupted
 goes on from where it stopped when the same command is run again.
 
 After an interruption, run the same --list again: files that are right are kept,

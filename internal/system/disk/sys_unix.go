@@ -62,6 +62,11 @@ func HasOtherNames(f *os.File) bool {
 	return unix.Fstat(int(f.Fd()), &s) == nil && s.Nlink > 1
 }
 
+// TryLock takes an advisory lock on a file until that is closed. It reports false only if another is known to hold it.
+func TryLock(f *os.File) bool {
+	return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK
+}
+
 func nextData(f *os.File, off int64) (int64, error) {
 	next, err := f.Seek(off, unix.SEEK_DATA)
 	if errors.Is(err, unix.ENXIO) {

@@ -93,6 +93,13 @@ func HasOtherNames(f *os.File) bool {
 	return windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &info) == nil && info.NumberOfLinks > 1
 }
 
+// TryLock takes an advisory lock on a file until that is closed. It reports false only if another is known to hold it.
+func TryLock(f *os.File) bool {
+	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
+	beyondTheEnd := &windows.Overlapped{OffsetHigh: 1 << 30} // Nobody else could read a byte that is locked.
+	return windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, beyondTheEnd) != windows.ERROR_LOCK_VIOLATION
+}
+
 func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
 
 // Windows takes such advice only when a file is opened.
