@@ -13,3 +13,6 @@ At 779d6422 `settled` was not judged at all in a network that was short of hones
 **Fix.** `mustKeepTryingLiars` covers those. It is still far stricter than at 779d6422. The slot that is missing must now be the very one that has no host.
 
 **Test.** `TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry`, which also has four cases that must stay violations.
+
+**A like mistake in `kept`** (seed 170304). A host handed a stray over to make way for a vacant seat, and then rebuilt only holes, since too few sources answered.
+The judge knew that a host had made way only by its new slots. A new shelf at another index now counts too.

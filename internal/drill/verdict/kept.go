@@ -152,8 +152,13 @@ func (h *history) orderedDuring(d drop, s record.Span) bool {
 }
 
 // mayMakeWay reports whether a drop may have freed its host for a vacant seat: the host got other
-// slots of the group within a grace, or every other host had some already, or was unfit during s.
+// slots or another shelf of the group within a grace, or every other host had some already, or was unfit during s.
 func (h *history) mayMakeWay(d drop, s record.Span) bool {
+	if slices.ContainsFunc(h.made[d.shelf], func(m making) bool {
+		return m.index != d.index && d.went.From <= m.at && m.at <= d.went.To.Add(h.grace)
+	}) {
+		return true
+	}
 	taken := map[string]bool{}
 	for _, sweep := range h.Sweeps {
 		if !slices.ContainsFunc(sweep.Gained, func(slot record.Slot) bool { return slot.Group == d.group }) {

@@ -464,6 +464,10 @@ var cases = []struct {
 	}},
 	{"handed over", "", func(s *story) { s.handOver() }},
 	{"while another seat's holder has been silent for half a grace", "kept", func(s *story) { s.handOver().fault("b", 27, 31, down) }},
+	{"to make way for that seat's shelf, which gets only holes", "", func(s *story) {
+		s.handOver().fault("b", 27, 31, down)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(31, 31.2), Host: "a", Made: []record.Shelf{{Group: "g", Index: 1}}})
+	}},
 	{"or for less", "", func(s *story) { s.handOver().fault("b", 28, 31, down) }},
 	{"or the order may have waited for a host that was frozen", "", func(s *story) {
 		s.handOver().fault("b", 27, 31, down)
