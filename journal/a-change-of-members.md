@@ -6,7 +6,7 @@ Members found a cluster on the best log of a majority. That has every committed 
 
 ## Decision
 The first founding after a change also needs a majority of the old members, idle and under the new settings (`quorum/former.go`).
-- `keeper.toml` lists each earlier list of members, with the number of the set that ended it. A disk notes the latest such number when it enters a cluster.
+- `keeper.toml` lists each earlier list of members, with the number of the set that ended it. A founder puts the latest such number in the high bits of raft's term.
   A founder waits for every list that no idle disk has come through, so several changes in a row are covered, and a finished change costs nothing.
 - An old member that is now a plain keeper offers its disk, and a member copies it if it is the best. The plain keeper erases it once the members have a quorum, or it could pass for the catalog after a later loss.
 - A removed keeper is neither asked nor awaited, since its key may be stolen. So `keeper remove` ends the wait for one that is dead, and `--restored` ends it for all.

@@ -10,8 +10,6 @@ type status struct {
 	MembersHash uint64 `cbor:"1,keyasint"`
 	Phase       phase  `cbor:"2,keyasint"`
 	Process     uint64 `cbor:"8,keyasint"` // random, and new with each start
-	// Change is the number of the set that had last changed the members when its disk entered a cluster.
-	Change uint64 `cbor:"10,keyasint,omitempty"`
 
 	// While idle:
 	Nonce uint64 `cbor:"3,keyasint"` // names this spell of idleness, in which the disk does not change
@@ -21,6 +19,8 @@ type status struct {
 	// Otherwise:
 	Cluster uint64   `cbor:"6,keyasint"`
 	Invited []uint64 `cbor:"7,keyasint"` // the nonces of those who may follow this founder
+	// Change is the number of the set that made its members.
+	Change uint64 `cbor:"10,keyasint,omitempty"`
 	// MissedLeader is the raft ID of its leader, while that is late for a ping.
 	MissedLeader uint64 `cbor:"9,keyasint,omitempty"`
 }
@@ -141,12 +141,11 @@ func (s status) invites(guest status) bool {
 	return guest.Phase == idle && slices.Contains(s.Invited, guest.Nonce)
 }
 
-// best returns the idle member with the best log; of equals, the first. A disk that has come through a change of members has all
-// that was committed before it, so a later term on one that has not can only be from a second cluster.
+// best returns the idle member with the best log; of equals, the first.
 func (v view) best() int {
 	best := -1
 	for i, s := range v {
-		if s.Phase == idle && (best < 0 || cmp.Or(cmp.Compare(s.Change, v[best].Change), s.Log.compare(v[best].Log)) > 0) {
+		if s.Phase == idle && (best < 0 || s.Log.compare(v[best].Log) > 0) {
 			best = i
 		}
 	}

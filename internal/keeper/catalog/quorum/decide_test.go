@@ -3,6 +3,7 @@ package quorum
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestDecide(t *testing.T) {
@@ -78,7 +79,8 @@ func TestAFoundingInvitesTheIdleAndOutranksTheirTerms(t *testing.T) {
 
 // B1986. A keeper whose whole folder is from before the change has founded a cluster alone, in a later term.
 func TestADiskFromBeforeAChangeOfMembersIsNeverTheBest(t *testing.T) {
-	v := view{{Phase: idle, Log: logEnd{Term: 9, Index: 5}}, {Phase: idle, Change: 4, Log: logEnd{Term: 8, Index: 70}}}
+	alone, changed := leastTerm(3, time.Now().AddDate(100, 0, 0)), leastTerm(4, time.Now())
+	v := view{{Phase: idle, Log: logEnd{Term: alone, Index: 5}}, {Phase: idle, Log: logEnd{Term: changed, Index: 70}}}
 	if v.best() != 1 {
 		t.Error("the catalog would be replaced by the old one")
 	}

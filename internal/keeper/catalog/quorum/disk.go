@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -25,7 +24,6 @@ type image struct {
 	database string // its path; empty for none
 	applied  logEnd // the last entry in it
 	settled  bool   // all of Tail is committed
-	change   uint64 // see [status]
 }
 
 type entry struct {
@@ -41,9 +39,6 @@ func (img image) end() logEnd {
 	last := img.Tail[len(img.Tail)-1]
 	return logEnd{last.Term, last.Index}
 }
-
-// changeFile lies in etcd's folder, and has an image's change. It has it twice, so that damage shows.
-const changeFile = "change"
 
 // disk is a member's folder.
 type disk struct {
@@ -92,11 +87,6 @@ func (d disk) read() (img image, err error) {
 	if img.database == "" {
 		return image{}, err
 	}
-	// If this cannot be read, the disk passes for an older one.
-	change, _ := os.ReadFile(filepath.Join(d.current(), changeFile))
-	if first, second, _ := strings.Cut(string(change), " "); first == second {
-		img.change, _ = strconv.ParseUint(first, 10, 64)
-	}
 	var logErr error
 	img.Term, img.Tail, logErr = readLog(datadir.ToWALDir(d.current()), img.applied)
 	return img, errors.Join(err, logErr)
@@ -120,9 +110,6 @@ func (d disk) stage(img image, self Member, fill func(path string) error) error 
 		return err
 	}
 	if err := writeLog(datadir.ToWALDir(d.staged()), img, self); err != nil {
-		return err
-	}
-	if err := sysdisk.WriteFile(sysdisk.Dir(d.staged()), changeFile, fmt.Append(nil, img.change, img.change)); err != nil {
 		return err
 	}
 	return syncDirs(datadir.ToSnapDir(d.staged()), datadir.ToMemberDir(d.staged()), d.staged())

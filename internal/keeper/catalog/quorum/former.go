@@ -43,7 +43,7 @@ func isAmong(keepers []rpc.Peer, k rpc.Peer) bool {
 func (v view) lastChange() (set uint64) {
 	for _, s := range v {
 		if s.Phase == idle {
-			set = max(set, s.Change)
+			set = max(set, s.Log.Term>>clockBits)
 		}
 	}
 	return set
@@ -117,7 +117,7 @@ func (n *Node) Waiting() error {
 
 // inherit replaces our disk with a former member's better one, and leaves us idle.
 func (n *Node) inherit(ctx context.Context, from rpc.Peer, its status) error {
-	if err := n.download(ctx, from, copyRequest{Ticket: its.Nonce, Process: n.process}, its.Change); err != nil {
+	if err := n.download(ctx, from, copyRequest{Ticket: its.Nonce, Process: n.process}); err != nil {
 		return fmt.Errorf("copy the catalog from %s: %w", from.Addr, err)
 	} else if err := n.disk.swap(n.damaged); err != nil {
 		return err

@@ -144,3 +144,25 @@ func TestTheAdminCanEndTheWaitForFormerMembers(t *testing.T) {
 		})
 	}
 }
+
+// B2100. Release 0.1.0 too leaves nothing but etcd's own files.
+func TestEtcdsOwnFilesShowWhichDiskIsTheBestAfterAChange(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 1)
+	c.setMembers(3)
+	c.Start(c.All()...)
+	c.check(c.All()...)
+	c.Stop(2)
+	c.write(5)
+	c.Stop(0, 1)
+	files, _ := filepath.Glob(filepath.Join(c.Configs[0].Dir, "current", "*"))
+	for _, file := range files {
+		if filepath.Base(file) == "member" {
+			continue
+		} else if err := os.Truncate(file, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Start(0, 2)
+	c.check(0, 2)
+}

@@ -25,17 +25,26 @@ func (inv *invitation) nonces() []uint64 {
 	return inv.guests
 }
 
+// clockBits is how many of a term's low bits count seconds.
+const clockBits = 40
+
+// leastTerm returns the lowest term for a new cluster. Its high bits have the set that made the members. A log that has come
+// through that change has all that was committed before, so it must beat any cluster that the old members found afterwards.
+//
+// Where a majority of disks went back in time, terms can repeat. Then the clock makes the later history win. A wrong clock only loses that nicety.
+func leastTerm(change uint64, now time.Time) uint64 {
+	return change<<clockBits + uint64(max(now.Unix(), 0))
+}
+
 // found starts a new cluster on our own log, uncommitted entries and all: with
 // the others' disks in doubt, we cannot know that they were not committed.
 func (n *Node) found(view view) error {
 	guests, term := view.founding()
 	img := n.image
-	img.Cluster, img.change = newNonce(), n.cfg.lastChange()
+	img.Cluster = newNonce()
 	// A lone leader answers reads at once, from what it knows to be committed.
 	img.settled = len(n.cfg.Members) == 1
-	// Where a majority of disks went back in time, terms can repeat. Then the
-	// clock makes the later history win. A wrong clock only loses that nicety.
-	img.Term = max(term, uint64(max(time.Now().Unix(), 0)))
+	img.Term = max(term, leastTerm(n.cfg.lastChange(), time.Now()))
 
 	inv := &invitation{guests: guests, image: img}
 	n.publish(status{Phase: copying, Cluster: img.Cluster}, nil, inv)

@@ -186,7 +186,7 @@ func (n *Node) becomeIdle(ctx context.Context) {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
 	}
 	n.damaged = err != nil
-	s := status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term, Change: n.image.change}
+	s := status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}
 	var offer *invitation
 	if n.index < 0 {
 		offer = &invitation{guests: []uint64{s.Nonce}, image: n.image}

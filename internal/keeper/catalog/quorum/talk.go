@@ -139,7 +139,7 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 		req.Ticket = was.Nonce
 	}
 	n.publish(status{Phase: copying, Cluster: cluster}, nil, nil)
-	if err := n.download(ctx, from, req, n.cfg.lastChange()); errors.Is(err, errTwin) {
+	if err := n.download(ctx, from, req); errors.Is(err, errTwin) {
 		return errTwin
 	} else if err != nil {
 		n.publish(was, nil, nil) // The disk is as it was, so the nonce still holds.
@@ -153,8 +153,8 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 	return n.enterCluster(cluster, nil)
 }
 
-// download stages another keeper's data, as a disk that has come through some change of members.
-func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest, change uint64) error {
+// download stages another keeper's data.
+func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stall := time.AfterFunc(n.cfg.Deadline.FoundingWait(), cancel)
@@ -171,7 +171,6 @@ func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest, cha
 	if err != nil {
 		return err
 	}
-	img.change = change
 	return n.disk.stage(img, n.cfg.Members[n.index], func(path string) error {
 		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
