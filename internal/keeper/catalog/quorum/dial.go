@@ -129,7 +129,7 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 			return nil
 		}),
 	}
-	requireProtocol(dialer.Config)
+	l.cfg.requireProtocol(dialer.Config)
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
 	if errors.As(err, new(rpc.OldPeerError)) {
 		l.warnOfVersion.Do(func() {
@@ -140,6 +140,10 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 		return nil, err
 	}
 	c := &watchedConn{Conn: conn.(*tls.Conn), home: m.Peer.ID == l.cfg.Self.ID()}
+	if len(l.cfg.Former) > 0 && c.ConnectionState().NegotiatedProtocol == bareProtocol {
+		// Its folder may be from before the change, and its catalog a second one.
+		return nil, errors.Join(fmt.Errorf("%s has other members", m.ClientAddr), c.Close())
+	}
 	l.conn.Store(c)
 	return c, nil
 }

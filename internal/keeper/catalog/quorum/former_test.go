@@ -166,3 +166,21 @@ func TestEtcdsOwnFilesShowWhichDiskIsTheBestAfterAChange(t *testing.T) {
 	c.Start(0, 2)
 	c.check(0, 2)
 }
+
+// B2071. The first keeper's folder is from before the change, so it runs a catalog alone.
+func TestAKeeperDoesNotUseTheCatalogOfOtherMembers(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 1)
+	cfg := c.Configs[1]
+	cfg.Members, cfg.Former = c.all, []quorum.FormerMembers{{Until: 2, Count: 1}}
+	client, err := quorum.Dial(cfg, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := client.Put(ctx, "key", "value"); err == nil {
+		t.Error("it has written there")
+	}
+}

@@ -44,7 +44,7 @@ func keepersOnly(self *identity.Self, admit func(identity.Holder) error) *tls.Co
 // port is one of etcd's two listening sockets. It stays bound from one run of
 // etcd to the next, and in between hangs up on everybody.
 type port struct {
-	self       *identity.Self
+	cfg        Config
 	listener   net.Listener
 	forClients bool // and not for the other members' etcd
 	current    atomic.Pointer[portListener]
@@ -60,7 +60,7 @@ func listen(cfg Config, addr string, forClients bool) (*port, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a port for etcd: %w", err)
 	}
-	p := &port{self: cfg.Self, listener: listener, forClients: forClients, calls: newPortListener(listener.Addr())}
+	p := &port{cfg: cfg, listener: listener, forClients: forClients, calls: newPortListener(listener.Addr())}
 	go p.accept()
 	return p, nil
 }
@@ -93,13 +93,13 @@ func (p *port) admit(conn net.Conn) bool {
 	}
 	g := &trackedConn{conn, p}
 	limited, lift := rpc.LimitHandshake(g)
-	config := keepersOnly(p.self, func(holder identity.Holder) error {
+	config := keepersOnly(p.cfg.Self, func(holder identity.Holder) error {
 		p.guests.Store(g, holder)
 		lift()
 		return nil
 	})
 	if p.forClients {
-		requireProtocol(config)
+		p.cfg.requireProtocol(config)
 	}
 	d := p.current.Load()
 	return d != nil && d.admit(tls.Server(limited, config))
@@ -114,7 +114,7 @@ func (p *port) open() net.Listener {
 
 func (p *port) evictRevoked() {
 	for g, holder := range p.guests.Range {
-		if p.self.Trust().Check(holder.(identity.Holder)) != nil {
+		if p.cfg.Self.Trust().Check(holder.(identity.Holder)) != nil {
 			_ = g.(*trackedConn).Close()
 		}
 	}
