@@ -1,6 +1,6 @@
 # B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes, in 2 runs of 2. At 2 of 6, with 8 invited hosts and 8 guests, four invited hosts were killed.
@@ -15,6 +15,12 @@ Guests cannot simply be counted, as they may answer both sides of a partition ([
 A casting vote: a catalog that a majority had answered since it last started from disks needed only half, and any other needed a majority even to store. The test passed.
 But a model that tested it on real processes had a file denied. A backup that runs release 0.1.0 stores with half, and so does any after `end-wait --yes`.
 A restart just after the loss also stopped stores. The right answer wins, so it was undone.
+
+## Why it cannot be fixed
+With at most 2(n−k) invited hosts, split them into two parts of at most n−k. A fix must go on with either part gone, and also after a plain restart.
+So stop the second part, and write a version. Then stop the first part, start the second, and put the keeper's disk back from before the write.
+Let the guests say nothing of the write, as they may: a closed network promises not to depend on them.
+The keeper now sees just what it would after a plain restart with n−k hosts gone, so it would give the old version as the latest. It can be right or available there, and the right answer wins.
 
 ## Tests
 `TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure.

@@ -1,6 +1,6 @@
-# B2072: names and S3 stop if half of a small network's hosts return at once with empty disks
+# B2072: names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the fixes emptied three of six hosts at once, at 2 of 6, on real processes (P10, P17, P286, P290). The keeper was never touched.
@@ -12,7 +12,19 @@ It is a regression from 779d6422, which held in both of its runs.
 
 ## Cause
 It is the cost of the fix of [B1907](b1907-emptied-witnesses-still-vouched.md). From reading: `CanTestify` counts a witness only if it has a tally, and `awaitsTestimony` gives it none until enough witnesses vouch for the catalog, which needs those same hosts.
-That fix stays, since to deny an acknowledged file is worse than to refuse a request. No fix of this bug has been tried.
+An empty host also took back the answer that it had given a moment before, with its disk.
+
+## Fix
+An answer now counts for its full four beats. So hosts that are back within that time, as in the runs above, are given a tally, and names go on.
+If they take longer, `status` sets `awaits_admin` and says why, and `end-wait` no longer calls them away.
+
+## Why the rest cannot be fixed
+While the three were away, a backup of the keeper may have run with them and with new hosts. It must take stores, since it sees just what a keeper does that restarts after three hosts have gone.
+Once the three are emptied, no host that the first keeper knows has a trace of those stores, though the new hosts have their files. So the first keeper sees the same whether or not its heads are the latest.
+[B1907](b1907-emptied-witnesses-still-vouched.md) had such a file denied on real processes. The right answer wins.
 
 ## Tests
-Expected failure: `TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper`. In its control the hosts keep their disks.
+`TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper`. `TestStatusAsksForTheAdminIfHalfOfTheHostsReturnLateAndEmpty` has the expected failure.
+
+## What to do
+Replace fewer than half of the hosts' disks at a time. Otherwise run `end-wait --yes`, and resume the names.

@@ -54,7 +54,7 @@ not lost already, this command says what it would give up, and does that only wi
 		case errors.Is(err, api.ErrWouldLoseCatalog) && network.MayBeEarlyCopy():
 			return fmt.Errorf("%w. Nothing has changed. If no copy of this folder has run end-wait before, give --new. If one has, start every host, and give --yes", err)
 		case errors.Is(err, api.ErrWouldLoseCatalog):
-			return fmt.Errorf("%w. Nothing has changed. Start the hosts that are away, or run this again with --yes", err)
+			return fmt.Errorf("%w. Nothing has changed. Start those hosts with their disks, or run this again with --yes", err)
 		case err != nil:
 			return err
 		case ended.Founded:

@@ -121,7 +121,7 @@ func (s *Service) isNewLoss(v *view.View) bool {
 
 // wouldLoseCatalog tells the admin what there is to accept.
 func wouldLoseCatalog(g catalog.Generation, missing api.WaitEnded) error {
-	why := fmt.Sprintf("%d hosts, with %d seats, are away, and %d groups have lost their packing lists",
+	why := fmt.Sprintf("%d hosts, with %d seats, are away or have lost their disks, and %d groups have lost their packing lists",
 		missing.HostsUnheard, missing.SeatsUnheard, missing.GroupsGivenUp)
 	if g.History != catalog.NeverLost {
 		why = "nothing shows that this is the network's first catalog; " + why

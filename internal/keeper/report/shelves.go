@@ -59,8 +59,8 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	g := v.Generation
 	r.CatalogLost = g.History.Lost()
 	if r.AwaitsAdmin = v.LostWitnesses(); r.AwaitsAdmin {
-		r.Warnings = append(r.Warnings, "a third or more of the hosts that witness the catalog have gone at once. They may be with other keepers, so an unknown file "+
-			"and the latest version of any name are unavailable. Bring them back, or, if these keepers have not been replaced, run `holdfast end-wait --yes`, which gives up not_found for good")
+		r.Warnings = append(r.Warnings, "a third or more of the hosts that witness the catalog have gone at once, or come back with empty disks. They may have been with other keepers, so an unknown file "+
+			"and the latest version of any name are unavailable. Bring them back with their disks, or, if these keepers have not been replaced, run `holdfast end-wait --yes`, which gives up not_found for good")
 	}
 	s.reportUnreadTrash(v, r)
 	if g.Number == 0 || g.Word.State == catalog.Given {

@@ -40,7 +40,11 @@ func (v *View) WitnessedSince(list group.Holders, code erasure.Code) time.Time {
 
 // CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and has kept its disk.
 func (v *View) CanTestify(h *Host) bool {
-	return h.Status.Heard >= v.Generation.Origin() && (!h.Status.NoTally || v.Generation.History == catalog.Unfounded)
+	return h.Status.Heard >= v.Generation.Origin() && !v.hasForgotten(h)
+}
+
+func (v *View) hasForgotten(h *Host) bool {
+	return h.Status.NoTally && v.Generation.History != catalog.Unfounded
 }
 
 // MissedWitnesses returns those that have not answered since a time, if the rest are too few for the catalog to be believed.
@@ -55,9 +59,9 @@ func (v *View) MissedWitnesses(since time.Time) group.Holders {
 	return slices.DeleteFunc(slices.Clone(list), func(h group.Holder) bool { return answered[h.Host] })
 }
 
-// LostWitnesses reports whether so many have been given up that the rest are too few for the catalog to be believed.
+// LostWitnesses reports whether so many have been given up, or have lost their disks, that the rest are too few for the catalog to be believed.
 func (v *View) LostWitnesses() bool {
-	return v.witnessesThat(func(h *Host) bool { return !h.Retired() }) < v.quorum.Read
+	return v.witnessesThat(func(h *Host) bool { return !h.Retired() && !v.hasForgotten(h) }) < v.quorum.Read
 }
 
 // LacksWriteQuorum reports whether so many witnesses are known to be away that no store could be acknowledged.

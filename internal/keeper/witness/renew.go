@@ -24,6 +24,7 @@ const hostsPerBeat = 256
 // answer, so keepers that are cut off cannot regain a quorum on their own side. One keeper does this for all.
 func (s *Service) Tick(v *view.View) {
 	old, lately := v.Generation.Witnesses, s.lately()
+	s.NoteWitnessed(v.Generation.Number, v.Witnessed) // An answer counts for its full time, even if the host then loses its disk.
 	s.forgetAllBut(old)
 	s.tellOfTakeover(v)
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) {
