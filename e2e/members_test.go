@@ -101,8 +101,8 @@ func TestMembersChangeWithNoStepOnTheirMachines(t *testing.T) {
 		t.Fatal("the first keeper has founded a second catalog")
 	}
 
-	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2")   // which goes on running
-	alice.tryPut(done, files[1:2], "--timeout", waitLimit.String()) // It may meet the pause that is left of B1669.
+	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2") // which goes on running
+	alice.put(files[1])
 	alice.awaitStoring(3, 4)
 	stop1()
 	alice.awaitStoring(2, 4) // The fourth keeper votes.

@@ -10,20 +10,16 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
-// B2071. It is a race, so the test tries new networks until it shows.
+// B2071. It was a race that showed in 15 networks of 16.
 func TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog(t *testing.T) {
 	t.Parallel()
-	var broken error
-	for try := 1; try <= 20 && broken == nil; try++ {
+	for range 4 {
 		if oldFolderLosesCatalog(t) {
-			broken = fmt.Errorf("on try %d the catalog counts as lost, though two of its three members were sound", try)
+			t.Fatal("the catalog counts as lost, though two of its three members were sound")
 		}
 	}
-	knownbug.Shows(t, "B2071", broken)
 }
 
 // oldFolderLosesCatalog makes three members of one, and puts the first one's whole folder back from before that.

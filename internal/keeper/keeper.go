@@ -163,7 +163,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	}
 	defer disconnect()
 	n.Catalog, err = catalog.Open(filepath.Join(n.DataDir, IndexDir), catalog.Options{
-		Etcd: etcd, Self: n.Peer(), Deadline: n.Deadline, Log: n.Log, Trust: n.Self.Trust(), FS: n.IndexFS,
+		Etcd: etcd, Self: n.Peer(), Deadline: n.Deadline, Log: n.Log, Trust: n.Self.Trust(), CheckSet: n.CheckSet, FS: n.IndexFS,
 		OnGroup: func(rec *group.Record) { k.groups.Note(rec); n.News.Raise() },
 		OnHost:  func(h catalog.Host) { k.members.Note(h); n.News.Raise() },
 	})

@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -142,7 +141,7 @@ func TestAFailedStoreDeniesNoneThatFitsTheQuota(t *testing.T) {
 	})
 }
 
-// B1903
+// B1903, B2011.
 func TestANewNetworkStoresAfterARestartUnderALaterSet(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 7, settings.DefaultDeadline, false)
@@ -152,13 +151,11 @@ func TestANewNetworkStoresAfterARestartUnderALaterSet(t *testing.T) {
 		s.keeper.stop()
 		s.start(s.keeper)
 		const soon = 30 * time.Second
-		var paused error
 		if time.Sleep(soon); !s.anyStatus().Storing {
-			paused = fmt.Errorf("stores are refused %v after a plain restart", soon)
+			t.Errorf("stores are refused %v after a plain restart", soon)
 		}
 		if time.Sleep(s.deadline.Grace()/2 - soon); !s.anyStatus().Storing {
 			t.Error("stores are refused")
 		}
-		knownbug.Shows(t, "B2011", paused)
 	})
 }

@@ -240,6 +240,7 @@ func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
 func (s *swarm) replaceKeeper(near ...*node) *swarm {
 	s.moveApart(near...)()
 	first := *s
+	s.network.Former = []identity.FormerMembers{{Until: 2, Count: 1}}
 	s.set = s.network.Set(2, s.code, s.deadline, first.keeper.self.ID())
 	s.keeper, _ = s.newKeeper(s.network.Keeper())
 	s.start(s.keeper)
@@ -432,17 +433,20 @@ func TestOneKeeperOfSeveralCannotDenyAFile(t *testing.T) {
 	})
 }
 
-// The new keeper's set names the one that it replaces. Nobody runs end-wait.
+// B2050. The new keeper's set names the one that it replaces. Nobody runs end-wait.
 func TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		first := s.replaceKeeper(s.hosts...)
 		s.addHosts(s.code.N)
 		time.Sleep(time.Duration(s.deadline))
-		var denied error
 		if s.anyStatus().Storing {
-			denied = first.denial(s.put(1000))
+			t.Fatalf("stores are taken, and the old keeper says: %v", first.denial(s.put(1000)))
 		}
-		knownbug.Shows(t, "B2050", denied)
+		s.restartAndSettle()
+		s.wantNoStore()
+		first.keeper.stop()
+		s.endWait()
+		s.put(1000)
 	})
 }

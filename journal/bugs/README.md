@@ -505,14 +505,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1665](b1665-kept-gives-a-false-alarm.md) | the drill's rule `kept` can blame a sound drop on a dead host that has no seat | fixed |
 | [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | no bug |
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
-| [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members stops stores for up to 40 seconds | **partly fixed** |
+| [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members leaves the keepers with no quorum for a few seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **partly fixed** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
-| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **open** |
+| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **limit** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
@@ -569,7 +569,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | fixed |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
-| [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores wait a minute or more if all keepers restart just after `code` or `keeper add` | **open** |
+| [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores waited a minute or more if all keepers restarted just after `code` or `keeper add` | fixed |
 | [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host that has been slow can lose a seat whose shelf it has | **open** |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | fixed |
@@ -577,12 +577,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgets a quota that was set before the network had n hosts | **partly fixed** |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
-| [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers start empty and meet only new hosts while the old ones still run, the old ones deny new files | **open** |
+| [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files | fixed |
 | [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted | **open** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | **partly fixed** |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
-| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members makes a sound catalog count as lost | **open** |
-| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 stop if half of a small network's hosts return at once with empty disks | **open** |
+| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members made a sound catalog count as lost | fixed |
+| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
+| [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
 | [B2190](b2190-an-abort-over-quota-was-refused.md) | after a Complete was refused over quota, the upload's Abort got 403 | fixed |
 | [B2191](b2191-a-stopping-front-answered-500.md) | a front that stops answered 500 to the requests that it cut short | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

@@ -1,4 +1,4 @@
-# B1669: a change of members stops stores for up to 40 seconds
+# B1669: a change of members leaves the keepers with no quorum for a few seconds
 
 Status: partly fixed. Effect: requests.
 
@@ -15,8 +15,8 @@ One with no session asks its members for the set, so a keeper that was down foll
 
 ## What is left
 The new members still found a new cluster, so there is no quorum for 3 to 10 seconds. Raft's own change of members was not built, since fixed voters are what lets a member with an old disk start safely.
-The new catalog may then wait 35 seconds for any old keepers to stop believing their witnesses, and a `put` with no `--timeout` gives up after 30.
-On real processes at the default deadline that happened in most changes. None of 1,839 fetches failed. To skip the wait, the founder would have to tell the catalog that it had heard a majority of the old members.
+Stores wait meanwhile. Until [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md)'s rule they waited 35 seconds more, for fear of the old members, and a `put` with no `--timeout` failed in most changes.
+That wait is now only for a change that removes most of the members at once.
 
 ## Cost
 After a change of members, a set and an invitation are longer by up to five addresses. A keeper that runs 0.1.0 still needs the old steps.
@@ -25,4 +25,4 @@ After a change of members, a set and an invitation are longer by up to five addr
 `TestMembersChangeWithNoStepOnTheirMachines` in `e2e`. Expected failure: `TestAMemberIsReplacedWithoutARestartOfAllTheOthers` in `catalog/quorum`.
 
 ## Known issue
-A `put` may exit 4 meanwhile: run it again, or give it `--timeout 1m`. Fetches go on, and nothing is lost.
+A `put` waits meanwhile. Fetches go on, and nothing is lost.

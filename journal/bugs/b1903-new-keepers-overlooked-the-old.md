@@ -9,11 +9,11 @@ Status: fixed.
 An empty catalog ends its scan once k hosts are heard, which took 0.3 s. A removed keeper's mark was ignored from then on. To heed it was not enough: 11 runs of 350 still failed, as the catalog then waited only for the hosts of its own tally.
 
 ## Fix
-A catalog that has not been founded always heeds such a mark, and then drops its own tally. If it began under a later set than the first, and has no file, it also takes no store for a grace.
-At first that stopped a new network too, at each restart after `code` or `keeper add`. A model that tested the fix found that.
+A catalog that has not been founded always heeds such a mark, and then drops its own tally. Until such a mark comes, [B2050](b2050-new-keepers-that-meet-only-new-hosts.md)'s rule holds stores back.
+The first fix held them for a grace under any later set. That stopped a new network too, after `code` or `keeper add`.
 
 ## Cost
-After all keepers have been replaced, stores wait for that grace, or for `end-wait`.
+After all keepers have been replaced, stores wait for `end-wait`.
 
 ## Tests
 `TestNewKeepersLearnOfTheOldFromAHostThatComesAfterTheirScan` and `TestANewNetworkStoresAfterARestartUnderALaterSet` in `internal/keeper`.

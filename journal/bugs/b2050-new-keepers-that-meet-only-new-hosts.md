@@ -1,18 +1,20 @@
-# B2050: if new keepers start empty and meet only new hosts while the old ones still run, the old ones deny new files
+# B2050: if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that checked the argument of [B21](b21-second-catalog.md) showed it on fake time (P16). The only keeper was cut off with all its hosts, and replaced. Nobody ran `end-wait`.
 
 ## Cause
-An empty catalog under a later set waits only a grace for word of a rival ([B1903](b1903-new-keepers-overlooked-the-old.md)), and then takes stores.
+An empty catalog under a later set waited only a grace for word of a rival ([B1903](b1903-new-keepers-overlooked-the-old.md)), and then took stores.
 
-B21 called that a limit, since the new keepers must store again some day. But their set shows that keepers were removed, so they could wait for `end-wait`, as P28 allows after a lost catalog.
-That would cost one command in a network whose keepers were replaced before its first start. It has not been tried.
+## Fix
+It fears a rival if its set shows that most of some former members were removed, by the rule of [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md). It then waits for a host's tally, or for `end-wait`.
+A set now keeps a list of former members though none of them is left. The wait of a grace is gone.
+
+## Cost
+A network whose members were replaced before its first start needs `end-wait` before its first store.
+A set that release 0.1.0 signed names no former members, so keepers must be replaced with this release's commands.
 
 ## Tests
-Expected failure: `TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied` in `internal/keeper`.
-
-## What to do
-Make sure that a keeper is stopped before you replace it. Nothing is deleted.
+`TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied` in `internal/keeper`.

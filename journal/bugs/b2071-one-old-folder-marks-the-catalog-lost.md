@@ -1,6 +1,6 @@
-# B2071: one keeper's whole folder from before a change of members makes a sound catalog count as lost
+# B2071: one keeper's whole folder from before a change of members made a sound catalog count as lost
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of B1986 found it on real processes (P10, P17, P28, P316). One member became three. The first one's whole folder was then put back from before the change, and started without `--restored`, as a machine does that boots from a snapshot.
@@ -9,11 +9,18 @@ The other two were sound, but `catalog_lost` became true, and `ls NAME` exited 4
 It showed in 2 of 3 runs where only that keeper restarted, and in 4 of 4 where all did. With a snapshot from after the change it showed in 0 of 3.
 
 ## Cause
-The file `members` goes back with the folder, so the keeper founds a catalog alone. In one log it adopted the newer set, began a generation 7 ms later, and stopped only 2.5 s after that. Hosts take that generation, and the true members then think that they have gone back.
-From reading: `AwaitConflict` in `keeper/trust` looks at the set only once in a `Retry`.
+The file `members` goes back with the folder, so the keeper founds a catalog alone. Generations under the newer set were then begun in it, in two ways.
+- The keeper heard of that set from a host, and began one 7 ms later, before it had stopped.
+- The other keepers had no quorum yet, so they connected to its etcd, and began one there. This showed on real processes once the first was mended.
+
+Hosts took those generations for the latest, so the true catalog seemed to have gone back.
 
 ## Fix
-None has been tried: it was found too late to test one. Giving hosts no mark once `MembersChanged` is set may close most of it.
+A keeper begins no generation under a set whose members are not its own. Keepers name their members in the handshake of etcd's client port, and one that knows of a change hangs up on a member that names others.
+
+## Cost
+A keeper that has missed a second change learns of it by asking the members, and no longer from their catalog.
+A host that has been away since before the change cannot tell that the old keeper is old. If it takes that keeper's mark, the catalog counts as lost, as it does after any second catalog.
 
 ## Tests
-`TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e` is an expected failure. It tries up to 20 networks; the bug showed in 15 of 16, and not in one whose folder was left as it was.
+`TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e`, and `TestAKeeperDoesNotUseTheCatalogOfOtherMembers` in `catalog/quorum`.

@@ -90,7 +90,7 @@ func (r *record) noteFormer(last, next identity.Set) {
 		}
 		// Whoever must hear the earlier of two equal lists must hear the later too.
 		all = slices.DeleteFunc(all, func(old config.FormerMembers) bool { return old.Count == count && slices.Equal(old.Keepers, f.Keepers) })
-		if len(f.Keepers) > 0 {
+		if count > 0 { // Even if none is left: see [identity.Set.LeavesQuorum].
 			all = append(all, f)
 		}
 	}

@@ -42,6 +42,16 @@ type FormerMembers struct {
 	Left  []uint `cbor:"3,keyasint"` // those that are still keepers, as indexes of [Set.Keepers]
 }
 
+// LeavesQuorum reports whether members that the network has had since an earlier set could still be running a catalog of their own.
+// They cannot if most of them are still keepers, since new members first wait until so many have stopped. The zero set precedes all.
+func (s Set) LeavesQuorum(since Set) bool {
+	changes := slices.DeleteFunc(slices.Clone(s.Former), func(f FormerMembers) bool { return f.Until <= since.Number })
+	if len(changes) == 0 { // Release 0.1.0 recorded none.
+		return since.Number != 0 && !slices.Equal(since.Keepers[:since.Members], s.Keepers[:s.Members])
+	}
+	return slices.ContainsFunc(changes, func(f FormerMembers) bool { return len(f.Left) <= f.Count/2 })
+}
+
 // LeastK returns the fewest hosts that may be all that is left of a readable file.
 func (s Set) LeastK() int {
 	k := s.Code.K

@@ -83,3 +83,26 @@ func TestAKeeperIsObeyedFromTheSetThatAddsItUntilOneOmitsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFormerMembersThatAreNotWaitedForCanKeepAQuorum(t *testing.T) {
+	first := Set{Number: 2, Keepers: []ID{{1}, {2}, {3}}, Members: 3}
+	others := []ID{{1}, {2}, {4}}
+	for name, c := range map[string]struct {
+		since   Set
+		keepers []ID
+		former  []FormerMembers
+		want    bool
+	}{
+		"a plain keeper is added":          {first, []ID{{1}, {2}, {3}, {4}}, nil, false},
+		"one member is replaced":           {first, others, []FormerMembers{{3, 3, []uint{0, 1}}}, false},
+		"two are":                          {first, others, []FormerMembers{{3, 3, []uint{0}}, {4, 3, []uint{0, 1}}}, true},
+		"release 0.1.0 replaces some":      {first, others, nil, true},
+		"all were replaced earlier":        {first, first.Keepers, []FormerMembers{{2, 1, nil}}, false},
+		"and the catalog is empty":         {Set{}, first.Keepers, []FormerMembers{{2, 1, nil}}, true},
+		"a new network has had a new code": {Set{}, first.Keepers, nil, false},
+	} {
+		if got := (Set{Number: 5, Keepers: c.keepers, Members: 3, Former: c.former}).LeavesQuorum(c.since); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

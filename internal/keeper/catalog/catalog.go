@@ -63,6 +63,7 @@ type Options struct {
 	Deadline settings.Deadline
 	Log      *slog.Logger
 	Trust    *identity.Trust // gives the newest set; nil means the first
+	CheckSet func() error    // optional; fails if that set has other members than Etcd
 
 	// FS stands in for the folder of the index and the saved mirror. It is optional.
 	FS disk.FS

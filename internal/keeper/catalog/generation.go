@@ -57,7 +57,7 @@ type Wait struct {
 	Over  bool        `cbor:"1,keyasint"`
 	Tally group.Tally `cbor:"2,keyasint"` // the newest from before the wait, by the catalog's own count or from a host
 	Began int64       `cbor:"3,keyasint"` // the catalog's revision at the time
-	// MayHaveRival means that this catalog has gone back, or has started under another set. The one that it
+	// MayHaveRival means that this catalog has gone back, or has started without most of the last members. The one that it
 	// replaces may then still be running, where it cannot be reached.
 	MayHaveRival bool `cbor:"4,keyasint"`
 }
@@ -230,12 +230,21 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 	if g.History == Unfounded && m.SignerRemoved { // Its own tally says nothing of the hosts of the keepers that it replaces.
 		g.Wait.Tally = group.Tally{}
 	}
-	g.Wait.MayHaveRival = g.Wait.MayHaveRival || behind || c.Outdated(g) && g.Number != 0
+	g.Wait.MayHaveRival = g.Wait.MayHaveRival || behind || c.leavesQuorum(g)
 	next := c.next(g, m)
 	if newLoss {
 		next.countLoss(Rebuilt)
 	}
 	return next
+}
+
+// leavesQuorum is [identity.Set.LeavesQuorum] for the newest set, since that of a generation. An empty catalog has none.
+func (c *Catalog) leavesQuorum(g Generation) bool {
+	if c.opts.Trust == nil {
+		return false
+	}
+	since, _ := g.Set.Open(c.opts.Trust.Network())
+	return c.Outdated(g) && c.opts.Trust.Set().LeavesQuorum(since)
 }
 
 // generationRecord ties a generation to the cluster in which it began.
@@ -326,6 +335,15 @@ func (c *Catalog) mayHaveRemoved(before, after identity.SignedSet) bool {
 	return err != nil || set.Number != old.Number+1 || slices.ContainsFunc(old.Keepers, removed)
 }
 
+// checkSet must follow the choice of a generation's number. If former members began one under the set that replaced them,
+// hosts would take its mark for the latest, and the network's catalog would seem to have gone back.
+func (c *Catalog) checkSet() error {
+	if c.opts.CheckSet == nil {
+		return nil
+	}
+	return c.opts.CheckSet()
+}
+
 // succeed ends the present generation, if next has another.
 func (c *Catalog) succeed(ctx context.Context, next func(Generation) (Generation, bool)) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
@@ -333,6 +351,7 @@ func (c *Catalog) succeed(ctx context.Context, next func(Generation) (Generation
 		if g, ok := next(old.value.Generation); ok {
 			t.require(stillAt(kindGeneration, old.revision))
 			t.do(c.putGeneration(g, old.value.Number))
+			return c.checkSet()
 		}
 		return nil
 	})
@@ -383,6 +402,9 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		}
 		next := c.nextAfterLoss(old.value.Generation, false, Memory{})
 		next.Resumed = old.value.Number
+		if err := c.checkSet(); err != nil {
+			return err
+		}
 		var t txn
 		t.require(stillAt(kindGeneration, old.revision))
 		t.do(c.putGeneration(next, 0))

@@ -66,9 +66,7 @@ var (
 
 // CheckStore returns why the witnesses allow no new store now, or nil.
 func (n *Node) CheckStore(v *view.View) error {
-	// An empty catalog under a later set probably replaces another, whose hosts need time to join and say so.
-	untested := v.Generation.History == catalog.Unfounded && v.Generation.Continues == 0 && v.SetNumber > 1 && v.ScanAge < n.Deadline.Grace() && n.Catalog.Totals().Files == 0
-	if untested || v.RivalMayDeny() || v.Generation.Wait.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
+	if v.RivalMayDeny() || v.Generation.Wait.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
 		return ErrRival
 	} else if !n.IsWitnessed(v) && v.LacksWriteQuorum() {
 		return ErrNoWitnesses
@@ -99,7 +97,9 @@ type confirmation struct {
 
 // NoteWitnessed records that enough of a generation's witnesses have answered since a time.
 func (n *Node) NoteWitnessed(generation uint64, since time.Time) {
-	n.confirmed.Store(&confirmation{generation, since})
+	if c := n.confirmed.Load(); c == nil || c.generation != generation || since.After(c.since) {
+		n.confirmed.Store(&confirmation{generation, since})
+	}
 }
 
 // IsWitnessed reports whether so many witnesses have answered lately that no other catalog can have acknowledged a write.

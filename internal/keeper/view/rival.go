@@ -34,16 +34,18 @@ func (v *View) TimeRival(d settings.Deadline, restoring bool) {
 	v.rival.possible = possible
 }
 
-func (v *View) mayHaveRival() bool { return v.Generation.Wait.MayHaveRival && !v.Generation.Wait.Over }
+func (v *View) mayHaveRival() bool { return v.Generation.Wait.FearsRival() }
 
 // RivalMayHaveQuorum reports whether so many witnesses are unheard that other keepers could be working with them.
 func (v *View) RivalMayHaveQuorum() bool {
 	return v.mayHaveRival() && (len(v.Generation.Wait.Tally.WitnessesOrHolders()) == 0 || v.missesMostWitnesses())
 }
 
-// awaitsWitnesses reports whether a wait must go on although its tally names no seat, as in a swarm that has no file.
+// awaitsWitnesses reports whether a wait must go on although its tally names no seat, as in a swarm that has no file,
+// or where no host has brought one.
 func (v *View) awaitsWitnesses() bool {
-	return v.mayHaveRival() && len(v.Generation.Wait.Tally.Holders) == 0 && v.missesMostWitnesses()
+	tally := v.Generation.Wait.Tally
+	return v.mayHaveRival() && len(tally.Holders) == 0 && (tally.IsZero() || v.missesMostWitnesses())
 }
 
 func (v *View) missesMostWitnesses() bool {

@@ -26,6 +26,7 @@ type Network struct {
 	Closed             bool
 	PartSize           int64
 	RevokedInvitations []identity.InvitationID
+	Former             []identity.FormerMembers
 }
 
 // maxKeepers is how many keepers one test may ask for.
@@ -47,7 +48,7 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 // Set signs a set of all the keepers that [Network.Keeper] has given or will
 // give, less those removed.
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
-	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize}
+	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize, Former: n.Former}
 	set.RevokedInvitations = slices.Sorted(slices.Values(n.RevokedInvitations))
 	for _, keeper := range n.keepers {
 		if !slices.Contains(removed, keeper.ID()) {

@@ -28,7 +28,7 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
 	case alive && s.Catalog.Damaged() && s.Catalog.Generation().Word.State != catalog.Wanted: // A record is as good as lost.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
-	case alive && s.Catalog.Outdated(v.Generation) && s.CheckSet() == nil: // Else the new members follow it, and so know that they are new.
+	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case alive && v.Generation.NeedsHistory():
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error {
