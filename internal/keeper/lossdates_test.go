@@ -115,6 +115,15 @@ func TestALossKeepsItsDateIfItsNewHolderVanishesAtOnce(t *testing.T) {
 func TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		s.must(s.returnUnseenFor(s.deadline.Unobserved() / 2))
+	})
+}
+
+func TestTwoSilencesAreNotJoinedAcrossTheKeepersSecondBreak(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		stop(s.holders[0], s.keeper)
+		s.start(s.keeper)
 		knownbug.Shows(t, "B2051", s.returnUnseenFor(s.deadline.Unobserved()/2))
 	})
 }

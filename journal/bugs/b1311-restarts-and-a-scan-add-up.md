@@ -12,7 +12,7 @@ The 13 minutes alone broke `repaired` in seed 50834 at 2e387c5. Four of a group'
 Each run of a keeper began a silent host's grace again, so only its downtime ended it, after two and a half graces.
 
 ## Fix
-The host's record has the length of its confirmed silence, and when that was saved. A keeper that takes the host over within 75 s goes on from there (`ResumeSilence` in `keeper/judge`).
+The host's record has the length of its confirmed silence, and when that was saved. A keeper that takes the host over within 75 s goes on from there, unless that is the first change of keeper in this silence (`ResumeSilence` in `keeper/judge`).
 That is the break that a running keeper already allows itself. After a longer one the grace begins again: the host may have come and gone, and two short silences must not cost it its seats (P33).
 
 The scan is as long as it was. A shorter one would take seats from slow hosts that hold them rightly.

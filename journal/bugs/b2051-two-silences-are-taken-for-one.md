@@ -1,13 +1,22 @@
-# B2051: two short outages of a host cost it its seats, if it was back only while its keeper restarted
+# B2051: two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time
 
-Status: open. Effect: repair.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that checked the fix of [B1311](b1311-restarts-and-a-scan-add-up.md) read it among that fix's costs, and showed it on fake time (P33). A host was down for four minutes, up for 37 s while the keeper was down, and down for four more.
 
 ## Cause
-A keeper carries on with a silence that was saved under 75 s ago. Until the host answers, it cannot know of a return within that break. It could give the seats back then, which has not been tried.
-The fix of B1311 stays, since a late repair is worse than a needless one.
+A keeper carries on with a silence that was saved under 75 s ago. Until the host answers, it cannot know of a return within that break.
+
+## Fix
+A silence is handed on only by a keeper that took the host over when it was silent already (`ConfirmedSilence` in `keeper/judge`). So one restart begins the grace again, as in 0.1.0, and many cannot put the verdict off beyond two graces.
+
+## What is left
+A return within the second break of one silence is still missed. So is one within a running keeper's break of under 75 s, as in 0.1.0.
+A dead host looks the same to those keepers, and a late repair is worse than a needless one. Only other hosts could witness the return. To give the seats back afterwards would take them from another honest host.
+
+## Cost
+One restart of a dead host's keeper can again delay its repair by up to a grace.
 
 ## Tests
-Expected failure: `TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper` in `internal/keeper`. With a break of 75 s the host keeps its seat.
+In `internal/keeper`, `TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper`. Expected failure: `TestTwoSilencesAreNotJoinedAcrossTheKeepersSecondBreak`.

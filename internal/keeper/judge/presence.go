@@ -144,9 +144,10 @@ func (h *Host) ResumeSilence(saved, ago time.Duration) {
 }
 
 // ConfirmedSilence returns for how long neither keepers nor probers have reached the host. This keeper's
-// part counts only once a ping has failed, since a slow host may answer none of many brief keepers.
+// part counts only once a ping has failed, since a slow host may answer none of many brief keepers. It does not count if the silence
+// began under this keeper: even a short break can hide a return, so only keepers that keep changing take that risk.
 func (h *Host) ConfirmedSilence() time.Duration {
-	if !h.pingFailed || h.probeResult != Missed {
+	if h.met || !h.pingFailed || h.probeResult != Missed {
 		return h.carried
 	}
 	return h.carried + max(0, h.probedAt-max(h.latest.since.Fair, h.excused, h.reachedAt))
