@@ -130,9 +130,14 @@ func TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles(t *testing.T) {
 }
 
 func TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		knownbug.Shows(t, "B1940", listBesideASlowHost(t, 270*time.Second, 200*time.Second))
-	})
+	t.Parallel()
+	for _, after := range []time.Duration{time.Minute, 200 * time.Second, 265 * time.Second} {
+		simtest.RunNamed(t, after.String(), func(t *testing.T) {
+			if err := listBesideASlowHost(t, 270*time.Second, after); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // listBesideASlowHost has a restored keeper list a file before a slow holder has answered. It returns an error if that host loses its seat.

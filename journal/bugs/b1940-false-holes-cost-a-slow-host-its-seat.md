@@ -1,6 +1,6 @@
-# B1940: if restored keepers soon restart, a slow host can lose a seat for files that it has
+# B1940: under restored keepers, a slow host lost a seat for files that it had
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Seed 33013 of `drill promises` broke `not-robbed` (P8), as part of [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md). A host that answered late lost two seats 21 s after the catalog had gone back in time, with no failed proof.
@@ -11,11 +11,10 @@ To repair them in place took it so many late answers that another host got the s
 
 ## Fix
 Each holder that was not heard is now challenged for the files that the list has gained, and has a grace to answer. Those that it proves are no holes (`recovery/unheard.go`).
-To wait for it before listing them would have delayed every group that has a frozen holder. A keeper that restarts within that grace leaves the holes to be repaired, as before.
+To wait for it before listing them would have delayed every group that has a frozen holder.
+
+A model that wrote none of that found that the challenge ended with its keeper: with answers 270 s late and a restart after 200 s, the seat still moved.
+So a keeper also challenges for its holes each host that leaves its first ping unanswered. That costs one challenge for each such shelf.
 
 ## Tests
-`TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles` in `internal/keeper`.
-
-## What is left
-A model that wrote none of the fix reopened this. A keeper that restarts within that grace can still cost the host its seat (P8). Of eight timings on fake time, one did: answers 270 s late, and a restart after 200 s.
-Expected failure: `TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles` in `internal/keeper`.
+In `internal/keeper`, `TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles` and `TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles`.

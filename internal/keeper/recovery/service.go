@@ -54,11 +54,12 @@ type Service struct {
 	handover *handover.Service
 	gatherer *gather.Gatherer
 
-	inventories members.PerHost[inventorySchedule]
-	claims      claimQueue
-	unproven    unprovenHosts
-	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
-	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
+	inventories   members.PerHost[inventorySchedule]
+	askedForHoles members.PerHost[bool]
+	claims        claimQueue
+	unproven      unprovenHosts
+	cleared       recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
+	revoked       recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
 }
 
 // Deps are the services that this one calls.
@@ -89,6 +90,7 @@ func (s *Service) Register(server *rpc.Server) {
 func (s *Service) Tick(v *view.View) {
 	if v.Session != 0 {
 		s.startInventories(v)
+		s.resumeUnheard()
 		s.startWritingClaims()
 		s.startRevoked(v)
 		s.keepExpiring()
