@@ -3,7 +3,9 @@ package keeper_test
 import (
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -47,5 +49,33 @@ func TestALabelOfAnInventedHistoryTakesNoSeatAtARestart(t *testing.T) {
 		s.must(err)
 		s.start(s.keeper)
 		knownbug.Shows(t, "B1425", s.keepsSeat(s.f, holder, trueDeadline))
+	})
+}
+
+// B2012: the order of a second copy of the keepers had taken the place of the shelf's assignment.
+func TestAVacantSeatGoesBackToAShelfThatHasLostItsAssignment(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
+		s.addHosts(s.code.N)
+		var shelves []group.ShelfID
+		for i, h := range s.most {
+			shelves = append(shelves, s.shelfOf(s.f, i))
+			s.awaitSealed(h, shelves[i])
+		}
+		s.keeper.stop()
+		for i, h := range s.most {
+			label := group.Label{Mark: s.markOf(h), Shelf: shelves[i], Code: s.code, Host: h.self.ID(), Order: 9}
+			label.Mark.Revision += 100
+			_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(s.network.Keeper(), label))
+			s.must(err)
+			if shown, _ := s.describe(h, shelves[i]).Label.Peek(); shown.Assigned {
+				t.Fatal("the shelf still has its assignment")
+			}
+		}
+		s.loseCatalog()
+		time.Sleep(trueDeadline)
+		if !slices.Equal(s.awaitWhole(s.f), s.holders) {
+			t.Error("a host has lost the seat whose shelf it has")
+		}
 	})
 }

@@ -12,6 +12,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -194,6 +195,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		}
 		r.tick(h, rec)
 		r.shareTried(h, rec)
+		begun = cmp.Or(begun, r.formerHolder(h, rec))
 		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
 			rest, r.lostWaiting = append(rest, need), r.lostWaiting || !need.Extant
 		}

@@ -126,6 +126,19 @@ func (r *round) begunBy(h *history) group.HostNum {
 	return group.Vacant
 }
 
+// formerHolder returns a host that has shown a shelf for a vacant seat, or Vacant. It may have held the seat, with no
+// assignment, when the catalog was lost. Like a host with an old order, it gets only the first try.
+func (r *round) formerHolder(h *history, rec *group.Record) group.HostNum {
+	if h.need.Holder == group.Vacant && !h.asked && len(h.triedHosts) == 0 {
+		for _, num := range seats.FaultOf(rec, h.need.Shelf.Index).ExtraSources {
+			if r.host(num).answering() && r.rebuilders[num].mayResume(r.now) {
+				return num
+			}
+		}
+	}
+	return group.Vacant
+}
+
 // tryMove starts a move that meets a need, and reports false if the need must wait.
 func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extra bool) bool {
 	mv := r.plan(h, rec, begun, extra)

@@ -149,10 +149,13 @@ func (s *search) mayComplete(h Host) bool {
 	return !h.Shedding && s.inTier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 
-// preferred reports whether a host is not slow, not in a failing region and not backed off.
+// preferred reports whether a host is not slow, not in a failing region, not backed off, and not wanted for another seat.
 func (s *search) preferred(h placement.Host) bool {
 	b := &s.rebuilders[h.Num]
-	return !s.host(h.Num).Slow && !b.slow && !s.inFailingRegion(h, s.need) && !s.now.Before(b.lastResortUntil)
+	return !s.host(h.Num).Slow && !b.slow && !s.inFailingRegion(h, s.need) && !s.now.Before(b.lastResortUntil) &&
+		!slices.ContainsFunc(s.rec.Faults, func(f group.Fault) bool {
+			return f.Index != s.need.Shelf.Index && s.rec.Seats[f.Index].Host == group.Vacant && slices.Contains(f.ExtraSources, h.Num)
+		})
 }
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes the host that has begun,
