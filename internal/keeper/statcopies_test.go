@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -22,19 +23,59 @@ func TestAFileThatLivesOnCopiesIsNotCalledLostWhenTheQuorumReturns(t *testing.T)
 	})
 }
 
+// B2060: a copy's host has the grace that a holder has, whether or not the keeper knows of its copy.
 func TestAFileIsNotCalledLostBeforeItsCopiesAreFound(t *testing.T) {
+	t.Parallel()
+	for name, forgets := range map[string]bool{"forgotten": true, "known": false} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStoredOnCopies(t)
+			copies := slices.DeleteFunc(slices.Clone(s.spare), func(h *node) bool { return len(s.shelvesOn(h)) == 0 })
+			for _, h := range copies[s.code.K:] {
+				s.deleteShelves(h)
+			}
+			copies[0].stop()
+			if forgets {
+				s.keeper.stop()
+				s.start(s.keeper)
+			}
+			s.keeper.etcd.SetRunning(true)
+			s.must(s.calledLostWithin(s.deadline.Grace() * 4 / 5))
+			if s.calledLostWithin(s.deadline.Grace()) == nil {
+				t.Error("the file is not called lost once the host of its kth copy is gone")
+			}
+			s.start(copies[0])
+			s.awaitFile(s.f)
+		})
+	}
+}
+
+// B2060: this keeper ran all through the outage, so it had heard every host in this generation.
+func TestAFileThatAnotherKeeperHadCopiedIsNotCalledLost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newStoredOnCopies(t)
-		stop(s.spare...)
-		s.keeper.stop() // so that it forgets the copies
-		s.start(s.keeper)
+		s := newStored(t)
+		id := s.shelfOf(s.f, 0)
+		s.awaitSealed(s.holders[0], id)
+		time.Sleep(time.Duration(s.deadline))
+		s.keeper.etcd.SetRunning(false)
+		time.Sleep(s.deadline.Grace())
+		for i, to := range s.spare[:s.code.K] {
+			id.Index = i
+			label := group.Label{Mark: s.markOf(s.holders[i]), Shelf: id, Code: s.code, Host: to.self.ID(), Order: 9}
+			_, err := askAsKeeper(s.swarm, api.OpenShelf, to, identity.Sign(s.network.Keeper(), label))
+			s.must(err)
+			_, err = askAsKeeper(s.swarm, api.CopySlots, to, api.CopyOrder{Shelf: id, Places: s.describe(s.holders[i], id).Places, From: s.holders[i].peer()})
+			s.must(err)
+		}
+		s.spare[0].stop()
 		s.keeper.etcd.SetRunning(true)
-		wrong := s.calledLostWithin(time.Duration(s.deadline))
-		for _, h := range s.spare {
+		for _, h := range s.holders {
+			h.stop()
+			s.deleteShelves(h)
 			s.start(h)
 		}
+		s.must(s.calledLostWithin(s.deadline.Grace() * 4 / 5))
+		s.start(s.spare[0])
 		s.awaitFile(s.f)
-		knownbug.Shows(t, "B2060", wrong)
 	})
 }
 

@@ -545,7 +545,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1906](b1906-one-machine-had-a-third-of-the-witnesses.md) | the loss of one machine with many hosts stopped all names | fixed |
 | [B1907](b1907-emptied-witnesses-still-vouched.md) | a witness that had lost its disk could still vouch for an old catalog, or for replaced keepers | fixed |
 | [B1920](b1920-a-fault-at-the-commit-leaves-a-second-copy.md) | a keeper or host that fails just before a store's commit can leave a second copy | **partly fixed** |
-| [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | if restored keepers soon restart, a slow host can lose a seat for files that it has | **partly fixed** |
+| [B1940](b1940-false-holes-cost-a-slow-host-its-seat.md) | under restored keepers, a slow host lost a seat for files that it had | fixed |
 | [B1941](b1941-a-fast-clock-kept-hosts-new.md) | hosts that joined while a keeper's clock was fast stayed newcomers, and stores stopped | fixed |
 | [B1942](b1942-a-proof-from-before-the-file.md) | `stat` gave a last proof from before the file was stored | fixed |
 | [B1943](b1943-a-dismissal-was-dated-late.md) | the shelves of a host that failed its readers were dated from its second verdict | fixed |
@@ -570,7 +570,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores waited a minute or more if all keepers restarted just after `code` or `keeper add` | fixed |
-| [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host that has been slow can lose a seat whose shelf it has | **open** |
+| [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host whose shelf had no assignment lost its seat | fixed |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | fixed |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
@@ -578,8 +578,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
 | [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files | fixed |
-| [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted | **open** |
-| [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | **partly fixed** |
+| [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time | **partly fixed** |
+| [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | fixed |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members made a sound catalog count as lost | fixed |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |

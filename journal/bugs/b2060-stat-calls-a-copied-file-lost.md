@@ -1,6 +1,6 @@
 # B2060: `stat` says `lost` of a file whose slots are on copies with no seat
 
-Status: partly fixed. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of [B51](b51-nothing-without-keepers.md) found it on real processes (P25). With two keepers of three down, all six holders of a file lost their shelves, three at a time, and the last keeper had them copied.
@@ -12,16 +12,13 @@ When the quorum returned, `stat` said `lost` for 2 to 4 s, while `get` read the 
 ## Fix
 Before a file is called lost, each lost slot's spares and copies are challenged (`lookup/stat.go`). If one passes, the slot is `suspect`. With k of those the file is `unavailable`, or `repairing` if the client can read it.
 
-## What is left
-A copy counts only if the keeper that is asked knows of it, by its own order or from an inventory, and its host answers.
-Saying `unavailable` until every host has shown its shelves since the quorum's return would cover more. That has not been built: it would delay the true answer after each restart of a keeper, and a name that resumes past a lost version waits for that answer.
+That first fix counted a copy only if the keeper knew of it, and its host answered. Now a copy's host has the grace that a holder has.
+And each host that has given no inventory since its keeper started, or was without a quorum for half a grace, may have one slot (`View.Unseen`). The end of such an outage asks all hosts for one.
+That doubt ends when the host is gone, and after four graces at most, or one host could withhold the answer for good.
 
 ## Cost
 A `stat` of a file that seems lost sends a challenge for each spare of its lost slots, within the same time limit as before.
+After a keeper starts, a file that is lost can be `unavailable` until the silent hosts are gone, or for 20 minutes beside a keeper of 0.1.0. A name that resumes past a lost version waits as long.
 
 ## Tests
-`TestAFileThatLivesOnCopiesIsNotCalledLostWhenTheQuorumReturns` in `internal/keeper`.
-Expected failure: `TestAFileIsNotCalledLostBeforeItsCopiesAreFound`, in `internal/keeper`.
-
-## Known issue
-If most of a file's shelves were lost and copied while the keepers had no quorum, `stat` can say `lost` from the quorum's return until the copies' hosts have answered a keeper.
+`internal/keeper/statcopies_test.go`. Its earlier expected failure kept the copies' hosts off for a whole deadline. `lost` is then the right answer, as it would be for holders.

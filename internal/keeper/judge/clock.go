@@ -37,6 +37,9 @@ func NewClock(d settings.Deadline, real time.Duration) *Clock {
 // Now returns the time of the last tick.
 func (c *Clock) Now() Time { return c.now }
 
+// Unfit returns for how long the keeper has now been unfit to judge.
+func (c *Clock) Unfit() time.Duration { return c.unfit }
+
 // Tick moves the clock on, and should be called at least once a beat. A tick that comes much
 // later shows that the keeper was paused or overloaded.
 //

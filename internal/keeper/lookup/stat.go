@@ -112,7 +112,7 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 			WrittenOff: seats.WrittenOff(c.record, i, c.place.Offset),
 		})
 	}
-	return slots, fileState(code, counts[view.Held], counts[view.Lost])
+	return slots, fileState(v, code, counts[view.Held], counts[view.Lost])
 }
 
 // slotStates returns the states of a copy's slots. Before a file is called lost or unavailable, the slots
@@ -129,7 +129,7 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
 	defer cancel()
 	task.Each(len(states), func(i int) {
-		if file == api.FileLost && (c.mayServeOthers(v, i) || states[i] == view.Lost && s.spareProves(ctx, v, c, i)) {
+		if file == api.FileLost && (c.mayServeOthers(v, i) || states[i] == view.Lost && s.spareMayHave(ctx, v, c, i)) {
 			states[i] = view.Suspect
 			return
 		}
@@ -145,11 +145,13 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 	return states
 }
 
-// spareProves reports whether a shelf with no seat passes a challenge for one of a copy's slots.
-func (s *Service) spareProves(ctx context.Context, v *view.View, c copyOf, index int) bool {
+// spareMayHave reports whether a shelf with no seat passes a challenge for one of a copy's slots, or its host is silent and within its grace.
+func (s *Service) spareMayHave(ctx context.Context, v *view.View, c copyOf, index int) bool {
 	return slices.ContainsFunc(s.groups.WithSpares(v, c.record, nil), func(spare api.Source) bool {
 		if spare.Index != index {
 			return false
+		} else if h, _ := s.Catalog.HostByID(spare.Peer.ID); spare.Silent && view.HolderOf(h).Presence != seats.Gone {
+			return true
 		}
 		a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(spare.Peer, group.ShelfID{Group: c.record.ID, Index: index}, group.List{c.place}))
 		return err == nil && a.Slots == judge.Passed
@@ -206,12 +208,12 @@ func (s *Service) bestOfEachRoot(v *view.View, found []catalog.Found) (best []co
 }
 
 func (c copyOf) state(v *view.View) string {
-	return fileState(c.record.Code, c.count(v, view.Held), c.count(v, view.Lost))
+	return fileState(v, c.record.Code, c.count(v, view.Held), c.count(v, view.Lost))
 }
 
-func fileState(code erasure.Code, held, lost int) string {
+func fileState(v *view.View, code erasure.Code, held, lost int) string {
 	switch {
-	case lost > code.N-code.K:
+	case lost-v.Unseen > code.N-code.K:
 		return api.FileLost
 	case held < code.K:
 		return api.FileUnavailable

@@ -28,6 +28,7 @@ type hostTable struct {
 	working  []identity.ID // the keepers among whom the hosts were last shared out
 	changed  bool          // some host's record has changed since the last view
 	blind    bool          // see [Service.Blind]
+	outageAt time.Duration // fair time of the last break in which another keeper may have had shelves copied
 }
 
 // host is one row of the host table, whose lock guards it.
@@ -150,6 +151,15 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 	defer t.mu.Unlock()
 	excuse := t.clock.Tick(real, fit)
 	now, setBy := t.clock.Now(), s.ClockSetBy()
+	if t.clock.Unfit() > s.Deadline.Grace()/2 && t.outageAt != now.Fair {
+		t.outageAt = now.Fair
+		for _, h := range t.hosts {
+			h.status.SparesKnown = false
+		}
+		for _, w := range t.monitors {
+			w.inventoryWanted = true
+		}
+	}
 	for _, w := range t.monitors {
 		w.setBy = setBy
 		if excuse {
@@ -218,6 +228,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	defer t.mu.Unlock()
 	roll := s.Catalog.Roll() // Under our lock, so that it has every host that the table has been told of.
 	v.Recount(len(roll))
+	sparesDue := t.clock.Now().Fair-t.outageAt < view.MaxScanGraces*s.Deadline.Grace() // or a host could keep the answer open for good
 	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
 	changed, t.changed, t.working, t.monitors = t.changed, false, v.Working, nil
 	for num := range t.last + 1 {
@@ -258,6 +269,9 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)
+		}
+		if sparesDue && !h.status.SparesKnown && !h.retired() {
+			v.Unseen++
 		}
 		v.Add(s.stateOf(h, shelves, &set, wall))
 	}

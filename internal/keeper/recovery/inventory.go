@@ -137,7 +137,7 @@ func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h memb
 	}
 	void := slices.ContainsFunc(findings, func(f finding) bool { return f.Held.Void && f.seen.IndexOf(h.Record.Num) == f.Held.Shelf.Index })
 	h.Monitor.Publish(func(p *view.Status) {
-		p.Void = void
+		p.Void, p.SparesKnown = void, true
 		if p.Scanned = number; heard {
 			p.Heard = number
 		}

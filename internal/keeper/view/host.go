@@ -32,6 +32,7 @@ type Status struct {
 	Scanned      uint64          `cbor:"6,keyasint"`            // the generation in which its inventory was last taken
 	Heard        uint64          `cbor:"7,keyasint"`            // the same, unless it had lost its disk
 	Void         bool            `cbor:"37,keyasint,omitempty"` // at that inventory, a removed key had signed a shelf that has a seat
+	SparesKnown  bool            `cbor:"92,keyasint,omitempty"` // its inventory has been taken since its keeper was long without a quorum
 	NoTally      bool            `cbor:"91,keyasint,omitempty"` // see [api.PingReply.NoTally]
 	Free         int64           `cbor:"8,keyasint"`
 	Up           int64           `cbor:"9,keyasint"`

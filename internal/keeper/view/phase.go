@@ -41,9 +41,9 @@ type Scan struct {
 	over, complete bool
 }
 
-// maxScanGraces is how long a scan waits for hosts that are there but slow.
+// MaxScanGraces is how long a scan waits for hosts that are there but slow.
 // Each of a scan's four steps may take them nearly a grace.
-const maxScanGraces = 4
+const MaxScanGraces = 4
 
 // limit returns how long a generation's scan may last. Those that follow each other closely share their
 // time, from when the catalog last found that it was behind, or keepers that kept restarting would never end one.
@@ -54,7 +54,7 @@ func (s *Scan) limit(g catalog.Generation, grace time.Duration) time.Duration {
 		beganMS = max(beganMS, s.joinedMS)
 	}
 	used := time.Duration(max(0, beganMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond
-	return max(maxScanGraces*grace-used, grace/5)
+	return max(MaxScanGraces*grace-used, grace/5)
 }
 
 // Update takes in a new view, and returns its phase.
@@ -75,7 +75,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()
 	if first := g.Origin(); s.generation != first {
 		began := now
-		if s.wentBack && s.session == v.Session && now-s.began < 2*maxScanGraces*grace {
+		if s.wentBack && s.session == v.Session && now-s.began < 2*MaxScanGraces*grace {
 			// Two catalogs that run at once keep finding that they are behind each other.
 			// Half of the time is still free of scans. A catalog that truly goes back ends every session.
 			began = s.began

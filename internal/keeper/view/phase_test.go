@@ -58,7 +58,7 @@ func TestTheCatalogIsCompleteOnlyOnceNearlyAllSeatsAreHeard(t *testing.T) {
 
 	grace := network.Deadline.Grace()
 	const atOnce, never = 0, time.Duration(1 << 62)
-	quiet, most := grace+time.Second, maxScanGraces*grace+time.Second
+	quiet, most := grace+time.Second, MaxScanGraces*grace+time.Second
 	for name, c := range map[string]struct {
 		view           *View
 		over, complete time.Duration
@@ -159,9 +159,9 @@ func TestKeepersThatRestartInTurnShareTheTimeOfAScan(t *testing.T) {
 		want      Phase
 	}{
 		{"a young generation", grace, grace / 2, true, Scanning},
-		{"an old one", maxScanGraces * grace, grace / 2, true, Waiting},
-		{"an old one, before the hosts have had any time", maxScanGraces * grace, grace / 10, true, Scanning},
-		{"one that only seems old, by the wrong clock of a keeper that runs on", maxScanGraces * grace, grace / 2, false, Scanning},
+		{"an old one", MaxScanGraces * grace, grace / 2, true, Waiting},
+		{"an old one, before the hosts have had any time", MaxScanGraces * grace, grace / 10, true, Scanning},
+		{"one that only seems old, by the wrong clock of a keeper that runs on", MaxScanGraces * grace, grace / 2, false, Scanning},
 	} {
 		var scan Scan
 		if !c.restarted {
@@ -189,8 +189,8 @@ func TestHostsThatShowNoShelvesDoNotHoldUpEachKeeperThatRestarts(t *testing.T) {
 		want     Phase
 	}{
 		{"just after a start from disks", 0, 5, false, Scanning},
-		{"long after it, while those hosts may hide a group", maxScanGraces * grace, 5, false, Waiting},
-		{"long after it, if they held nothing", maxScanGraces * grace, 0, false, Complete},
+		{"long after it, while those hosts may hide a group", MaxScanGraces * grace, 5, false, Waiting},
+		{"long after it, if they held nothing", MaxScanGraces * grace, 0, false, Complete},
 		{"long after the wait has ended", 1000 * grace, 5, true, Complete},
 	} {
 		k := network.Code.K

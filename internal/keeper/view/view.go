@@ -61,6 +61,7 @@ type View struct {
 	DownLink  int64            // the same, for what it can receive
 	Holders   int              // hosts that are answering, and have shelves
 	Guests    int              // that have shelves
+	Unseen    int              // hosts that may have copies of which the catalog has yet to learn; see [Status.SparesKnown]
 	Capacity  Capacity
 	Room      Room
 	Reach     judge.Reach // how many seats the keepers miss, all together
@@ -80,7 +81,7 @@ type View struct {
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete. It makes room for numbers below size.
 func (v *View) Recount(size int) {
 	v.Hosts, v.holders, v.unusual = make([]Host, 0, size), make([]seats.Holder, 0, size), make([]bool, 0, size)
-	v.Own, v.Guests = nil, 0
+	v.Own, v.Guests, v.Unseen = nil, 0, 0
 }
 
 // Add counts a host.
