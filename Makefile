@@ -95,7 +95,7 @@ race-s3: bin/race/overlay.json
 # The keeper's other tests, a few to a process: the detector slows down with the number
 # of goroutines in its process, and each of these tests has a whole swarm. Those that last a day
 # of fake time take minutes, so they start first, each in a process of its own.
-KEEPER_LONG = NewKeys(Lose|Have|TakeNoFileAfter)|OlderHostsThatFail|NewlyLeaked|NewHostsReplaceOlder|ALabelTakesNo|IsSpreadOut|SpreadingMovesNo|AFewOfItsPings
+KEEPER_LONG = NewKeys(Lose|Have|TakeNoFileAfter)|OlderHostsThatFail|NewlyLeaked|NewHostsReplaceOlder|ALabelTakesNo|IsSpreadOut|SpreadingMovesNo|AFewOfItsPings|StoredDuringAWait
 # This one would take a quarter of an hour. TestOldGuestsTakeNoFileWithANewlyLeakedInvitation runs the same code on fewer hosts.
 KEEPER_TOO_LONG = TestGuestsTakeNoFileHoweverManyAndOld
 race-keeper: bin/race/overlay.json

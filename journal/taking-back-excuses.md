@@ -15,6 +15,21 @@ Several changes had loosened a judge or lightened a load, most after a failing r
 B1601 is open. It is a race in seed 4, so `make promises` gives `--known B1601`, which prints it and fails no seed.
 CI's simulator seeds passed once under these judges.
 
+## The tests that the witnesses had loosened
+A dozen tests of `keeper` stop most hosts and then store, which [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md) refuses. They had been given an `end-wait`, or stopped the hosts in turn.
+The first ends every other wait too, and the second lets repair keep up, so both hid part of what was tested. Put back word for word, 12 of 13 failed, each for want of witnesses.
+
+| tests | now |
+|---|---|
+| Those of copies, tallies, rollbacks, names, the roster, the seat's clock and a keeper with no hosts | The hosts stop at once, with no word from the admin, as at 779d6422. Seven hosts with no room for a shelf are most of the witnesses (`addWitnesses`). Where nobody may know of a write, their disks go back |
+| Three that had stopped demanding `sure` | They demand it again, with such witnesses |
+| The test of spoiled stores | It stops the 17 youngest hosts, where it stopped any 17 |
+| The test of IPv6 | It never starts the IPv4 hosts that it used to stop first |
+| `TestCopiesThatMakeUpAFileTogetherAreNotStruckOut` | Its `end-wait` no longer loses the catalog, so it demands `not_found` |
+| `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` | Its old form is B1582 itself. That is now an expected failure, beside the form in which hosts go in turn |
+
+The new witnesses first stopped every store. With seven more machines, keepers rightly refuse to put all four slots on the one that the other hosts shared. So each of those has a machine too.
+
 ## The second check
 A model that changed no judge read the changes from 779d6422 to 87f042eb: all those to the drill, `check`, `.ci` and the Makefile, and each changed assertion or set-up of an existing test.
 A verdict comes from reading, unless it says *ran*. The changes that are not named here are at least as strict as before.

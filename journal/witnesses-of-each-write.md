@@ -21,7 +21,7 @@ A write needs half of a short list of hosts to save a mark. Belief needs a quoru
 ## What went wrong on the way
 - The list first changed if its quorum had answered *lately*. Under a short deadline hosts are given up before their last answers expire, so a keeper that had lost every witness chose new ones. It now needs answers from that moment.
 - At 2 of 4 there were seven witnesses, so on real processes the loss of three hosts in twelve stopped all names. A closed network now has up to 47 under any code. An open one does not, as free keys would fill the list.
-- A dozen tests stored a file just after most hosts were stopped, which is now refused. They run `end-wait` first, or stop the hosts in turn.
+- A dozen tests stored a file just after most hosts were stopped, which is now refused. For a while they ran `end-wait` first, or stopped the hosts in turn. They now have [witnesses of their own](taking-back-excuses.md#the-tests-that-the-witnesses-had-loosened).
 
 ## What they did not replace
 Three older checks were taken out, to see whether the witnesses had made them needless. All three were put back.

@@ -248,9 +248,7 @@ func TestCopiesThatMakeUpAFileTogetherAreNotStruckOut(t *testing.T) {
 		}
 		s.revoke(keys...)
 		time.Sleep(s.deadline.Grace())
-		s.endWait()
-		s.awaitCatalogLost()
-		s.awaitSure()
+		s.awaitComplete()
 		plan, err := s.listAbsent()
 		s.must(err)
 		for _, item := range plan.Items {

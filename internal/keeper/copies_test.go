@@ -53,12 +53,12 @@ func splitCopies(t *testing.T) (s *swarm, f file, stopped []*node) {
 	s = newSwarm(t)
 	s.addHost()
 	s.awaitGoodHosts()
+	s.addWitnesses()
 	f = s.put(1000)
 	first := s.awaitWhole(f)
 	// The second copy goes to the other four hosts.
 	stop(first...)
 	s.awaitStatus("the first copy to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 4 })
-	s.endWait()
 	s.put(2000) // so that the copies have different offsets
 	s.putAgain(f)
 	second := s.awaitWhole(f)

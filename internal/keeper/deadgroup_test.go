@@ -18,6 +18,7 @@ func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		s.awaitIndexed(s.f)
+		s.addWitnesses()
 		loseIndex := func() {
 			away := slices.Clone(s.hosts) // Any may have the list by now, if only in its trash.
 			stop(away...)
@@ -31,7 +32,7 @@ func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 			s.keeper.stop()
 			s.keeper.memory.index = disktest.New()
 			s.start(s.keeper)
-			s.awaitEndOfWait()
+			s.awaitSure()
 			s.must(s.denial(s.f))
 		}
 		loseIndex()

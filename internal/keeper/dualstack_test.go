@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/host/nat"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -189,18 +190,15 @@ func TestAHostThatGoesByANameIsListedWithItsScope(t *testing.T) {
 
 func TestAHostNeedsNoIPv4IfTheKeepersHaveNone(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		for _, n := range append(s.hosts, s.keeper) {
-			n.stop()
-		}
-		s.keeper.addr, s.hosts = "[fd00::1]:7400", nil
+		s := startUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 0, quorumtest.Deadline, false)
+		s.keeper.stop()
+		s.keeper.addr = "[fd00::1]:7400"
 		s.start(s.keeper)
 		for range s.code.N {
 			s.addHost() // on the keeper's machine
 		}
 		s.client = s.clientOf(s.operator)
 		time.Sleep(time.Duration(s.deadline))
-		s.endWait()
 		for _, h := range s.awaitWhole(s.put(1000)) {
 			if standing := s.standing(h); standing != api.Good {
 				t.Errorf("the host at %s is %s", h.addr, standing)

@@ -19,12 +19,21 @@ func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
 		s := newSwarm(t)
 		second := s.addKeeper()
 		keepers := []identity.ID{s.keeper.self.ID(), second.self.ID()}
+		s.spreadOverOneRegion()
+		witnesses := s.startFullHosts(func() *identity.Self {
+			for {
+				self := s.network.Anyone()
+				if id := self.ID(); identity.First(id[:], keepers) == keepers[0] {
+					return self
+				}
+			}
+		})
 		// New keys, until every host is the first keeper's.
 		for _, h := range s.hosts {
 			for id := h.self.ID(); identity.First(id[:], keepers) != keepers[0]; id = h.self.ID() {
-				s.stopInTurn(h)
+				h.stop()
 				h.self = s.network.Anyone()
-				h.addr = net.JoinHostPort(simtest.Loopback.String(), "0")
+				s.placeHost(h)
 				s.erase(h)
 				s.start(h)
 			}
@@ -49,7 +58,7 @@ func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
 		slices.SortFunc(s.hosts, func(a, b *node) int { return shelves[b] - shelves[a] })
 		second.stop()
 		second.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			if slices.ContainsFunc(s.hosts, func(h *node) bool { return h.addr == addr }) {
+			if slices.ContainsFunc(slices.Concat(s.hosts, witnesses), func(h *node) bool { return h.addr == addr }) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}

@@ -183,17 +183,17 @@ func TestASeatIsHeardOnceThoughTwoHostsHaveItsShelf(t *testing.T) {
 func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
+		forget := s.addForgetfulWitnesses()
 		s.awaitTallies(0)
-		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
-		time.Sleep(s.deadline.Grace())              // for the tallies to name them all
+		early := s.hosts[:s.code.K]
 		stop(early...)
-		s.addHosts(3)
 		s.await("them to be gone", func() bool { return s.standing(early[1]) == api.Gone })
-		s.endWait()
 		f := s.put(ownGroup)
 		holders := s.awaitWhole(f)
 		s.awaitTallies(int64(s.code.N), early...)
 		stop(s.hosts...)
+		stop(s.keeper)
+		forget()
 		s.loseCatalog()
 		for _, h := range early {
 			s.start(h)
@@ -209,17 +209,18 @@ func TestAWaitBeginsAgainWhenATallyIsNewerThanTheOneItWentBy(t *testing.T) {
 func TestAWaitBeginsAgainForALateTallyThoughTheSwarmHasGrownSince(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		early := slices.Clone(s.hosts[:s.code.N+1]) // a quorum of the witnesses
+		forget := s.addForgetfulWitnesses()
+		early := slices.Clone(s.hosts[:s.code.N])
 		s.awaitTallies(0)
-		time.Sleep(s.deadline.Grace()) // for the tallies to name them all
 		stop(early...)
-		s.addHosts(3)
+		s.addHosts(2)
 		s.await("them to be gone", func() bool { return s.standing(early[s.code.N-1]) == api.Gone })
-		s.endWait()
 		f := s.put(ownGroup)
 		holders := s.awaitWhole(f)
 		s.awaitTallies(int64(s.code.N), early...)
 		stop(s.hosts...)
+		stop(s.keeper)
+		forget()
 		s.loseCatalog()
 		for _, h := range early {
 			s.start(h)
@@ -281,18 +282,20 @@ func TestASecondLossDoesNotMakeNewSeatsCountAsHeard(t *testing.T) {
 func TestAFileThatIsStoredDuringAWaitIsNotDeniedAfterASecondLoss(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
+		forget := s.addForgetfulWitnesses()
 		s.addHost()
 		s.addHost() // so that one has no seat, and is there to bring the news
 		stop(s.most...)
 		s.loseCatalog()
 		s.awaitWarning("2 of 4 seats")
-		s.stopInTurn(s.holders...)
+		stop(s.holders...)
 		time.Sleep(s.deadline.Day()) // The hosts that are left have no shelf to show their age.
 		second := s.put(ownGroup)
 		away := s.awaitWhole(second)
 		time.Sleep(s.deadline.Grace()) // for the hosts to be told
 		stop(s.keeper)
 		stop(away...)
+		forget()
 		for _, h := range s.holders {
 			s.start(h)
 		}

@@ -146,13 +146,14 @@ func TestAFirstVersionThatWasNeverCommittedIsReadOnlyByItsRoot(t *testing.T) {
 func TestALoserIsNotReadInPlaceOfAWinnerWhoseHostsAreAway(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
+		s.addWitnesses()
 		n := s.name("n")
 		s.write(n, contents{"a": ""})
 		loser := s.leaveUncommitted("a", "loser")
 		time.Sleep(s.deadline.Grace())
 		first := slices.Clone(s.hosts)
+		stop(first...)
 		s.addHosts(5)
-		s.stopInTurn(first...)
 		time.Sleep(s.deadline.Grace())
 		s.write(n, contents{"b": ""})
 		s.write(n, contents{"c": ""})

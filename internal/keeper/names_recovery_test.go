@@ -249,12 +249,11 @@ func TestAListOfNamesIsAnErrorWhileHostsMayHaveOthers(t *testing.T) {
 func TestANameWhoseLatestVersionIsLostCanBeResumed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newPatientSwarm(t)
+		s.addWitnesses()
 		s.write(s.name("n"), contents{"a": "1"})
 		s.addHosts(2)
 		holders := s.hostsOfVersions()
-		s.refuseRebuilds(s.hostsBut(holders...)...)
-		s.stopInTurn(holders[2:]...)
-		stop(holders[1])
+		stop(holders[1:]...)
 		ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace()/2)
 		defer cancel()
 		if r, err := s.name("n").Resume(ctx); client.CodeOf(err) != client.Unavailable {

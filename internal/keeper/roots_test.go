@@ -136,10 +136,10 @@ func TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted(t *testing.T) {
 		s.addHost()
 		s.awaitGoodHosts()
 		s.spare = s.hostsBut(s.holders...)
-		s.makeLarge()
+		s.makeLarge(s.addWitnesses()...)
 		stop(s.holders...)
 		s.loseCatalog()
-		s.awaitEndOfWait()
+		s.awaitSure()
 		s.storeFalseCopy(s.f)
 		if report, err := s.client.Stat(t.Context(), s.f.cid); client.CodeOf(err) != client.Unavailable {
 			t.Fatalf("stat says %q, %v", report.State, err)

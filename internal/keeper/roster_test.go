@@ -76,8 +76,9 @@ func TestAFileCanBeReadWhileEveryKeeperIsDown(t *testing.T) {
 func TestAHostThatHasJustJoinedIsOnTheRoster(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
+		s.addWitnesses()
 		first := s.hosts[0]
-		s.stopInTurn(s.hosts[1:]...)
+		stop(s.hosts[1:]...)
 		for range s.code.N {
 			s.addHost()
 		}

@@ -79,6 +79,7 @@ func TestASeatDoesNotWaitForTheBestPlacedHost(t *testing.T) {
 	for name, spoil := range badSpares {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
+			s.startFullHosts(s.network.Anyone) // as witnesses
 			stop(s.hosts...)
 			s.hosts = nil
 			addOn := func(machine byte) *node {
@@ -93,7 +94,6 @@ func TestASeatDoesNotWaitForTheBestPlacedHost(t *testing.T) {
 				addOn(machine + 1)
 			}
 			time.Sleep(2 * s.deadline.Grace())
-			s.endWait()
 			f := s.put(1000)
 			s.awaitWhole(f)
 			addOn(2)

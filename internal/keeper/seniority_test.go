@@ -154,15 +154,22 @@ func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
 
 // All the older hosts but k−1 are replaced with new ones.
 func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newDayOldSwarm(t)
-		s.stopInTurn(s.hostsBut(s.awaitWhole(s.put(ownGroup))[0])...) // If they go at once, stores wait: B1582.
+	t.Parallel()
+	storeAfter := func(s *swarm, stop func(...*node)) error {
+		stop(s.hostsBut(s.awaitWhole(s.put(ownGroup))[0])...)
 		for i := range s.code.N {
 			s.moveTo(s.addGuest(), netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
 		}
 		time.Sleep(2 * time.Duration(s.deadline))
-		_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
-		s.must(err)
+		_, err := s.client.Put(s.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+		return err
+	}
+	simtest.RunNamed(t, "they go in turn", func(t *testing.T) {
+		s := newDayOldSwarm(t)
+		s.must(storeAfter(s, s.stopInTurn))
+	})
+	simtest.RunNamed(t, "they go at once", func(t *testing.T) {
+		knownbug.Shows(t, "B1582", storeAfter(newDayOldSwarm(t), stop))
 	})
 }
 

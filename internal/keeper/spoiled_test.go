@@ -187,7 +187,11 @@ func (s *swarm) wantOneCopyInTheEnd() {
 func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, data := newSpreadSwarm(t, 30), random(1000)
-		time.Sleep(s.deadline.Grace()) // since the keeper's restart
+		var oldestFirst []*node // so that most witnesses stay
+		for _, h := range s.anyStatus().Hosts {
+			oldestFirst = append(oldestFirst, s.hostOf(rpc.Peer{ID: h.ID}))
+		}
+		s.hosts = oldestFirst
 		for i, h := range s.hosts[:12] {
 			h.stop()
 			h.region = fmt.Sprint("region-", i%3)
@@ -197,7 +201,6 @@ func TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions(t *testing.
 			h.stop()
 		}
 		time.Sleep(time.Minute)
-		s.endWait()
 		s.spoilStores(s.hosts[12:13])
 		s.putData(data)
 		s.awaitWarning("some files have 4 slots in one region (")

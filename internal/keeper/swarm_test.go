@@ -48,7 +48,8 @@ type swarm struct {
 	operator *identity.Self
 	client   *client.Client
 
-	inFolders bool // its disks are real
+	inFolders bool        // its disks are real
+	placeHost func(*node) // gives a new host its address, if it is set
 }
 
 // cluster is an etcd with one member.
@@ -163,9 +164,16 @@ func (s *swarm) addHost() {
 }
 
 func (s *swarm) startHost(self *identity.Self, vouchers ...identity.Voucher) *node {
+	return s.start(s.newHost(self, vouchers...))
+}
+
+func (s *swarm) newHost(self *identity.Self, vouchers ...identity.Voucher) *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
 	h, keepers := s.newNode(self, net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
 	h.vouchers = vouchers
+	if s.placeHost != nil {
+		s.placeHost(h)
+	}
 	h.run = func(ctx context.Context, l net.Listener) error {
 		leaving := h.leaving
 		node, err := host.New(host.Config{
@@ -178,7 +186,7 @@ func (s *swarm) startHost(self *identity.Self, vouchers ...identity.Voucher) *no
 		}
 		return node.Run(ctx, l)
 	}
-	return s.start(h)
+	return h
 }
 
 // newKeeper returns a keeper that is a quorum by itself, and has yet to be started.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -25,6 +26,55 @@ func (s *swarm) stopInTurn(hosts ...*node) {
 	for _, h := range hosts {
 		h.stop()
 		time.Sleep(2 * s.deadline.Grace())
+	}
+}
+
+// addWitnesses starts hosts that only witness the catalog, so that a test can stop any others at once and still store (B1582).
+// They are chosen because the others now share a region. Those get a machine each, as no store could else be placed.
+func (s *swarm) addWitnesses() []*node {
+	s.spreadOverOneRegion()
+	return s.startFullHosts(s.network.Anyone)
+}
+
+// spreadOverOneRegion does so with the hosts that are added later too.
+func (s *swarm) spreadOverOneRegion() {
+	machine := netip.MustParseAddr("127.7.0.0")
+	s.placeHost = func(h *node) {
+		machine = machine.Next()
+		h.region, h.source, h.addr = "here", machine, netip.AddrPortFrom(machine, 0).String()
+	}
+	for _, h := range s.hosts {
+		h.stop()
+		s.placeHost(h)
+		s.start(h)
+	}
+}
+
+// startFullHosts starts enough for a list of witnesses, on a machine each. They are not among s.hosts.
+func (s *swarm) startFullHosts(newKey func() *identity.Self) (witnesses []*node) {
+	for i := range byte(2*s.code.N - 1) {
+		h := s.newHost(newKey())
+		h.space, h.region, h.source = 1, "", netip.AddrFrom4([4]byte{127, 9, i, 1})
+		h.addr = netip.AddrPortFrom(h.source, 0).String()
+		witnesses = append(witnesses, s.start(h))
+	}
+	time.Sleep(2 * s.deadline.Grace()) // to be chosen, and for every host to hear of it
+	return witnesses
+}
+
+// addForgetfulWitnesses returns a function that takes them back to this moment, so that they tell of no later write.
+func (s *swarm) addForgetfulWitnesses() (forget func()) {
+	var restores []func()
+	witnesses := s.addWitnesses()
+	for _, h := range witnesses {
+		restores = append(restores, s.backup(h))
+	}
+	return func() {
+		stop(witnesses...)
+		for _, restore := range restores {
+			restore()
+		}
+		s.startEach(witnesses)
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 // These tests are of the wait for hosts, and of the admin's word that ends it.
 
 // makeLarge stops the keeper, and tells the hosts that those without the file have a hundred seats each.
-func (s stored) makeLarge() {
+func (s stored) makeLarge(witnesses ...*node) {
 	s.keeper.stop()
 	mark, seats := s.markOf(s.spare[0]), map[identity.ID]int64{}
 	for _, h := range s.hosts {
@@ -30,8 +30,13 @@ func (s stored) makeLarge() {
 			seats[h.self.ID()] = 1
 		}
 	}
-	tally := api.SignedTally(identity.Sign(s.keeper.self, group.Tally{Signed: mark, Complete: mark, MostSeats: 1000, Holders: group.DrawHolders(seats)}))
-	for _, h := range s.hosts {
+	votes := map[identity.ID]int64{}
+	for _, h := range witnesses {
+		votes[h.self.ID()] = 1
+	}
+	tally := api.SignedTally(identity.Sign(s.keeper.self,
+		group.Tally{Signed: mark, Complete: mark, MostSeats: 1000, Holders: group.DrawHolders(seats), Witnesses: group.DrawHolders(votes)}))
+	for _, h := range slices.Concat(s.hosts, witnesses) {
 		s.tell(h, api.News{Mark: identity.Sign(s.keeper.self, mark), Tally: &tally})
 	}
 }
@@ -52,13 +57,13 @@ func (s *swarm) denial(f file) error {
 func TestAFileOnTheLastTenthOfTheSeatsIsNotDeniedAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		s.makeLarge()
+		s.makeLarge(s.addWitnesses()...)
 		stop(s.holders...)
 		s.loseCatalog()
 		for range 2 { // A restart forgets neither that the word is wanted, nor who is unheard.
-			s.awaitEndOfWait()
+			s.awaitSure()
 			s.must(s.denial(s.f))
-			r := s.awaitEndOfWait()
+			r := s.awaitSure()
 			if !warns(r, "end-wait") || !warns(r, "seats have been heard") || r.SeatsAwaited-r.SeatsHeard != 4 || r.HostsUnheard != 4 {
 				t.Fatalf("%d of %d seats are heard and %d hosts are not, and status warns %q", r.SeatsHeard, r.SeatsAwaited, r.HostsUnheard, r.Warnings)
 			}
@@ -96,13 +101,15 @@ func TestALostCatalogThatMeetsOnlyNewHostsDeniesNoFile(t *testing.T) {
 func TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
+		forget := s.addForgetfulWitnesses()
 		older := slices.Clone(s.hosts)
 		stop(older...)
 		s.addHosts(s.code.N)
 		s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
-		s.endWait()
 		f := s.put(1000)
 		stop(s.hostsBut(older...)...)
+		stop(s.keeper)
+		forget()
 		s.loseCatalog()
 		for _, h := range older {
 			s.start(h)
@@ -184,15 +191,18 @@ func TestAPurgeFailsAtOnceWhileTheWordIsWanted(t *testing.T) {
 // back to before they joined, and the keeper is left off.
 func rollBackAll(t *testing.T) (s *swarm, f file, newer []*node) {
 	s = newSwarm(t)
+	forget := s.addForgetfulWitnesses()
 	older := slices.Clone(s.hosts)
 	var restores []func()
 	for _, n := range append([]*node{s.keeper}, older...) {
 		restores = append(restores, s.backup(n))
 	}
+	stop(older...)
 	s.addHosts(s.code.N)
-	s.stopInTurn(older...)
+	s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
 	f = s.put(1000)
 	stop(append(slices.Clone(s.hosts), s.keeper)...)
+	forget()
 	for _, restore := range restores {
 		restore()
 	}
