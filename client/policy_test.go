@@ -45,6 +45,8 @@ func TestStallWatch(t *testing.T) {
 		{"a trickle", 512 * m, []int64{50 * m, k, 50 * m, 50 * m}, 0, []int{1}, 2 * time.Minute},
 		{"a host fifty times slower", 8 * m, []int64{10 * m, 10 * m, 10 * m, m / 5}, 0, []int{3}, 20 * time.Second},
 		{"the same, when no other was to be had", 8 * m, []int64{10 * m, 10 * m, 10 * m, m / 5}, 2, nil, 41 * time.Second},
+		{"B2252: a hundred times slower, and no other", 16 * m, []int64{12 * m, 12 * m, 12 * m, 120 * k}, 2, nil, 137 * time.Second},
+		{"a trickle, and no other", 512 * m, []int64{50 * m, k, 50 * m, 50 * m}, 2, []int{1}, 7 * time.Minute},
 		{"we are cut off", 32 * k, []int64{0, 0, 0, 0}, 0, []int{0, 1, 2, 3}, 43 * time.Second},
 	} {
 		if dropped, took := race(c.size, c.rates, c.stalls); !slices.Equal(dropped, c.dropped) || took > c.within {

@@ -13,6 +13,9 @@ const (
 	// maxDrain is the longest that they excuse. The other hosts, who wait
 	// too, hang up after two idle minutes.
 	maxDrain = time.Minute
+	// hastyTries is how often a store gives up on slow hosts in the hope of faster ones. After that it waits for any that
+	// takes its slot at slowestLink, since the swarm may have no other.
+	hastyTries = 2
 )
 
 // slotProgress is a look at one slot on its way to a host.
@@ -27,6 +30,8 @@ type slotProgress struct {
 type stallWatch struct {
 	slowHost time.Duration
 	leeway   time.Duration // multiplies every allowance; a plain number
+	stalls   int           // tickets and attempts that were given up for slow hosts
+	gaveUp   bool          // on a host of this attempt
 
 	shared time.Duration // spent on the file as a whole
 	idle   time.Duration // since anything moved
@@ -44,7 +49,7 @@ type slotWatch struct {
 // newStallWatch watches n slots. Every allowance doubles for each time that the
 // store has already given up on hosts, so a slow but honest swarm gets there.
 func newStallWatch(n int, slowHost time.Duration, stalls int) *stallWatch {
-	return &stallWatch{slowHost: slowHost, leeway: 1 << min(stalls, 6), slots: make([]slotWatch, n)}
+	return &stallWatch{slowHost: slowHost, leeway: 1 << min(stalls, 6), stalls: stalls, slots: make([]slotWatch, n)}
 }
 
 // observe accounts for the time since the last look, and returns the indexes
@@ -75,7 +80,7 @@ func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn 
 			w.slots[i].still += elapsed
 		}
 		if s.pending && w.overdue(w.slots[i]) {
-			stalled = append(stalled, i)
+			stalled, w.gaveUp = append(stalled, i), true
 		}
 	}
 	return stalled
@@ -83,7 +88,11 @@ func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn 
 
 func (w *stallWatch) overdue(s slotWatch) bool {
 	trickles := s.held > w.leeway*(w.slowHost+slowness*w.shared)
-	stopped := s.still > w.leeway*(w.slowHost+min(slowness*w.draining(), maxDrain))
+	draining := slowness * w.draining()
+	if atSlowest := time.Duration(s.last.sent/slowestLink) * time.Second; w.stalls >= hastyTries {
+		trickles, draining = trickles && s.held > atSlowest, max(draining, atSlowest)
+	}
+	stopped := s.still > w.leeway*(w.slowHost+min(draining, maxDrain))
 	atWorst := time.Duration(min(w.furthest, hiddenBytes)*int64(len(w.slots))) * time.Second / slowestLink
 	allStopped := w.idle > w.leeway*(4*w.slowHost+min(atWorst, maxDrain))
 	return trickles || stopped || allStopped
@@ -118,4 +127,9 @@ func (w *stallWatch) stoodStill(index int, roundTrip time.Duration) bool {
 }
 
 // restart forgets a slot's past, as it is about to be sent afresh.
-func (w *stallWatch) restart(index int) { w.slots[index], w.idle = slotWatch{}, 0 }
+func (w *stallWatch) restart(index int) {
+	if w.gaveUp {
+		w.stalls++
+	}
+	w.slots[index], w.idle, w.gaveUp = slotWatch{}, 0, false
+}
