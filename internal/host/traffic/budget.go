@@ -7,14 +7,28 @@ type Month struct {
 	Since time.Time `json:"since" cbor:"1,keyasint"` // the month's start, or the host's if that was later
 	Up    int64     `json:"up" cbor:"2,keyasint"`
 	Down  int64     `json:"down" cbor:"3,keyasint"`
+
+	Left leftMonth `json:"-" cbor:"4,keyasint,omitzero"`
+}
+
+// leftMonth is the month that the clock showed before. The clock may be wrong now, and return to it.
+type leftMonth struct {
+	Since time.Time `cbor:"1,keyasint"`
+	Up    int64     `cbor:"2,keyasint"`
+	Down  int64     `cbor:"3,keyasint"`
 }
 
 // Plus adds some traffic, to a new month if now is in another.
 func (m Month) Plus(now time.Time, up, down int64) Month {
-	if start := startOfMonth(now); m.Since.IsZero() {
+	switch start, left := startOfMonth(now), (leftMonth{m.Since, m.Up, m.Down}); {
+	case m.Since.IsZero():
 		m = Month{Since: now.UTC().Truncate(time.Second)}
-	} else if !start.Equal(startOfMonth(m.Since)) {
-		m = Month{Since: start}
+	case start.Equal(startOfMonth(m.Left.Since)):
+		m = Month{m.Left.Since, m.Left.Up, m.Left.Down, left}
+	case start.Before(startOfMonth(m.Since)): // No month has ended, so the count goes on.
+		m.Since, m.Left = start, left
+	case start.After(m.Since):
+		m = Month{Since: start, Left: left}
 	}
 	m.Up, m.Down = m.Up+up, m.Down+down
 	return m

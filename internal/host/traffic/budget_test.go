@@ -8,12 +8,26 @@ import (
 func TestAMonthEndsWithTheCalendars(t *testing.T) {
 	began := time.Date(2027, time.January, 30, 12, 0, 0, 0, time.UTC)
 	m := Month{}.Plus(began, 1, 2).Plus(began.Add(24*time.Hour), 10, 20)
-	if want := (Month{began, 11, 22}); m != want {
+	if want := (Month{Since: began, Up: 11, Down: 22}); m != want {
 		t.Errorf("got %v, want %v", m, want)
 	}
 	m = m.Plus(began.Add(48*time.Hour), 100, 200)
-	if want := (Month{time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC), 100, 200}); m != want {
+	if want := (Month{time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC), 100, 200, leftMonth{began, 11, 22}}); m != want {
 		t.Errorf("got %v, want %v", m, want)
+	}
+}
+
+// B2251
+func TestAWrongClockErasesNoTraffic(t *testing.T) {
+	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
+	for _, days := range []int{-20, -60, 30, 60, -20_000} {
+		m := Month{}.Plus(now.AddDate(0, -1, 0), 500, 500).Plus(now, 100, 200).Plus(now.AddDate(0, 0, days), 0, 0)
+		if days < 0 && m.Up < 100 {
+			t.Errorf("a clock that is %d days off counts %v", days, m)
+		}
+		if m = m.Plus(now, 1, 2); m.Up != 101 || m.Down != 202 || m.Since != startOfMonth(now) {
+			t.Errorf("after a clock that was %d days off: %v", days, m)
+		}
 	}
 }
 
