@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // Moving a folder away, and leaving an empty one in its place, is what unmounting does to a path.
@@ -67,6 +70,28 @@ func TestOneOfAFoldersHostsComesBackWithItsDisk(t *testing.T) {
 	log.await(t, "node exited")
 	check(t, os.Rename(first+".away", first)) // This fails if a new folder has been made.
 	awaitStarts(2)
+}
+
+// B2253
+func TestAFoldersHostsOfferTheirDisksRoomOnce(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(9)
+	admin, dir := filepath.Join(root, "network"), filepath.Join(root, "hosts")
+	want(t, done, "init", "--dir", admin, loopback(port))
+	startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "6")
+	before(t, time.Now().Add(waitLimit), func() error {
+		var hosts, offered int64
+		for _, r := range lines[volunteer.Report](t, run(t, "host", "status", "--json", "--dir", dir)) {
+			if r.Running != nil && r.Running.Free > 0 {
+				hosts, offered = hosts+1, offered+r.Running.Free
+			}
+		}
+		free, err := disk.Dir(root).Free()
+		if hosts < 6 || offered > 2*free || offered < free/2 { // Other tests use the disk too.
+			return fmt.Errorf("%d hosts offer %d bytes of %d: %v", hosts, offered, free, err)
+		}
+		return nil
+	})
 }
 
 // startLogged starts a command that is stopped when the test ends, or has waited too long.

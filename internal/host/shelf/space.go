@@ -27,9 +27,10 @@ const (
 )
 
 // Free returns how many more bytes of slots the store would take. The trash
-// counts as free once it has had its first day, unless it is needed.
+// counts as free once it has had its first day, unless it is needed. Of a disk that it shares, it counts only its share.
 func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
+	onDisk = min(onDisk, maxSlack+(onDisk-maxSlack)/s.space.sharers)
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
 	trash := s.space.trash.totals()
@@ -171,7 +172,8 @@ type space struct {
 	limit int64
 	trash *trash
 
-	hasReserve bool // see [Options.Reserve]
+	hasReserve bool  // see [Options.Reserve]
+	sharers    int64 // see [Options.Sharers]
 
 	// reserving is held while the trash is emptied, which is too slow for mu.
 	reserving sync.Mutex
@@ -206,7 +208,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sharers: int64(max(1, opts.Sharers)), sizes: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and

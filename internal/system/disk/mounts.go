@@ -32,19 +32,28 @@ func (m Mounts) Unmounted(path string) (point, record string) {
 	return "", ""
 }
 
+// MountPoint returns where the disk that path lies on is mounted, or "" for the root. The path need not exist yet.
+func MountPoint(path string) string {
+	for _, point := range upwards(path) {
+		if isMountPoint(point) {
+			return point
+		}
+	}
+	return ""
+}
+
 // Note records where the disk that path lies on is mounted, unless that is the root.
 func (m Mounts) Note(path string) error {
-	above := upwards(path)
-	at := slices.IndexFunc(above, isMountPoint)
-	if at < 0 {
+	point := MountPoint(path)
+	if point == "" {
 		return nil
 	}
-	note := m.noteOf(above[at])
+	note := m.noteOf(point)
 	if _, err := os.Stat(note); err == nil {
 		return nil
 	} else if err := MakeDir(m.Notes); err != nil {
 		return err
-	} else if err := os.WriteFile(note, []byte(above[at]+"\n"), 0o644); err != nil { // Only its name counts. The text is for people.
+	} else if err := os.WriteFile(note, []byte(point+"\n"), 0o644); err != nil { // Only its name counts. The text is for people.
 		return err
 	}
 	return SyncDir(m.Notes)

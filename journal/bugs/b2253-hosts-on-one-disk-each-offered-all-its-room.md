@@ -1,0 +1,13 @@
+# B2253: hosts on one disk each offered all of its room
+
+Status: fixed.
+
+**Found by** a model that tested the core. Six machines ran `host --count 7` with no `--space`. Stores left 1.5% for repairs, and not a tenth (P271), so the loss of two hosts never healed.
+
+**Cause.** Each host reported the disk's free bytes as its own, and keepers added them up.
+
+**Fix.** `--count` tells each host how many of them lie on its disk, and the host offers that share.
+Keepers could instead have grouped hosts by a disk's ID, at the cost of a field in every host's gossip, which a host could falsify.
+A host that is started apart is to the others like any program that fills their disk: the volunteers' guide says to give it `--space`.
+
+**Test.** `TestAFoldersHostsOfferTheirDisksRoomOnce`.
