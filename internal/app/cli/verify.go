@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func namedFiles(ctx context.Context, cmd *cobra.Command, list, name string, ids 
 // It is twice what a line takes.
 const lineTime = 10 * time.Microsecond
 
-func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
+func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) (err error) {
 	items := files.Items
 	stored := make([]client.Stored, len(items))
 	for i, item := range items {
@@ -107,7 +108,15 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Duration(len(items))*lineTime))
 		defer cancel()
 	}
+	out := bufio.NewWriterSize(cmd.OutOrStdout(), 16<<10) // for the lines of the files that there is no time for
+	defer cmd.SetOut(cmd.OutOrStdout())
+	cmd.SetOut(out)
 	var failed failures
+	defer func() {
+		if unwritten := out.Flush(); unwritten != nil {
+			err = failed.stoppedBy(unwritten)
+		}
+	}()
 	tellBadLines(cmd, files, &failed)
 	total, slots := int64(len(items))+files.Failed(), 0
 	for verdict := range c.Verify(ctx, stored, depth) {
@@ -120,6 +129,8 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
 		} else if err := printVerdict(cmd, path, verdict); err != nil {
 			return failed.stoppedBy(err)
+		} else if ctx.Err() == nil && out.Flush() != nil {
+			return nil // The deferred flush gives the error.
 		}
 		if items, slots = items[1:], slots+verdict.Proved; untried {
 			failed.add(path, verdict.Err)

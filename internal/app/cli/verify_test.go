@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -40,7 +38,7 @@ func TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted(t *testing.T) {
 	}
 }
 
-// slowDisk takes that long over each line.
+// slowDisk takes that long over each write.
 type slowDisk time.Duration
 
 func (d slowDisk) Write(p []byte) (int, error) {
@@ -58,7 +56,7 @@ func TestVerifyInJSONEndsAtItsTimeout(t *testing.T) {
 	})
 }
 
-// No keeper answers. The lines take half of the timeout, so there is time for them all.
+// No keeper answers. A write for each line would take half of the timeout.
 func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
 	n := newTestNetwork(t)
 	n.run(n.dir, "operator add alice")
@@ -74,10 +72,8 @@ func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
 		if err := verifyWithin(t, c, timeout, slowDisk(20*time.Millisecond), io.Discard); codeOf(err) != rpc.Unavailable {
 			t.Fatalf("it ended with %v", err)
 		}
-		var late error
 		if over := time.Since(began) - timeout; over > outputGrace {
-			late = fmt.Errorf("it ended %v after its timeout", over)
+			t.Errorf("it ended %v after its timeout", over)
 		}
-		knownbug.Shows(t, "B722", late)
 	})
 }
