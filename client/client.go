@@ -197,7 +197,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	c.spareSpools, c.partsAhead = semaphore.NewWeighted(maxSpools-1), o.partsAhead
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns, Watch: c.meter})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
-	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
+	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead, Rate: o.rate, AwaitTurn: c.throttle.awaitTurn})
 	c.byKeepers, c.byHosts, c.seeds = &keeperLocator{client: c, outage: newOutage()}, newHostLocator(c), newSeeds(c, o, keepers)
 	c.locators = []locator{c.byKeepers, c.byHosts}
 	c.life, c.end = context.WithCancel(context.Background())

@@ -149,7 +149,7 @@ func (c *Client) copyWhole(ctx context.Context, p piece, w io.Writer, from, to i
 	if s.root = p.Root; to == p.Length {
 		to++
 	}
-	out := c.sink(ctx, limited)
+	out := newSink(ctx, limited)
 	_, err := s.copy(ctx, out, from, to, anySize)
 	switch {
 	case err == errTooLong || err == nil && limited.left > 0:

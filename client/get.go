@@ -23,7 +23,7 @@ func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from,
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
-	_, err := c.newSearch(cid).copy(ctx, c.sink(ctx, w), from, to, anySize)
+	_, err := c.newSearch(cid).copy(ctx, newSink(ctx, w), from, to, anySize)
 	return err
 }
 
@@ -77,12 +77,12 @@ func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error
 	to = min(to, f.size)
 	tailAt := f.size - int64(len(f.tail))
 	if end := min(to, tailAt); from < end {
-		if _, err := f.search.copy(ctx, f.search.client.sink(ctx, w), from, end, f.size); err != nil {
+		if _, err := f.search.copy(ctx, newSink(ctx, w), from, end, f.size); err != nil {
 			return err
 		}
 	}
 	if from = max(from, tailAt); from < to {
-		_, err := f.search.client.sink(ctx, w).Write(f.tail[from-tailAt : to-tailAt])
+		_, err := newSink(ctx, w).Write(f.tail[from-tailAt : to-tailAt])
 		return err
 	}
 	return nil
@@ -129,31 +129,26 @@ func (s *search) copy(ctx context.Context, out *sink, from, to, size int64) (wri
 	return written, cmp.Or(out.err, err)
 }
 
-// sink is the caller's writer, held to the rate limit. It keeps its error, which
+// sink is the caller's writer. It keeps its error, which
 // must not pass for the swarm's.
 type sink struct {
-	ctx    context.Context
-	client *Client
-	w      io.Writer
-	err    error
+	ctx context.Context
+	w   io.Writer
+	err error
 }
 
-func (c *Client) sink(ctx context.Context, w io.Writer) *sink {
-	if already, ok := w.(*sink); ok { // or its bytes would count twice against the limit
+func newSink(ctx context.Context, w io.Writer) *sink {
+	if already, ok := w.(*sink); ok {
 		return already
 	}
-	return &sink{ctx: ctx, client: c, w: w}
+	return &sink{ctx: ctx, w: w}
 }
 
 func (s *sink) Write(p []byte) (written int, _ error) {
-	for written < len(p) && s.err == nil {
-		n, err := admit(s.ctx, s.client.throttle.down, len(p)-written)
-		if err != nil || s.ctx.Err() != nil { // A slow writer could take long over what has been read ahead.
-			s.err = interrupted(s.ctx, errUnfinished)
-			break
-		}
-		n, s.err = s.w.Write(p[written : written+n])
-		written += n
+	if s.err == nil && s.ctx.Err() != nil { // A slow writer could take long over what has been read ahead.
+		s.err = interrupted(s.ctx, errUnfinished)
+	} else if s.err == nil {
+		written, s.err = s.w.Write(p)
 	}
 	return written, s.err
 }

@@ -123,7 +123,7 @@ func (l *partList) copy(ctx context.Context, out *sink, from, to int64) (written
 	first := from / l.entry.PartSize()
 	fetch := func(ctx context.Context, part *search, w io.Writer, i, skip int64) (int64, error) {
 		start, size := l.start(i), l.sizeOf(i)
-		return part.copy(ctx, l.client.sink(ctx, w), max(from-start, 0)+skip, min(to-start, size), size)
+		return part.copy(ctx, newSink(ctx, w), max(from-start, 0)+skip, min(to-start, size), size)
 	}
 	ahead := partsAhead{reserve: l.client.spoolAhead, draw: rand.IntN, fetch: func(ctx context.Context, w io.Writer, i int64) {
 		_, _ = fetch(ctx, l.newSearch(i), w, i, 0) // Whatever it fails to bring is tried again below.
@@ -207,7 +207,7 @@ func (s *search) sizeAt(ctx context.Context, loc api.Location) (_ int64, err err
 // fetch is [gather.Gatherer.Fetch] for a location that [search.sizeAt] has accepted.
 func (s *search) fetch(ctx context.Context, loc api.Location, w io.Writer, from, to int64) (written int64, _ error) {
 	if loc.Place.Entry.Kind == slot.PartList {
-		return s.parts.copy(ctx, s.client.sink(ctx, w), from, to)
+		return s.parts.copy(ctx, newSink(ctx, w), from, to)
 	}
 	return s.client.gatherer.Fetch(ctx, loc, w, from, to)
 }

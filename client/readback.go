@@ -26,7 +26,7 @@ func (s *store) readBack(ctx context.Context) error {
 		return nil
 	}
 	loc := confirmed.location()
-	read, err := s.client.gatherer.Fetch(ctx, loc, s.client.sink(ctx, io.Discard), 0, entry.Size)
+	read, err := s.client.gatherer.Fetch(ctx, loc, newSink(ctx, io.Discard), 0, entry.Size)
 	if err == nil {
 		return nil
 	}

@@ -61,7 +61,7 @@ func WithoutRetries(ctx context.Context) context.Context {
 // run gives locations to read until it returns nil.
 func (s *search) run(ctx context.Context, read reader) error {
 	c := s.client
-	if !c.throttle.catchUp(ctx) {
+	if !catchUp(ctx, c.throttle.wire) {
 		return interrupted(ctx, errUnfinished)
 	}
 	c.searches.Add(1)

@@ -12,7 +12,8 @@ import (
 
 // throttle holds the limits of [WithRate]. Nil limiters let everything pass.
 type throttle struct {
-	up, down *rate.Limiter
+	up, down *rate.Limiter // down is charged for each reply when it is asked for
+	front    chan struct{} // of the line of requests
 	// wire is charged for every byte that arrives, with padding, proofs and look-ups. It holds back only reads that have
 	// yet to begin, since a host whose connection was held back would seem slow.
 	wire *rate.Limiter
@@ -24,9 +25,10 @@ func newThrottle(bytesPerSecond int64) throttle {
 	}
 	burst := int(min(max(bytesPerSecond/20, 1<<10), 1<<20))
 	return throttle{
-		up:   rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
-		down: rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
-		wire: rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+		front: make(chan struct{}, 1),
+		up:    rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+		down:  rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+		wire:  rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
 	}
 }
 
@@ -41,15 +43,32 @@ type meteredConn struct {
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.client.received.Add(int64(n))
-	for wire, left := c.client.throttle.wire, n; wire != nil && left > 0; left -= wire.Burst() {
-		wire.ReserveN(time.Now(), min(left, wire.Burst()))
-	}
+	charge(c.client.throttle.wire, int64(n))
 	return n, err
 }
 
-// catchUp waits until the rate has allowed for all that has arrived so far. It reports false if ctx ends first.
-func (t throttle) catchUp(ctx context.Context) bool {
-	return t.wire == nil || pause.For(ctx, t.wire.ReserveN(time.Now(), 0).Delay())
+func charge(l *rate.Limiter, bytes int64) {
+	for ; l != nil && bytes > 0; bytes -= int64(l.Burst()) {
+		l.ReserveN(time.Now(), int(min(bytes, int64(l.Burst()))))
+	}
+}
+
+// catchUp waits until a limiter has allowed for all that it was charged so far. It reports false if ctx ends first.
+func catchUp(ctx context.Context, l *rate.Limiter) bool {
+	return l == nil || pause.For(ctx, l.ReserveN(time.Now(), 0).Delay())
+}
+
+// awaitTurn holds a request to a host until the rate has allowed for all earlier ones. One that is given up meanwhile costs nothing.
+func (t throttle) awaitTurn(ctx context.Context, reply int64) error {
+	if err := enter(ctx, t.front); err != nil {
+		return err
+	}
+	defer func() { <-t.front }()
+	if !catchUp(ctx, t.down) || !catchUp(ctx, t.wire) {
+		return ctx.Err()
+	}
+	charge(t.down, reply)
+	return nil
 }
 
 // A turn at the limiter is for this share of a second's bytes, or this many bytes.

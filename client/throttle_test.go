@@ -1,12 +1,10 @@
 package client
 
 import (
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -43,10 +41,8 @@ func TestAFetchKeepsToTheRateInEachSecond(t *testing.T) {
 		c, early := s.client(patient, WithRate(rate)), make(chan int64, 1)
 		time.AfterFunc(2*time.Second, func() { early <- c.Received() })
 		wantCode(t, c.Get(t.Context(), cid, io.Discard), "")
-		var over error
 		if got := <-early; got > 3*rate {
-			over = fmt.Errorf("%d bytes came in two seconds", got)
+			t.Errorf("%d bytes came in two seconds", got)
 		}
-		knownbug.Shows(t, "B2009", over)
 	})
 }

@@ -77,7 +77,7 @@ type fetch struct {
 
 func newFetch(r *run, place group.Place) *fetch {
 	f := &fetch{run: r, file: newFile(place)}
-	r.reader = true
+	r.reader, r.awaitsRoom = true, r.options.Rate > 0
 	if place.Entry.Size > batchBytes || place.Entry.Kind == slot.Part {
 		r.sourceOrder = rand.Perm(r.code.N)
 	}

@@ -46,6 +46,10 @@ type Options struct {
 	// MaxReadAhead, unless zero, is how many fetches may hold [MaxMemory] at once. The others do
 	// not wait for them: they read a stripe at a time, and hold two.
 	MaxReadAhead int
+	// Rate, unless zero, is the most bytes a second that fetches may ask for. Each of their
+	// requests then waits for AwaitTurn, which is given the size of the reply. That wait is not held against the host.
+	Rate      int64
+	AwaitTurn func(ctx context.Context, reply int64) error
 }
 
 // Gatherer reads from hosts, and remembers how they did. It is safe for
@@ -79,6 +83,14 @@ func over(n network, peers *latency.Tracker, options Options) *Gatherer {
 
 		readAheads: make(chan struct{}, options.MaxReadAhead),
 	}
+}
+
+// awaitRoom returns when a held request may be sent.
+func (g *Gatherer) awaitRoom(ctx context.Context, reply int64) (done func(), _ error) {
+	if g.options.Rate > 0 {
+		return func() {}, g.options.AwaitTurn(ctx, reply)
+	}
+	return g.network.awaitRoom(ctx, reply)
 }
 
 // Received returns the bytes that hosts have sent to the gatherer so far.

@@ -52,7 +52,7 @@ func (q *request) progress(now time.Time) progress {
 	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), pause: time.Duration(q.pause.Load()), wave: q.wave}
 }
 
-// ask starts a request, which for a rebuild is held until our link has room. It may outlive ctx, but not by more than complaintDelay.
+// ask starts a request, which may be held until our link has room. It may outlive ctx, but not by more than complaintDelay.
 func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 	asked := c.query
 	asked.trim = c.nextTrim()
@@ -90,7 +90,7 @@ func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 		growStack(0)
 		err := guard.Do(func() error {
 			if r.awaitsRoom {
-				done, err := r.network.awaitRoom(ctx, q.size)
+				done, err := r.awaitRoom(ctx, q.size)
 				if err != nil {
 					return err
 				}

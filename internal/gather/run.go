@@ -27,7 +27,7 @@ type run struct {
 	progress       func(bytes int) // nil, or as in Job
 	watchdog       *watchdog
 	reader         bool // it is a fetch
-	awaitsRoom     bool // it is a rebuild, whose requests are held until our link has room
+	awaitsRoom     bool // its requests are held until our link has room: it is a rebuild, or has an [Options.Rate]
 	narrow         bool // it reads a stripe at a time; see [Options.MaxReadAhead]
 	// sourceOrder is a long fetch's own random order of all n indexes. Readers who come at once then share all
 	// n links, before any host has reported a queue. It is ignored on a very fast link, where decoding parity

@@ -66,6 +66,8 @@ const batchBytes = 2 << 20
 func (r *run) batchSize() int {
 	if r.narrow {
 		return 0
+	} else if r.options.Rate > 0 {
+		return int(min(r.options.Rate/2, batchBytes)) // A host sends its share of a batch at once.
 	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
 		return slot.DataWindow * erasure.StripeSize
 	}
