@@ -2,15 +2,15 @@ package keeper_test
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -33,28 +33,62 @@ func TestTheFilesOfOnePackAreRestoredTogether(t *testing.T) {
 
 // B1522
 func TestUnchangedFilesAreNotSentAgainForOneAbsentHost(t *testing.T) {
+	for _, size := range []int{1, ownGroup} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			dir := t.TempDir()
+			simtest.Run(t, func(t *testing.T) {
+				s, files := newSwarm(t), contents{"a": string(random(size))}
+				s.putFolder(dir, files)
+				holder := s.holderOfKey("a")
+				time.Sleep(s.deadline.Grace())
+				before := s.anyStatus().Files
+				s.stopOneHostOf(holder)
+				s.putFolder(dir, files)
+				report, err := s.client.QuickStat(t.Context(), holder.CID)
+				s.must(err)
+				time.Sleep(s.deadline.Grace())
+				if version, copies := s.snapshotOf("n").Version(), s.anyStatus().Files-before; version != 1 || copies != 0 || report.State != "whole" {
+					t.Errorf("a file of %d bytes is %s, in version %d with %d new copies", size, report.State, version, copies)
+				}
+			})
+		})
+	}
+}
+
+// B1522. With no repair in time, a file must not be acknowledged with fewer than n slots.
+func TestUnchangedFilesAreSentAgainOnceHalfOfTheTimeoutIsOver(t *testing.T) {
 	dir := t.TempDir()
 	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		s.must(os.WriteFile(filepath.Join(dir, "a"), []byte("1"), 0o600))
-		publish := func() uint64 {
-			job := &bulk.Store{Sink: s.client, Report: func(r bulk.Result) error { s.must(r.Err); return nil }}
-			version, err := job.Publish(t.Context(), s.client, s.name("n"), "", []string{dir})
-			s.must(err)
-			return uint64(version)
+		s := newPatientSwarm(t)
+		s.addHosts(1)
+		s.putFolder(dir, contents{"a": "1"})
+		s.stopOneHostOf(s.holderOfKey("a"))
+		s.must(os.WriteFile(filepath.Join(dir, "b"), []byte("2"), 0o600))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began, took := time.Now(), map[string]time.Duration{}
+		job := &bulk.Store{Sink: s.client, Report: func(r bulk.Result) error { took[r.Path] = time.Since(began); s.must(r.Err); return nil }}
+		_, err := job.Publish(ctx, s.client, s.name("n"), "", []string{dir})
+		s.must(err)
+		for verdict := range s.client.Verify(ctx, []client.Stored{s.holderOfKey("a")}, client.ProofsOnly) {
+			s.must(verdict.Err)
 		}
-		first := publish()
-		var resent error
-		for _, h := range s.hosts {
-			h.stop()
-			if again := publish(); again != first {
-				resent = fmt.Errorf("an unchanged folder made version %d", again)
-				break
-			}
-			s.start(h)
+		if took["b"] > 20*time.Second || took["a"] < 20*time.Second {
+			t.Errorf("only the unchanged file should wait, but they took %v", took)
 		}
-		knownbug.Shows(t, "B1522", resent)
 	})
+}
+
+func (s *swarm) stopOneHostOf(stored client.Stored) {
+	report, err := s.client.QuickStat(s.Context(), stored.CID)
+	s.must(err)
+	s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == report.Slots[0].Host })].stop()
+}
+
+func (s *swarm) holderOfKey(key string) client.Stored {
+	object, err := s.snapshotOf("n").Stat(s.Context(), key)
+	s.must(err)
+	return object.Content.Pieces()[0].In
 }
 
 // B1524

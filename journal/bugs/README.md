@@ -264,7 +264,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | fixed |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
@@ -462,8 +462,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
-| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | **open** |
-| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | **partly fixed** |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | fixed |
+| [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
 | [B1526](b1526-rclone-emptied-a-folder-with-a-colon.md) | `rclone sync` from the gateway emptied a folder with a colon in its name | fixed |
@@ -567,7 +567,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
 | [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | fixed |
-| [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | **open** |
+| [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | fixed |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores waited a minute or more if all keepers restarted just after `code` or `keeper add` | fixed |
 | [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host whose shelf had no assignment lost its seat | fixed |

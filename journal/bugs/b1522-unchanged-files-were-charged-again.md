@@ -1,6 +1,6 @@
 # B1522: while one of their hosts is down, `put --name` sends and charges unchanged files again
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the clients ran the same `put --name` twice, with one host off. The second run made a version, and took quota for good (P26, P110, P175). Another saw the same with files that are too large to pack.
@@ -9,11 +9,14 @@ A model that tested the clients ran the same `put --name` twice, with one host o
 A file counts as stored only if all n of its slots are proved.
 
 ## Fix
-None yet. To accept a pack that can still be read was tried, and undone: a model then had a file acknowledged with only k slots left (P1).
-The store would have to send just the missing slots, or wait for their repair.
+To accept a pack that can still be read was tried, and undone: a model then had a file acknowledged with only k slots left (P1).
+
+Now an unchanged file that lacks slots, but can be read, is put off until the other files are done. `put` then waits for its repair, and has it proved again (`bulk/unchanged.go`).
+It is sent again only if the network's deadline passes first, or half of what is left of `--timeout`. P1 then allows nothing else.
+On real processes, with two of 28 hosts killed and a deadline of two minutes, a second `put` of 304 files took 24.5 s and stored nothing.
+
+## Cost
+Such a `put` takes about a grace longer, which is five minutes by default. It says why.
 
 ## Tests
-`TestUnchangedFilesAreNotSentAgainForOneAbsentHost` in `internal/keeper` is expected to fail.
-
-## Known issue
-Nothing is lost. To spare the quota, run a repeated `put` when `status` shows no lost slots or silent hosts.
+`TestUnchangedFilesAreNotSentAgainForOneAbsentHost` and `TestUnchangedFilesAreSentAgainOnceHalfOfTheTimeoutIsOver` in `internal/keeper`.

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // store returns the lines of the files that were stored, and the paths of those that failed.
@@ -239,16 +238,16 @@ func TestRemoveFinishesWhatAKilledRunSetAside(t *testing.T) {
 }
 
 func TestRemoveFinishesANamedFileThatAKilledRunSetAside(t *testing.T) {
-	dir := tree{"a": "a"}.write(t)
-	root, err := os.OpenRoot(dir)
-	check(t, err)
-	defer root.Close()
-	_, err = setAside(root, "a")
-	check(t, err)
-	_, failed := store(t, &Store{Sink: &memory{}, Remove: true}, filepath.Join(dir, "a"))
-	left, err := os.ReadDir(dir)
-	if check(t, err); len(left) > 0 {
-		err = fmt.Errorf("it failed %v, and left %v", failed, left)
+	for named, left := range map[string]tree{"a": {"b": "b"}, "b": {"a": "a"}} { // The second is what a shell makes of folder/*.
+		dir := tree{"a": "a", "b": "b"}.write(t)
+		root, err := os.OpenRoot(dir)
+		check(t, err)
+		defer root.Close()
+		_, err = setAside(root, "a")
+		check(t, err)
+		if _, failed := store(t, &Store{Sink: &memory{}, Remove: true}, filepath.Join(dir, named)); len(failed) > 0 {
+			t.Errorf("it failed %v", failed)
+		}
+		wantTree(t, dir, left)
 	}
-	knownbug.Shows(t, "B1523", err)
 }

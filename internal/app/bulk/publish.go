@@ -32,11 +32,10 @@ var errStale = fmt.Errorf("%w, and another writer may have stored it since", cli
 
 // publisher gives the files of a [Store] their paths in a name, many in each version.
 type publisher struct {
-	client *client.Client
+	proofs
 	name   *client.Name
 	folder string
 	before *client.Snapshot // nil if the name is new, or could not be read
-	proved sync.Map         // of client.Stored to a func() bool: whether that pack passed
 
 	confirmed   func() (*client.Snapshot, error) // calls [client.Name.Confirm], once
 	confirmedAt uint64                           // the version that it returned
@@ -67,7 +66,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if errors.Is(err, client.ErrCatalogLost) { // Any other failure may have passed by the time of the first version.
 		return 0, err
 	}
-	p := &publisher{client: c, name: name, folder: folder, before: before, uploaded: make(chan *uploaded)}
+	p := &publisher{proofs: proofs{client: c}, name: name, folder: folder, before: before, uploaded: make(chan *uploaded)}
 	p.confirmed = sync.OnceValues(func() (*client.Snapshot, error) {
 		version, err := name.Confirm(ctx)
 		if err == nil {
@@ -122,7 +121,7 @@ func (p *publisher) keyOf(u upload) string {
 }
 
 // send stores a large file, or reads a small one.
-func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) (err error) {
+func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
 	f.result.Path = p.keyOf(f.upload)
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
@@ -133,25 +132,19 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) (err error)
 			return err
 		}
 	}
-	var content client.Content
-	if f.isStream() {
-		content, err = p.client.Upload(ctx, s.stream(ctx, f.path), s.optionsFor(f.upload)...)
-	} else if file, openErr := s.open(f.upload); openErr != nil {
-		return openErr
-	} else {
-		defer file.Close()
-		content, err = p.client.UploadOpened(ctx, file, s.optionsFor(f.upload)...)
+	var old client.Object
+	if p.before != nil {
+		old, _ = p.before.Stat(client.WithoutRetries(ctx), f.result.Path) // If it cannot be read, the file counts as new.
 	}
+	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content)
 	if err != nil {
 		return err
 	}
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
-	if p.before == nil {
-		return nil
-	} else if old, err := p.before.Stat(client.WithoutRetries(ctx), f.object.Key); err == nil {
-		if f.old = old.Content.Sum(); p.isSame(ctx, old, f.object) {
+	if old.Key != "" {
+		if f.old = old.Content.Sum(); isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
 			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
 		}
@@ -167,21 +160,6 @@ func (p *publisher) isConfirmed(ctx context.Context, old client.Object) bool {
 	}
 	now, err := version.Stat(client.WithoutRetries(ctx), old.Key)
 	return err == nil && now.Content.Sum() == old.Content.Sum()
-}
-
-// isSame reports whether what the name had has an object's bytes, and all its slots have just been proved.
-// So a second run stores nothing, unless something was lost.
-func (p *publisher) isSame(ctx context.Context, old, object client.Object) bool {
-	if old.Content.Sum() != object.Content.Sum() || old.Content.Size() != object.Content.Size() {
-		return false
-	} else if whole := object.Content.Stored(); whole != (client.Stored{}) || object.Content.Size() == 0 {
-		return whole == old.Content.Stored()
-	}
-	pack := old.Content.Pieces()[0].In
-	passed, _ := p.proved.LoadOrStore(pack, sync.OnceValue(func() bool {
-		return slices.Collect(p.client.Verify(ctx, []client.Stored{pack}, client.ProofsAndSample))[0].Err == nil
-	}))
-	return passed.(func() bool)()
 }
 
 // gather returns the files of the next version, in the order of their keys, or none at the end. It also counts the bytes to pack.
@@ -281,9 +259,9 @@ func (f *uploaded) mayBeAsItWas() bool {
 	return same
 }
 
-func (f *uploaded) hasChanged() bool {
-	now, err := os.Stat(f.path)
-	return err != nil || !os.SameFile(f.info, now) || now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime())
+func (u upload) hasChanged() bool {
+	now, err := os.Stat(u.path)
+	return err != nil || !os.SameFile(u.info, now) || now.Size() != u.info.Size() || !now.ModTime().Equal(u.info.ModTime())
 }
 
 func (p *publisher) giveUp(cause error) {

@@ -130,6 +130,20 @@ func removeFolderOf(root *os.Root, aside string) {
 
 var asideName = regexp.MustCompile(`(?s)^\.holdfast-[A-Z2-7]{26,}(?:\.(.+))?\.removing$`)
 
+// asideTime is ample for a run that still goes on to remove what it has set aside.
+const asideTime = 200 * time.Millisecond
+
+// restoreNamesBeside is [Store.readFolder] for the folder that each of some paths is in.
+func (s *Store) restoreNamesBeside(paths []string) {
+	read := map[string]bool{}
+	for _, path := range paths {
+		if folder, _ := filepath.Split(path); s.Remove && path != Stdin && !read[folder] {
+			read[folder] = true
+			_, _ = s.readFolder(folder + ".") // A folder that cannot be listed may still let its files be read.
+		}
+	}
+}
+
 // readFolder first gives their names back to any files that a killed run had set aside, if this run removes files too.
 // One whose name has been taken since is stored as it is.
 func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
@@ -137,6 +151,7 @@ func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
 	if err != nil || !s.Remove || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
 		return entries, err
 	}
+	time.Sleep(asideTime)
 	root, err := os.OpenRoot(folder)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,8 @@ type Store struct {
 	Report func(Result) error
 	// Skipped is told of what is not stored: pipes and sockets in folders, and Except.
 	Skipped func(path string)
+	// AwaitsRepair, unless it is nil, is told how many unchanged files of a name are about to wait for their repair.
+	AwaitsRepair func(files int)
 	// Except is the files to pass over: those that Report writes to, and the config.
 	Except   []fs.FileInfo
 	Progress Progress
@@ -68,6 +70,7 @@ type upload struct {
 
 // Run stores everything at paths. What ctx cuts short is reported as failed.
 func (s *Store) Run(ctx context.Context, paths []string) {
+	s.restoreNamesBeside(paths)
 	var uploads []upload
 	for _, path := range paths {
 		uploads = append(uploads, s.expand(ctx, path)...)
@@ -78,11 +81,17 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 		// Those that there is no room for then hold up only larger ones.
 		slices.SortStableFunc(uploads, func(a, b upload) int { return cmp.Compare(a.size(), b.size()) })
 	}
-	s.storeAll(ctx, uploads, false)
+	if uploads = s.storeAll(ctx, uploads, false); len(uploads) > 0 {
+		if s.AwaitsRepair != nil {
+			s.AwaitsRepair(len(uploads))
+		}
+		s.publisher.awaitRepairs(ctx)
+		s.storeAll(ctx, uploads, false)
+	}
 }
 
 // storeAll stores and reports files. If hurried, it waits as if ctx had no deadline, and
-// returns the files that were refused instead of reporting them.
+// returns the files that were refused instead of reporting them. It always returns those that gave [errUnderRepair].
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow(ctx, &s.Progress)
 	if c, ok := s.Sink.(*client.Client); ok {
@@ -108,7 +117,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 				return s.put(trying, u, result)
 			})
 		}
-		if mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
+		if result.Err == errUnderRepair || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
 			return false
 		}
 		if s.publisher != nil && result.Err == nil {

@@ -116,6 +116,9 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 	job.Skipped = func(path string) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config's files and the list itself are not stored\n", path)
 	}
+	job.AwaitsRepair = func(files int) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: %d of the unchanged files lack slots; waiting for their repair, since to send them again would take quota\n", files)
+	}
 	job.Report = func(r bulk.Result) error {
 		err := printFile(cmd, r)
 		if list != nil && r.Err == nil {
