@@ -178,6 +178,28 @@ func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing
 	})
 }
 
+// B2254
+func TestStatGivesANewHolderNoProofOfItsPredecessors(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		stored, old := time.Now(), s.awaitWhole(f)[0]
+		others := []*node{s.addKeeper(), s.addKeeper(), s.addKeeper(), s.addKeeper()} // One of them most likely makes the move.
+		old.stop()
+		time.Sleep(s.deadline.Grace())
+		s.awaitWhole(f, old)
+		for _, keeper := range others {
+			keeper.stop()
+			s.start(keeper)
+		}
+		var report client.FileReport
+		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), f.cid); return len(report.Slots) > 0 })
+		if slot := report.Slots[0]; !slot.LastProof.IsZero() && !slot.LastProof.After(stored) {
+			t.Errorf("the slot moved after %v, and is %+v", stored, slot)
+		}
+	})
+}
+
 // B1942: another keeper took its last proof of the shelf for that of a file which came later.
 func TestStatGivesNoLastProofFromBeforeTheFileWasStored(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

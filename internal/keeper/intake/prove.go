@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
 
@@ -53,6 +54,9 @@ func (s *Service) proveFiles(ctx context.Context, rec *group.Record, places grou
 		return failed, nil
 	} else if checkEncoding && !rec.Code.IsCodeword(fingerprints) {
 		return nil, &api.Mismatch{Seed: seed, Fingerprints: fingerprints}
+	}
+	for _, seat := range rec.Seats {
+		s.provers.Set(node.HostInGroup{Group: rec.ID, Host: seat.Host})
 	}
 	for _, place := range places {
 		s.firstProofs.Set(api.TicketID{Group: rec.ID, Offset: place.Offset})

@@ -47,8 +47,9 @@ type Service struct {
 	hostChecks  hostChecks
 	pings       pings
 	rivals      rivals
-	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
-	unanswered  recent.Times[identity.ID]  // when each keeper last left a reservation so
+	firstProofs recent.Times[api.TicketID]     // when each lately stored file was proved
+	provers     recent.Times[node.HostInGroup] // and by whom
+	unanswered  recent.Times[identity.ID]      // when each keeper last left a reservation so
 	blamed      recent.Times[blame]
 
 	checkedRoots recent.Times[slot.Hash] // whose fingerprints have lately agreed
@@ -96,5 +97,10 @@ func (s *Service) Register(server *rpc.Server) {
 // IsOpen reports whether a group is one that this keeper is putting files in.
 func (s *Service) IsOpen(id group.ID) bool { return s.table.has(id) }
 
-// FirstProof returns when a file that was lately stored here was proved, or the zero time.
-func (s *Service) FirstProof(file api.TicketID) time.Time { return s.firstProofs.Get(file) }
+// FirstProof returns when a host proved a file that was lately stored here, or the zero time.
+func (s *Service) FirstProof(file api.TicketID, host group.HostNum) time.Time {
+	if s.provers.Get(node.HostInGroup{Group: file.Group, Host: host}).IsZero() {
+		return time.Time{}
+	}
+	return s.firstProofs.Get(file)
+}

@@ -235,7 +235,7 @@ func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID)
 	}
 	times := make([]int64, len(rec.Seats))
 	for i, seat := range rec.Seats {
-		times[i] = max(0, s.intake.FirstProof(file).UnixMilli(), s.repair.MoveProof(rec.ID, seat.Host).UnixMilli())
+		times[i] = max(0, s.intake.FirstProof(file, seat.Host).UnixMilli(), s.repair.MoveProof(rec.ID, seat.Host).UnixMilli())
 		times[i] = max(times[i], s.DateMS(s.members.MonitorOf(seat.Host).LastProofOf(rec.ID, file.Offset)))
 	}
 	return times, nil
