@@ -79,6 +79,7 @@ type Client struct {
 	seeds      *seeds
 	locators   []locator // in the order in which they are asked
 	batcher    batcher
+	inParts    partsQueue
 	names      nameCaches
 	limiter    *ticketLimiter
 	uplink     *uplink

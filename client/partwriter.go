@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,10 +26,12 @@ const (
 // partWriter stores one file's parts, and then their list. It saves nothing: a store that
 // is run again offers every part, and sends those that the swarm lacks.
 type partWriter struct {
-	client  *Client
-	options putOptions
-	size    int64           // of the file; zero for a stream
-	free    map[int64]int64 // the sizes of the parts that the swarm is known to have, by their offsets
+	client   *Client
+	options  putOptions
+	size     int64           // of the file; zero if it is not known
+	free     map[int64]int64 // the sizes of the parts that the swarm is known to have, by their offsets
+	ahead    filesAhead      // see [partsQueue]
+	unstored *atomic.Int64   // is lowered by each part that is stored
 
 	ctx     context.Context // ends when a part has failed
 	stores  *errgroup.Group
@@ -45,7 +48,7 @@ type partWriter struct {
 func (c *Client) newPartWriter(ctx context.Context, o putOptions, size int64) *partWriter {
 	first := make(chan struct{})
 	close(first)
-	w := &partWriter{client: c, options: o, size: size, mayNext: first}
+	w := &partWriter{client: c, options: o, size: size, unstored: new(atomic.Int64), mayNext: first}
 	w.stores, w.ctx = errgroup.WithContext(ctx)
 	w.stores.SetLimit(partsAtOnce)
 	return w
@@ -102,6 +105,7 @@ func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, l
 	copy(w.ids[number*len(id):], id[:])
 	w.roots[number] = *o.root
 	w.stored++
+	w.unstored.Add(-size)
 	return nil
 }
 
@@ -115,7 +119,7 @@ func (w *partWriter) following() int64 {
 			rest -= size
 		}
 	}
-	return max(rest, 0)
+	return max(rest, 0) + w.ahead.unstored()
 }
 
 // finish waits for the parts, and stores the list. Only then is the file acknowledged.

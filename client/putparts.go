@@ -76,9 +76,24 @@ func hashPart(ctx context.Context, r io.ReaderAt, start, size int64) (ContentID,
 	return merkle.NodeAbove(nodes), nil
 }
 
-// putEachPart tries a second time if the file may have been refused for parts that would cost no quota.
+// putEachPart tries again if the file may have been refused for the sake of others, or for parts that would cost no quota.
 func (c *Client) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o putOptions) (ContentID, error) {
-	w := c.newPartWriter(ctx, o, size)
+	queued, ahead, leave := c.inParts.join(size)
+	defer leave()
+	newWriter := func(ahead filesAhead, free map[int64]int64) *partWriter {
+		w := c.newPartWriter(ctx, o, size)
+		w.ahead, w.free, w.unstored = ahead, free, &queued.unstored
+		w.unstored.Store(size)
+		return w
+	}
+	if len(ahead) > 0 {
+		if cid, err := newWriter(ahead, nil).addAll(ctx, r); CodeOf(err) != Denied {
+			return cid, err
+		} else if err := ahead.await(ctx); err != nil {
+			return ContentID{}, err
+		}
+	}
+	w := newWriter(nil, nil)
 	cid, err := w.addAll(ctx, r)
 	if CodeOf(err) != Denied {
 		return cid, err
@@ -87,9 +102,7 @@ func (c *Client) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o p
 	if len(free) == 0 {
 		return cid, err
 	}
-	w = c.newPartWriter(ctx, o, size)
-	w.free = free
-	return w.addAll(ctx, r)
+	return newWriter(nil, free).addAll(ctx, r)
 }
 
 func (w *partWriter) addAll(ctx context.Context, r io.ReaderAt) (ContentID, error) {

@@ -21,7 +21,7 @@ type OfferRequest struct {
 	// Insist has Avoid obeyed in any case. If that changes the hosts, the copy is this
 	// operator's alone: another who stores the same file makes its own.
 	Insist bool `cbor:"3,keyasint,omitempty"`
-	// Following is the bytes of the same file that are to be offered after this part, if that is known. A part that
+	// Following is the bytes of the same file, and of those that began before it, that are still to come, if that is known. A part that
 	// must be sent is refused unless the quota has room for those too, as parts are never given back.
 	Following int64 `cbor:"50,keyasint,omitempty"`
 	// SkipProof spares the keeper from proving a duplicate, which the client is about

@@ -2,7 +2,10 @@ package keeper_test
 
 import (
 	"bytes"
+	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -21,5 +24,46 @@ func TestALostPartNeedsOnlyItsOwnRoomInTheQuota(t *testing.T) {
 		}
 		s.spoilSlots(s.packPart(f, 0).Entry)
 		s.putLarge(f)
+	})
+}
+
+// B2283
+func TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(9*testPart) // more than a stream is held back for
+		poor := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 3 * testPart}))
+		put := func() error {
+			_, _, err := poor.PutStream(t.Context(), bytes.NewReader(f.data), client.WithKnownSize(9*testPart))
+			return err
+		}
+		if err := put(); client.CodeOf(err) != client.Denied || s.anyStatus().Files > 0 {
+			t.Errorf("%d parts were stored: %v", s.anyStatus().Files, err)
+		}
+		s.putLarge(f)
+		s.must(put()) // A duplicate is free.
+	})
+}
+
+// B2283
+func TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWithSmallParts(t)
+		poor := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 14 * testPart}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		codes := make(chan client.Code)
+		for range 3 {
+			f := largeFile(10 * testPart)
+			go func() {
+				_, err := poor.Put(ctx, bytes.NewReader(f.data), 10*testPart)
+				codes <- client.CodeOf(err)
+			}()
+		}
+		got := []client.Code{<-codes, <-codes, <-codes}
+		if slices.Sort(got); !slices.Equal(got, []client.Code{"", client.Denied, client.Denied}) {
+			t.Errorf("the stores ended with %q", got)
+		}
+		s.client = poor
+		s.putLarge(largeFile(2 * testPart)) // The two that were refused have used none of it.
 	})
 }
