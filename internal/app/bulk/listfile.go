@@ -66,6 +66,18 @@ func (l *ListFile) Read() (List, error) {
 	return ReadList(io.NewSectionReader(l.file, 0, l.Info.Size()))
 }
 
+// end returns an offset before any line that is still to be added. It may be called concurrently.
+func (l *ListFile) end() int64 {
+	if now, err := l.file.Stat(); err == nil {
+		return now.Size()
+	}
+	return l.Info.Size()
+}
+
+func (l *ListFile) readFrom(offset int64) (List, error) {
+	return ReadList(io.NewSectionReader(l.file, offset, max(l.end()-offset, 0)))
+}
+
 // Append adds a line. After one failure the list takes no more: a failed write may
 // have left half a line that could not be erased, and a failed sync may have lost earlier ones.
 func (l *ListFile) Append(line string) error {

@@ -41,6 +41,8 @@ type Store struct {
 	MustSeeWriters bool
 	// Listed is what the list had before. No new path may make one of these impossible to restore.
 	Listed []Item
+	// List is the file that Report appends to, if there is one. Another run may be appending to it too.
+	List *ListFile
 	// Report is told of each file, one at a time. If it fails, the content ID is
 	// on no record, so the file is not removed. A file that cannot be removed is
 	// reported a second time, with the reason.
@@ -66,6 +68,8 @@ type upload struct {
 	info  fs.FileInfo
 	err   error // that makes it pointless to try
 	tally *tally
+
+	listEnd int64 // the size of [Store.List] when the file was opened
 }
 
 // Run stores everything at paths. What ctx cuts short is reported as failed.
@@ -114,7 +118,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 				if s.publisher != nil {
 					return s.publisher.send(trying, s, &file)
 				}
-				return s.put(trying, u, result)
+				return s.put(trying, &u, result)
 			})
 		}
 		if result.Err == errUnderRepair || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
@@ -132,7 +136,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 // finish reports a file, and removes it if it is acknowledged and still hashes to sum.
 func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.ContentID) {
 	defer u.tally.finish()
-	if s.report(result) != nil || result.Err != nil || !s.removes(u) {
+	if s.report(u, &result) != nil || result.Err != nil || !s.removes(u) {
 		return
 	}
 	err := ctx.Err()
@@ -144,7 +148,7 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 	}
 	if err != nil {
 		result.Err = fmt.Errorf("stored, but not removed: %w", err)
-		_ = s.report(result) // The file is still there, so nothing hangs on it.
+		_ = s.report(u, &result) // The file is still there, so nothing hangs on it.
 	}
 }
 
@@ -232,17 +236,25 @@ func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
 	return u
 }
 
-func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
-	opts := append(s.optionsFor(u), client.WithRoot(&r.Root))
+// put stores a file, and notes in u how it was when it was opened.
+func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {
+	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root))
 	if u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
 		return err
+	} else if s.List != nil {
+		u.listEnd = s.List.end()
 	}
-	f, err := s.open(u)
+	f, err := s.open(*u)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	opened, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	u.info = opened
 	r.CID, r.Size, err = s.Sink.PutOpened(ctx, f, opts...)
 	return err
 }
@@ -382,8 +394,9 @@ func (s *Store) stream(ctx context.Context, path string) io.Reader {
 	return pipe
 }
 
-func (s *Store) report(r Result) error {
+func (s *Store) report(u upload, r *Result) error {
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
-	return s.Report(r)
+	*r = s.unlessSuperseded(u, *r)
+	return s.Report(*r)
 }

@@ -108,7 +108,7 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 		if err != nil {
 			return err
 		}
-		job.Listed = listed.Items
+		job.List, job.Listed = list, listed.Items
 	}
 	bar := showProgress(cmd, &job.Progress, quiet)
 	defer bar.close()
@@ -119,12 +119,11 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 	job.AwaitsRepair = func(files int) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: %d of the unchanged files lack slots; waiting for their repair, since to send them again would take quota\n", files)
 	}
-	job.Report = func(r bulk.Result) error {
-		err := printFile(cmd, r)
-		if list != nil && r.Err == nil {
-			err = errors.Join(err, appendFile(cmd, list, r, job.Remove))
+	job.Report = func(r bulk.Result) (err error) {
+		if list != nil && r.Err == nil { // First, since the file may change while the output blocks.
+			err = appendFile(cmd, list, r, job.Remove)
 		}
-		if r.Err != nil || err != nil {
+		if err = errors.Join(printFile(cmd, r), err); r.Err != nil || err != nil {
 			failed.tell(cmd.ErrOrStderr(), r.Path, errors.Join(r.Err, err), job.Progress.Files.Load())
 		}
 		return err
