@@ -28,6 +28,8 @@ type Result struct {
 	Size int64
 	Had  bool // a restore found it already there
 	Err  error
+
+	origin origin
 }
 
 // Progress is how far a job has come. It may be read while the job runs.

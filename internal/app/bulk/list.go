@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -66,6 +64,7 @@ type record struct {
 	Code    client.Code       `json:"code,omitempty"`
 	Error   string            `json:"error,omitempty"`
 	Cause   string            `json:"cause,omitempty"`
+	origin
 }
 
 // RawPath returns the bytes of a path that is not UTF-8, which JSON would spoil, or else nil.
@@ -83,10 +82,10 @@ func (r Result) MarshalJSON() ([]byte, error) {
 		line.CID = &r.CID
 	}
 	if r.Err != nil {
-		line.Cause = api.PublicCause(r.Err)
+		line.Cause, line.Unread = api.PublicCause(r.Err), r.origin.Unread
 		line.Code, line.Error = client.CodeOf(r.Err), r.Err.Error()
 	} else {
-		line.Size = &r.Size
+		line.Size, line.Folder = &r.Size, r.origin.Folder
 	}
 	return json.Marshal(line)
 }
@@ -98,7 +97,8 @@ type Item struct {
 	Root client.Root // zero if the list does not say
 	Size int64       // a hint for showing progress; zero if the list does not say
 
-	named *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
+	origin origin
+	named  *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
 }
 
 // List is what a list says.
@@ -121,7 +121,8 @@ type BadLine struct {
 
 // ReadList reads a list in either form, or a mix of the two. A bad line spoils no other.
 func ReadList(r io.Reader) (list List, err error) {
-	lines, unstored := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxLine), map[string]bool{}
+	lines := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxLine)
+	failed := unstored{map[string]string{}, map[string]string{}}
 	for n := 1; err == nil; n++ {
 		var line []byte
 		if line, err = lines.ReadSlice('\n'); err == bufio.ErrBufferFull {
@@ -145,11 +146,11 @@ func ReadList(r io.Reader) (list List, err error) {
 		switch {
 		case bad == nil:
 			list.Items = append(list.Items, item)
-			if delete(unstored, item.Path); text[0] != '{' && endsInBlank(text) {
+			if failed.store(item); text[0] != '{' && endsInBlank(text) {
 				list.EndInBlanks = append(list.EndInBlanks, n)
 			}
 		case errors.Is(bad, errUnstored):
-			unstored[item.Path] = true
+			failed.fail(item)
 		default:
 			list.Bad = append(list.Bad, BadLine{n, rpc.Errorf(rpc.Usage, "%v", bad)})
 		}
@@ -157,7 +158,7 @@ func ReadList(r io.Reader) (list List, err error) {
 	if len(list.Items) > 0 && len(list.EndInBlanks) == len(list.Items) {
 		return List{}, rpc.Errorf(rpc.Usage, "from line %d on, every line of the list ends in a space or a tab: %s", list.EndInBlanks[0], BlankAdvice)
 	}
-	list.Unstored = slices.Sorted(maps.Keys(unstored))
+	list.Unstored = failed.paths()
 	return list, nil
 }
 
@@ -210,7 +211,7 @@ func parseRecord(line string) (Item, error) {
 	} else if err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path, Root: r.Root}
+	item := Item{Path: r.Path, Root: r.Root, origin: r.origin}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

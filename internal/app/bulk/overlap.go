@@ -12,7 +12,7 @@ import (
 
 // unlessSuperseded returns a stored file's result, or else a failure without the content ID, which would count as its line.
 func (s *Store) unlessSuperseded(u upload, r Result) Result {
-	if s.publisher != nil || r.CID == (client.ContentID{}) || u.isStream() || isDescriptor(u.path) || !u.hasChanged() || !s.mayHaveLaterLine(u, r) {
+	if r.CID == (client.ContentID{}) || u.isStream() || isDescriptor(u.path) || !u.hasChanged() || !s.mayHaveLaterLine(u, r) {
 		return r
 	}
 	return Result{Path: r.Path, Err: fmt.Errorf("%w. Another run may have listed it since, so its earlier bytes (%v) are not listed now", client.ErrChanged, r.CID)}

@@ -69,6 +69,7 @@ type upload struct {
 	err   error // that makes it pointless to try
 	tally *tally
 
+	origin  origin
 	listEnd int64 // the size of [Store.List] when the file was opened
 }
 
@@ -194,17 +195,22 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		return nil
 	} else if err != nil || !info.IsDir() {
 		u := s.upload(path, listName(path), info, err)
+		if info == nil { // It may be a folder.
+			u.origin.Unread = folderTag(path) + "/"
+		}
 		if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
 			u.named = info
 		}
 		return []upload{u}
 	}
 	var uploads []upload
+	tag := folderTag(path)
 	var walk func(folder, prefix string)
 	walk = func(folder, prefix string) {
 		entries, err := s.readFolder(folder)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			uploads = append(uploads, s.upload(folder, prefix+".", nil, err))
+			uploads[len(uploads)-1].origin.Unread = tag + "/" + prefix
 			return
 		}
 		for _, entry := range entries {
@@ -223,7 +229,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	}
 	walk(path, "")
 	for i := range uploads {
-		uploads[i].top, uploads[i].named = path, info
+		uploads[i].top, uploads[i].named, uploads[i].origin.Folder = path, info, tag
 	}
 	return uploads
 }
@@ -397,6 +403,9 @@ func (s *Store) stream(ctx context.Context, path string) io.Reader {
 func (s *Store) report(u upload, r *Result) error {
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
-	*r = s.unlessSuperseded(u, *r)
+	if s.publisher == nil {
+		*r = s.unlessSuperseded(u, *r)
+		r.origin = u.origin
+	}
 	return s.Report(*r)
 }

@@ -1,0 +1,46 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+)
+
+// failsOnce is a context that seems to have ended at one look only. A walk looks once for each folder.
+type failsOnce struct {
+	context.Context
+	looks chan error
+}
+
+func (f failsOnce) Err() error { return <-f.looks }
+
+// B2285
+func TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored(t *testing.T) {
+	t.Chdir(tree{"a/sub/1": "1", "b/sub/2": "2", "unmounted/3": "3"}.write(t))
+	var printed bytes.Buffer
+	put := func(folder string, walk []error, unstored ...string) {
+		t.Helper()
+		ctx := failsOnce{context.Background(), make(chan error, len(walk))}
+		for _, err := range walk {
+			ctx.looks <- err
+		}
+		close(ctx.looks)
+		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{folder})
+		if list, err := ReadList(bytes.NewReader(printed.Bytes())); err != nil || !slices.Equal(list.Unstored, unstored) {
+			t.Errorf("after %s the list lacks %q, want %q: %v", folder, list.Unstored, unstored, err)
+		}
+	}
+	put("a", []error{nil, os.ErrPermission}, "sub/.")
+	put("b", nil, "sub/.") // Its folder of that name is another.
+	put("a", nil)
+	put("a", []error{os.ErrPermission}, ".")
+	put("b", []error{os.ErrPermission}, ".")
+	put("a", nil, ".")
+	put("b", nil)
+	put("c", nil, "c")
+	check(t, os.Rename("unmounted", "c"))
+	put("c", nil)
+}
