@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // ErrNotTried marks the files that were spared a wait that others had had in vain, or whose turn came too late.
@@ -98,6 +99,15 @@ func (t *tally) finish() {
 func (t *tally) Write(p []byte) (int, error) {
 	t.moveTo(t.done.Load() + int64(len(p)))
 	return len(p), nil
+}
+
+// withinDescriptors lowers a number of files at once to what the process can open. Each takes up to three
+// descriptors, and they may have a quarter of all: a client takes half of a low limit for its connections.
+func withinDescriptors(width int) int {
+	if limit := disk.OpenFileLimit(); limit > 0 {
+		return min(width, max(limit/4/3, 1))
+	}
+	return width
 }
 
 // each calls do for every job, in order, with at most width at once.

@@ -106,7 +106,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	go watch.follow(watching, window)
-	return round(uploads, widest, func(u upload) bool {
+	return round(uploads, withinDescriptors(widest), func(u upload) bool {
 		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}
 		result := &file.result
 		trying, mayPutOff := ctx, hurried && !u.isStream()
