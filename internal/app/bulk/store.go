@@ -43,6 +43,8 @@ type Store struct {
 	Listed []Item
 	// List is the file that Report appends to, if there is one. Another run may be appending to it too.
 	List *ListFile
+	// AfterFailures says that the lines may follow those of a run that could not read a folder. See [folderTag].
+	AfterFailures bool
 	// Report is told of each file, one at a time. If it fails, the content ID is
 	// on no record, so the file is not removed. A file that cannot be removed is
 	// reported a second time, with the reason.
@@ -234,7 +236,9 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	}
 	walk(path, "")
 	for i := range uploads {
-		uploads[i].top, uploads[i].named, uploads[i].origin.Folder = path, info, tag
+		if uploads[i].top, uploads[i].named = path, info; s.AfterFailures {
+			uploads[i].origin.Folder = tag
+		}
 	}
 	return uploads
 }

@@ -28,7 +28,7 @@ func TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored(t *testing.T) {
 			ctx.looks <- err
 		}
 		close(ctx.looks)
-		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{folder})
+		(&Store{Sink: &memory{}, AfterFailures: true, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{folder})
 		if list, err := ReadList(bytes.NewReader(printed.Bytes())); err != nil || !slices.Equal(list.Unstored, unstored) {
 			t.Errorf("after %s the list lacks %q, want %q: %v", folder, list.Unstored, unstored, err)
 		}
