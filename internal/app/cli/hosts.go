@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -24,7 +23,7 @@ const restartInterval = 5 * time.Second
 const sharersVariable = "HOLDFAST_DISK_SHARERS"
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left. Each may have a disk of its own, so one
-// that fails is started again once its disk is there. One that was stopped or killed stays so.
+// that fails or is killed holds up no other, and is started again once its disk is there. One that was asked to stop stays so.
 func runHosts(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
 	saved, err := saveHost(dir, settings, log)
 	if err != nil {
@@ -49,10 +48,8 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 			return err
 		}
 		hosts[i] = &childHost{dir: dirs[i], siblings: dirs, settings: nth, secret: secret, fleet: processes, log: log}
-		if err := hosts[i].start(); errors.Is(err, errUnmounted) {
-			log.Error("this host waits for its disk", "error", err)
-		} else if err != nil {
-			return err
+		if err := hosts[i].start(); err != nil {
+			log.Error("this host waits for its disk", "dir", dirs[i], "error", err)
 		}
 	}
 	for pause.For(ctx, folderCheckInterval) {

@@ -33,20 +33,21 @@ you should act on. The host need not be running. It fails if the host has not jo
 			return err
 		}
 		gap := ""
-		var outside []error
+		var failures []error
 		for _, folder := range folders {
 			report, err := folder.Report(cmd.Context())
 			if err != nil {
-				return err
+				failures = append(failures, err)
+				continue
 			}
 			if err := printResult(cmd, report, "%s%s", gap, report.Describe(time.Now())); err != nil {
 				return err
 			}
 			if gap = "\n"; report.NotJoined {
-				outside = append(outside, fmt.Errorf("the host in %s has not joined the swarm", folder))
+				failures = append(failures, fmt.Errorf("the host in %s has not joined the swarm", folder))
 			}
 		}
-		return errors.Join(outside...)
+		return errors.Join(failures...)
 	}
 	return cmd
 }
@@ -84,18 +85,27 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 		if *stay {
 			decide, decision = volunteer.Folder.Stay, "The host is staying, with whatever has not moved."
 		}
+		var failures []error // One host's missing or read-only disk holds up no other host.
+		var decided []volunteer.Folder
 		for _, folder := range folders {
 			if err := decide(folder); err != nil {
-				return adviseOnWrite(err)
+				failures = append(failures, adviseOnWrite(err))
+			} else {
+				decided = append(decided, folder)
 			}
 		}
+		if len(decided) == 0 {
+			return errors.Join(failures...)
+		} else if len(failures) > 0 {
+			decision += fmt.Sprintf(" That goes for only %d of the %d hosts.", len(decided), len(folders))
+		}
 		fmt.Fprintln(cmd.ErrOrStderr(), decision)
-		for _, folder := range folders {
+		for _, folder := range decided {
 			if !*stay && !*noWait && err == nil {
 				err = awaitLeaving(cmd, folder, *timeout)
 			}
 		}
-		return err
+		return errors.Join(append(failures, err)...)
 	}
 	return cmd
 }

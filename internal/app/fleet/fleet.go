@@ -46,15 +46,17 @@ type Process struct {
 // New returns an empty fleet, which must be stopped.
 func New(log *slog.Logger) *Fleet { return &Fleet{log: log} }
 
-// Start runs a node. Its output is added to the file "log" in its folder. On
-// Linux it dies with this process.
+// Start runs a node. Its output is added to the file "log" in its folder, or
+// to this process's own if that cannot be opened. On Linux it dies with this process.
 func (f *Fleet) Start(dir string, argv []string, env ...string) (*Process, error) {
 	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), logFile: filepath.Join(dir, "log"), exited: make(chan struct{})}
 	out, err := os.OpenFile(p.logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
-		return nil, err
+		f.log.Warn("a node's log cannot be written, so its lines come here", "error", err)
+		out = os.Stderr
+	} else {
+		defer out.Close()
 	}
-	defer out.Close()
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.Env = out, out, append(env, os.Environ()...) // the user's own settings win
 
 	started := make(chan error)
@@ -95,11 +97,11 @@ func (f *Fleet) Stop() {
 // PID returns the process's ID.
 func (p *Process) PID() int { return p.cmd.Process.Pid }
 
-// Failed reports whether the process has ended with an error of its own, as opposed to being stopped or killed.
+// Failed reports whether the process has ended with an error or been killed, as opposed to being asked to stop.
 func (p *Process) Failed() bool {
 	select {
 	case <-p.exited:
-		return p.cmd.ProcessState.ExitCode() > 0
+		return !p.cmd.ProcessState.Success()
 	default:
 		return false
 	}
