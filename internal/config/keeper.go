@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/format/unit"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Keeper is a keeper's settings.
@@ -22,14 +21,6 @@ type Keeper struct {
 	Set      identity.SignedSet `toml:"set"`              // the newest when this was written
 	Settings Settings           `toml:"settings"`
 	Members  []Member           `toml:"members"`
-	Former   []FormerMembers    `toml:"former_members,omitempty"`
-}
-
-// FormerMembers are the members that a network had before some change, from which the new ones get the catalog.
-type FormerMembers struct {
-	Until   uint64     `toml:"until_set"`
-	Count   int        `toml:"count"`
-	Keepers []rpc.Peer `toml:"keepers"` // those that are still keepers
 }
 
 // Member is one of the keepers that embed etcd.

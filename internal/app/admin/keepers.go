@@ -50,7 +50,13 @@ func (n *Network) Change(settings config.Settings) error {
 
 func (n *Network) enrol(addr string) *identity.Self {
 	key := n.self.Issue(identity.Keeper, identity.Grant{FirstSet: n.SetNumber() + 1})
-	k := keeper{rpc.Peer{ID: key.ID(), Addr: config.WithPort(addr, config.KeeperPort)}, 1}
+	n.appendKeeper(rpc.Peer{ID: key.ID(), Addr: config.WithPort(addr, config.KeeperPort)})
+	return key
+}
+
+// appendKeeper records a keeper under the next free folder name.
+func (n *Network) appendKeeper(peer rpc.Peer) {
+	k := keeper{peer, 1}
 	if len(n.record.Keepers) > 0 {
 		k.Number += n.record.Keepers[len(n.record.Keepers)-1].Number
 	}
@@ -58,13 +64,12 @@ func (n *Network) enrol(addr string) *identity.Self {
 		k.Number++
 	}
 	n.record.Keepers = append(n.record.Keepers, k)
-	return key
 }
 
 // keeperConfig returns the settings of the i-th keeper.
 func (n *Network) keeperConfig(i int) config.Keeper {
 	r := n.record
-	k := config.Keeper{Addr: r.Keepers[i].Addr, Set: n.signedSet(), Settings: r.Settings, Former: r.Former}
+	k := config.Keeper{Addr: r.Keepers[i].Addr, Set: n.signedSet(), Settings: r.Settings}
 	for j, member := range r.Keepers[:r.Members] {
 		addrs, _ := r.addrs(j)
 		k.Members = append(k.Members, config.Member{ID: member.ID, Addr: addrs[0], PeerAddr: addrs[1], ClientAddr: addrs[2]})

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ func (k keeper) isNamed(name string) bool {
 // CheckHandedOver fails if the i-th keeper runs, and may have writes that new members have yet to get from it.
 func (n *Network) CheckHandedOver(ctx context.Context, i int) error {
 	k := n.record.Keepers[i]
-	needed := func(f config.FormerMembers) bool {
+	needed := func(f formerMembers) bool {
 		return slices.Contains(f.Keepers, k.Peer) && len(f.Keepers)-1 <= f.Count/2
 	}
 	if !slices.ContainsFunc(n.record.Former, needed) || !anyAnswers(ctx, n, api.Hello, k.Peer) || anyAnswers(ctx, n, api.Status, n.Invitation().Keepers...) {
@@ -78,18 +79,25 @@ func (n *Network) SetMembers(count int) error {
 	return n.rewrite(r)
 }
 
+// formerMembers are the members that a network had before some change, from which the new ones get the catalog.
+type formerMembers struct {
+	Until   uint64     `toml:"until_set"`
+	Count   int        `toml:"count"`
+	Keepers []rpc.Peer `toml:"keepers"` // those that are still keepers
+}
+
 // noteFormer records the members of the last set, if the next has others. It forgets keepers that have been removed.
 func (r *record) noteFormer(last, next identity.Set) {
-	var all []config.FormerMembers
+	var all []formerMembers
 	add := func(until uint64, count int, was func(rpc.Peer) bool) {
-		f := config.FormerMembers{Until: until, Count: count}
+		f := formerMembers{Until: until, Count: count}
 		for _, k := range r.Keepers {
 			if was(k.Peer) {
 				f.Keepers = append(f.Keepers, k.Peer)
 			}
 		}
 		// Whoever must hear the earlier of two equal lists must hear the later too.
-		all = slices.DeleteFunc(all, func(old config.FormerMembers) bool { return old.Count == count && slices.Equal(old.Keepers, f.Keepers) })
+		all = slices.DeleteFunc(all, func(old formerMembers) bool { return old.Count == count && slices.Equal(old.Keepers, f.Keepers) })
 		if count > 0 { // Even if none is left: see [identity.Set.LeavesQuorum].
 			all = append(all, f)
 		}
@@ -103,6 +111,40 @@ func (r *record) noteFormer(last, next identity.Set) {
 		add(next.Number, len(old), func(k rpc.Peer) bool { return slices.Contains(old, k.ID) })
 	}
 	r.Former = all
+}
+
+// keepMembersOf takes over the former members of a set that is being overruled. Where this folder knows no majority of those,
+// or of its members, the rest stay as plain keepers: they may have the catalog's last writes, and a removed keeper is not heard.
+func (n *Network) keepMembersOf(theirs identity.Set) {
+	isKnown := func(i uint) bool {
+		return slices.ContainsFunc(n.record.Keepers, func(k keeper) bool { return k.ID == theirs.Keepers[i] })
+	}
+	keep := func(members []uint, count int) {
+		unknown := slices.DeleteFunc(slices.Clone(members), isKnown)
+		if len(members)-len(unknown) > count/2 {
+			return
+		}
+		for _, i := range unknown {
+			before := n.record.Keepers
+			if n.appendKeeper(rpc.Peer{ID: theirs.Keepers[i], Addr: theirs.Addrs[i]}); n.record.validate() != nil {
+				n.record.Keepers = before // It has the address of one of this folder's keepers.
+			}
+		}
+	}
+	var members []uint
+	for i := range min(theirs.Members, len(theirs.Addrs)) {
+		members = append(members, uint(i))
+	}
+	keep(members, theirs.Members)
+	for _, f := range theirs.Former {
+		keep(f.Left, f.Count)
+		former := formerMembers{Until: f.Until, Count: f.Count}
+		for _, i := range f.Left {
+			former.Keepers = append(former.Keepers, rpc.Peer{ID: theirs.Keepers[i], Addr: theirs.Addrs[i]})
+		}
+		n.record.Former = append(n.record.Former, former)
+	}
+	slices.SortStableFunc(n.record.Former, func(a, b formerMembers) int { return cmp.Compare(a.Until, b.Until) })
 }
 
 // describeFormer returns what a set must say for keepers to follow a change of members by themselves.

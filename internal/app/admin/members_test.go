@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -103,9 +104,24 @@ func TestKeepersAreToldOfTheFormerMembersThatAreLeft(t *testing.T) {
 	must(0, must(Open(dir)).SetMembers(1))
 	must(0, remove(dir, "b"))
 	network := must(Open(dir))
-	left := network.Invitation().Keepers
-	want := []config.FormerMembers{{Until: 3, Count: 1, Keepers: left[:1]}, {Until: 4, Count: 3, Keepers: left}}
-	if got := must(config.LoadKeeper(network.KeeperDir(1))).Former; !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
+	want := []identity.FormerMembers{{Until: 3, Count: 1, Left: []uint{0}}, {Until: 4, Count: 3, Left: []uint{0, 1}}}
+	set, left := must(must(config.LoadKeeper(network.KeeperDir(1))).Set.Open(network.Invitation().Network)), network.Invitation().Keepers
+	if !reflect.DeepEqual(set.Former, want) || !reflect.DeepEqual(set.Addrs, []string{left[0].Addr, left[1].Addr}) {
+		t.Errorf("got %+v, want %+v", set, want)
+	}
+}
+
+// B2304. That release refuses a setting that it does not know.
+func TestAChangeOfMembersLeavesSettingsThatRelease010Reads(t *testing.T) {
+	network := must(Init(t.TempDir(), config.DefaultSettings, []string{"a", "b", "c"}, 3))
+	must(0, network.SetMembers(1))
+	var released struct {
+		Addr     string             `toml:"addr"`
+		Set      identity.SignedSet `toml:"set"`
+		Settings config.Settings    `toml:"settings"`
+		Members  []config.Member    `toml:"members"`
+	}
+	if err := config.Load(filepath.Join(network.KeeperDir(0), "keeper.toml"), &released); err != nil {
+		t.Error(err)
 	}
 }

@@ -30,10 +30,10 @@ type Network struct {
 
 // record is the folder's own account of the network.
 type record struct {
-	Settings config.Settings        `toml:"settings"`
-	Keepers  []keeper               `toml:"keepers"` // the members come first
-	Members  int                    `toml:"members"`
-	Former   []config.FormerMembers `toml:"former_members,omitempty"`
+	Settings config.Settings `toml:"settings"`
+	Keepers  []keeper        `toml:"keepers"` // the members come first
+	Members  int             `toml:"members"`
+	Former   []formerMembers `toml:"former_members,omitempty"`
 	// Sets are all that this folder has signed or overruled, oldest first. One that the swarm has
 	// and this lacks is from another copy of the folder, unless it has been overruled.
 	Sets      []identity.SignedSet `toml:"sets"`

@@ -25,7 +25,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
-		prepare := network.RecallCodes
+		prepare, known := network.RecallCodes, len(network.Invitation().Keepers)
 		if *overrule {
 			prepare = network.Overrule
 		}
@@ -35,6 +35,9 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		ctx, cancel := withTimeout()
 		defer cancel()
 		unheard, text := network.Announce(ctx), describeKeepers(network)
+		for _, kept := range network.Invitation().Keepers[known:] {
+			text += "The keeper at " + kept.Addr + " stays, since it may have the catalog's last writes. Once stores work, `holdfast keeper remove` can take it out.\n"
+		}
 		if network.MembersChanged() {
 			text += reseating // Even if nobody has confirmed: keepers may have taken the set, and a second run signs none.
 		} else if unheard != nil {

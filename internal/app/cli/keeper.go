@@ -120,9 +120,6 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 	for _, m := range settings.Members {
 		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
 	}
-	for _, former := range settings.Former {
-		cfg.Former = append(cfg.Former, quorum.FormerMembers(former))
-	}
 
 	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data *disk.Pinned) error {
 		cfg.FS, cfg.IndexFS = data, data.Sub(keeper.IndexDir)
