@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // B2300.
@@ -25,4 +30,19 @@ func TestOverrulingKeepsTheMembersThatMayHaveTheCatalog(t *testing.T) {
 		}
 		n.run(older, "keeper remove 127.0.0.1:4")
 	}
+}
+
+func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
+	n := newTestNetwork(t)
+	key, err := config.LoadKey(n.dir)
+	n.check(err)
+	released := n.trust.Set() // As 0.1.0 signs it.
+	released.Number, released.Members, released.Keepers = 2, 3, []identity.ID{released.Keepers[0], {2}, {3}}
+	_, err = n.trust.Adopt(identity.SignSet(key, released))
+	n.check(err)
+	var broken error
+	if n.run(n.dir, "keeper announce --overrule"); n.trust.Set().LeavesQuorum(released) {
+		broken = errors.New("two of the three members are not awaited")
+	}
+	knownbug.Shows(t, "B2300", broken)
 }

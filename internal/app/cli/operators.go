@@ -18,7 +18,7 @@ func newOperatorList() *cobra.Command {
 		Use:   "list --dir DIR",
 		Short: "List the operators, and what each has stored",
 		Long: `List the operators, and what each has stored as its quota counts it. The counts
-start again if the keepers lose their catalog. A key that another copy of the
+outlast a lost catalog, as hosts keep them too. A key that another copy of the
 network's folder issued has no name here, and the quota in it is not known.`,
 		Example: "  holdfast operator list --dir network",
 		Args:    cobra.NoArgs,
@@ -55,7 +55,7 @@ func newOperatorQuota() *cobra.Command {
 		Short: "Raise or lower an operator's quota",
 		Long: `Raise or lower an operator's quota. It takes effect at once, and the operator keeps
 its config. OPERATOR is a name, a config file or an ID, and SIZE is "none" for no limit.
-If the keepers lose their catalog, the quota is again the one that the key was made with.`,
+If the keepers lose their catalog, they get the quota back from the hosts.`,
 		Example: "  holdfast operator quota --dir network explorer 5TB",
 		Args:    cobra.ExactArgs(2),
 	}

@@ -1,0 +1,21 @@
+# B2300: `keeper announce --overrule` lost the catalog if the member that was left was behind
+
+Status: partly fixed. Effect: requests.
+
+## How it showed
+A model that tested the admin's tools found it. A network had gone from one member to three, and the admin's folder was from before. The first keeper had been down during some stores.
+The overrule exited 0, and that keeper went on with its old catalog, though the other two ran seconds later. Files stayed readable, but names needed a resume.
+
+## Cause
+The new set left out the members that the folder did not know. They thus counted as removed, and nobody waits for a removed keeper.
+
+## Fix
+Where the folder knows no majority of the overruled set's members, or of its former members, the rest stay as plain keepers. The usual change of members then carries the catalog over.
+The cost is a `keeper remove` for each that is not wanted, or is gone for good. The command says so.
+
+We did not build a refusal while there is no quorum, since it would leave no way out when the other members are gone.
+
+**What is left:** a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has. Overrule those only while all members run, and `status` has no warning.
+
+## Tests
+`TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. Expected failure: `TestOverrulingKeepsTheMembersOfASetWithoutAddresses`.
