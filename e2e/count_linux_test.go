@@ -69,7 +69,7 @@ func TestStatusAndLeaveGoOnPastADeletedHostOfACount(t *testing.T) {
 		awaitNthRunning(t, dir, i)
 	}
 	check(t, os.Rename(config.NthDir(dir, 1), filepath.Join(t.TempDir(), "deleted")))
-	if got := run(t, "host", "status", "--json", "--dir", dir); len(lines[volunteer.Report](t, got)) != 2 {
+	if got := run(t, "host", "status", "--json", "--dir", dir); lines[volunteer.Report](t, got)[1].Dir != config.NthDir(dir, 2) {
 		t.Errorf("status gave %v", got)
 	}
 	want(t, failed, "host", "leave", "--no-wait", "--dir", dir)

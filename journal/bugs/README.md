@@ -599,3 +599,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that once could not be read failed its list for good | fixed |
 | [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` with time enough for three files never stored one | fixed |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
+| [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | **partly fixed** |
+| [B2301](b2301-one-bad-disk-stopped-a-count.md) | one read-only disk kept every host of a `--count` from starting | fixed |
+| [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
+| [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
