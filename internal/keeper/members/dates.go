@@ -25,3 +25,17 @@ func (s *Service) mendDates(seen *catalog.Host, now time.Time) {
 		s.changeHost(*seen, func(h *catalog.Host) { h.JoinedMS, h.InvitedMS, h.Offences = joinedMS, invitedMS, offences }, "host's dates were in the future")
 	}
 }
+
+// firstDayMS returns when a host's time as a newcomer began.
+func firstDayMS(h *catalog.Host) int64 { return max(h.JoinedMS, h.InvitedMS) }
+
+// followClock dates a newcomer anew if this keeper's clock has been put far forward since it came, which would else make it old.
+func (s *Service) followClock(h *host) {
+	if h.enteredAt == 0 {
+		return
+	} else if s.SteadyTime()-h.enteredAt > s.Deadline.Day() {
+		h.enteredAt = 0
+	} else if dateMS := s.DateMS(h.enteredAt); dateMS-firstDayMS(&h.record) > time.Duration(s.Deadline).Milliseconds() {
+		s.changeHost(h.record, func(h *catalog.Host) { h.JoinedMS = dateMS }, "host joined while the clock was behind")
+	}
+}

@@ -1,10 +1,12 @@
 package members
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -44,4 +46,36 @@ func TestAHostComesOfAgeAndIsForgivenThoughItsDatesAreInTheFuture(t *testing.T) 
 			t.Errorf("after over a day, newcomer: %v, dismissed: %v", newcomer, dismissed)
 		}
 	})
+}
+
+// B2130.
+func TestAHostThatJoinedByASlowClockIsStillANewcomer(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { check(t, joinByASlowClock(t, true)) })
+}
+
+func TestAHostThatJoinedByASlowClockIsANewcomerToAKeeperThatDidNotSeeIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B2130", joinByASlowClock(t, false)) })
+}
+
+// joinByASlowClock adds a host at a keeper whose clock has just been put right. It fails if the host counts as old.
+func joinByASlowClock(t *testing.T, seen bool) error {
+	const behind = 60 * 24 * time.Hour
+	s, network := newService(t)
+	s.Origin -= behind
+	h := catalog.Host{Peer: rpc.Peer{ID: network.Anyone().ID(), Addr: "127.0.0.1:1"}, Standing: api.Gone, JoinedMS: s.SteadyTime().Milliseconds()}
+	h, err := s.Catalog.AddHost(t.Context(), h)
+	check(t, err)
+	if time.Sleep(time.Second); seen { // Fake time cannot be set, so this is what [Service.Note] would have done.
+		s.table.hosts[h.Num].enteredAt = s.SteadyTime()
+	}
+	v := view.View{Self: s.ID()}
+	v.Working = append(v.Working, v.Self)
+	for range 2 {
+		time.Sleep(time.Second)
+		s.shareOut(&v)
+	}
+	if !v.Host(h.Num).Newcomer {
+		return errors.New("a host that has just joined counts as old")
+	}
+	return nil
 }

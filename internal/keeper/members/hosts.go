@@ -41,6 +41,8 @@ type host struct {
 	statusAt   time.Time   // when the ping that brought it was sent
 	monitor    *Monitor    // set while the host is this keeper's
 
+	enteredAt time.Duration // the steady time at which its first day began, if this keeper saw that
+
 	called   rpc.Peer // where it last answered a call back; zero once its record's address has changed
 	calledAt time.Time
 }
@@ -79,7 +81,7 @@ func (t *hostTable) init(d settings.Deadline, now time.Duration) {
 }
 
 // note takes in a host's record from the catalog.
-func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID) {
+func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID, enteredAt time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.hosts[record.Num]
@@ -89,6 +91,9 @@ func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID) 
 	}
 	if h.retired() && h.monitor == nil {
 		h.status = view.Status{Num: record.Num} // so that none of its old silence is held against it
+	}
+	if firstDayMS(&record) != firstDayMS(&h.record) {
+		h.enteredAt = enteredAt
 	}
 	if record.Keeper != h.record.Keeper {
 		h.keeper = identity.ID{}
@@ -242,7 +247,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if reshare || h.record.KeeperRested || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
-		if h.keeper == v.Self {
+		if s.followClock(h); h.keeper == v.Self {
 			s.mendDates(&h.record, wall)
 		}
 		shelves := roll[num].Shelves
@@ -291,7 +296,7 @@ func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time
 	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
 	state.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: now.Sub(time.UnixMilli(max(h.record.JoinedMS, h.record.InvitedMS))) < s.Deadline.Day(),
+		Newcomer: now.Sub(time.UnixMilli(firstDayMS(&h.record))) < s.Deadline.Day(),
 	}
 	if set.Closed && set.Honours(h.invitation) {
 		state.Invitation = h.invitation

@@ -87,7 +87,11 @@ func (s *Service) Note(record catalog.Host) {
 	if s.Self.Trust().Invited(record.Peer.ID, record.Voucher) {
 		invitation = record.Voucher.Peek().ID()
 	}
-	s.table.note(record, invitation)
+	var enteredAt time.Duration
+	if time.Since(time.UnixMilli(firstDayMS(&record))).Abs() < s.Deadline.Grace() {
+		enteredAt = s.SteadyTime()
+	}
+	s.table.note(record, invitation, enteredAt)
 }
 
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
