@@ -21,7 +21,15 @@ func (s *swarm) limitLink(h *node, rate int64) {
 }
 
 // B1421: the slow link can send its slot in a fifth of the deadline, but rebuilds shared it until each was given up.
-func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) {
+func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) { loseAllButASlowSource(t, 0) }
+
+// B2131: rebuilds began while the last hosts to go still seemed to be sources.
+func TestRebuildsThatAreLeftWithASlowSourceTakeTurns(t *testing.T) {
+	loseAllButASlowSource(t, 1500*time.Millisecond)
+}
+
+// loseAllButASlowSource stops n−k holders, half of them a little later than the others.
+func loseAllButASlowSource(t *testing.T, later time.Duration) {
 	simtest.Run(t, func(t *testing.T) {
 		const slot, deadline = 3 << 20, 2 * time.Minute
 		s := startSwarmOf(t, 12, 26, settings.Deadline(deadline), false)
@@ -32,10 +40,10 @@ func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) {
 		}
 		s.limitLink(holders[0], 5*slot/int64(deadline.Seconds()))
 		time.Sleep(2 * s.deadline.Grace())
-		for _, h := range holders[2:] {
-			h.stop()
-		}
-		time.Sleep(deadline)
+		stop(holders[2:7]...)
+		time.Sleep(later)
+		stop(holders[7:]...)
+		time.Sleep(deadline - later)
 		if slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
 			t.Error("the file is not whole after a deadline")
 		}

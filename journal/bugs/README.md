@@ -584,6 +584,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members made a sound catalog count as lost | fixed |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
+| [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
+| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
+| [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
 | [B2190](b2190-an-abort-over-quota-was-refused.md) | after a Complete was refused over quota, the upload's Abort got 403 | fixed |
 | [B2191](b2191-a-stopping-front-answered-500.md) | a front that stops answered 500 to the requests that it cut short | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

@@ -173,7 +173,7 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 	}
 	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
 	need = duringScan(v, need)
-	if !ok || !mv.Meets(need) {
+	if !ok || !mv.Meets(need) || mv.Surplus.Load() {
 		return nil, seats.Need{}, errCancelled
 	}
 	return rec, need, nil

@@ -77,6 +77,22 @@ func (r *round) sourcesAreBusy(h *history, rec *group.Record) bool {
 	return r.readersBefore(h, rec) >= min(maxOnLastSources, readers)
 }
 
+// noteNewBottleneck holds to the same rule a first move that began while its group had better sources. One that is half done goes on.
+func (r *round) noteNewBottleneck(h *history, rec *group.Record) {
+	for _, mv := range h.moves {
+		if mv.released || mv.Extra || mv.fixedLimit || mv.bottleneck != group.Vacant || r.maxReaders(h.need, rec) > 1 {
+			continue
+		}
+		mv.bottleneck, mv.turn, mv.timed = r.bottleneckOf(h.need, rec).host, r.turn(h.need, rec), false
+		mv.due = later(mv.due, r.now.Add(mv.turn))
+		if other := r.soleReaders[mv.bottleneck]; other == nil || other.late(r.now) {
+			r.soleReaders[mv.bottleneck] = mv
+		} else if 2*mv.made < mv.Bytes {
+			mv.Surplus.Store(true)
+		}
+	}
+}
+
 // readersBefore returns how many of the moves that are rebuilding lost shelves of a group a seat must wait for. It
 // does not wait for a host's second try at a seat that has failed more often, or two seats that only liars can take would stop all others.
 // Nor does it wait for a move that goes on only because its host says that it is advancing. Behind a

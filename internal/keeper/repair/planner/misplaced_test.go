@@ -90,3 +90,21 @@ func TestALossDoesNotWaitOutThePauseAfterAFailureToSpread(t *testing.T) {
 	w.wait(time.Second)
 	w.wantOneMoveTo(t, 25)
 }
+
+// B2132.
+func TestTheOnlyHostToSpreadToIsAskedAgainAfterAFailure(t *testing.T) {
+	w := newWorld(25, 1)
+	spreading := seats.Need{Holder: 1, Reason: seats.Misplaced, Margin: seatstest.Code.N - seatstest.Code.K}
+	tries := 0
+	for end := w.now.Add(2 * w.deadline.Day()); w.now.Before(end); w.wait(time.Minute) {
+		moves, _ := w.Dispatch(w.now, w.swarm(), []seats.Need{spreading})
+		for _, mv := range moves {
+			w.End(w.now, mv, Abandoned)
+			tries++
+		}
+	}
+	if tries != 3 {
+		t.Errorf("it was asked %d times in two days", tries)
+	}
+	w.wantOneMoveTo(t, 25) // A loss does not wait as long.
+}

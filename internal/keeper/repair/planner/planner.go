@@ -16,6 +16,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -61,6 +62,8 @@ type Move struct {
 	Yields bool
 	// Limit is how long the host may take. [Planner.NoteProgress] extends it.
 	Limit time.Duration
+	// Surplus means that the move must be called off, to leave a slow source to another.
+	Surplus atomic.Bool
 
 	fixedLimit bool          // progress does not extend Limit
 	portions   int           // of the shelf, that its host has claimed so far
@@ -193,6 +196,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 			h.clock, rest = startClock(now), append(rest, need) // This keeper's own network may be at fault.
 			continue
 		}
+		r.noteNewBottleneck(h, rec)
 		r.tick(h, rec)
 		r.shareTried(h, rec)
 		begun = cmp.Or(begun, r.formerHolder(h, rec))
@@ -269,6 +273,9 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 		}
 		b.failures, b.lastResortUntil = 0, time.Time{}
 		return 0
+	case mv.Surplus.Load():
+		h.retryAt = now.Add(p.deadline.CallOverdue()) // Until then its host's status may show the order, which would be resumed.
+		return h.failures
 	case how == Cancelled || !mv.Meets(h.need) && mv.To != h.need.Holder: // Another host has taken the seat since.
 		return h.failures
 	case how == Refused:
@@ -310,6 +317,9 @@ func (p *Planner) backOffHost(now time.Time, mv *Move, h *history) {
 			wait = min(wait, p.deadline.Move()<<min(h.lateFailures, 16))
 		}
 		h.retryTriedAt, h.lateFailures = later(h.retryTriedAt, now.Add(wait)), h.lateFailures+1
+	}
+	if mv.Reason == seats.Misplaced {
+		h.retryTriedAt = now.Add(p.deadline.Day() / 2 << min(h.failures-1, 3))
 	}
 	if h.failures >= immediateRetries {
 		h.retryAt = now.Add(p.deadline.Beat())

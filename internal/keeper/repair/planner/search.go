@@ -62,7 +62,7 @@ func (s *search) chooseInTier() *Move {
 	}
 	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
 	for _, tried := range []bool{false, true} {
-		if tried && (s.now.Before(s.retryTriedAt) || need.Reason == seats.Misplaced) {
+		if tried && s.now.Before(s.retryTriedAt) {
 			break
 		}
 		if mayMove {
