@@ -117,6 +117,9 @@ func (c *Client) authenticateReport(ctx context.Context, cid ContentID, report F
 		}
 	}
 	if found != (Root{}) {
+		if report.State == api.FileWhole && !genuine[rootAndSize{report.Root, report.Size}] {
+			report.State = api.FileRepairing // It can be read, but some slots are not the file's.
+		}
 		return report, nil
 	}
 	// The file is one of the roots that could not be read, or none of them.
@@ -137,7 +140,7 @@ type rootAndSize struct {
 }
 
 // authenticateRoots reads the copies under a content ID until one is genuine. It
-// returns what it learned of each root, and the genuine one, if it was found.
+// returns what it learned of each root, and the genuine one, or else a wrongly encoded one that gave the content.
 func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[rootAndSize]bool, found Root) {
 	genuine = map[rootAndSize]bool{}
 	refuted := map[slot.Entry]bool{}
@@ -152,7 +155,10 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 			return genuine, entry.Root
 		} else if errors.Is(err, gather.ErrFalse) {
 			genuine[rootAndSize{entry.Root, entry.Size}], refuted[entry] = false, true
+			if errors.Is(err, gather.ErrFalseRoot) {
+				found = entry.Root
+			}
 		}
 	}
-	return genuine, Root{}
+	return genuine, found
 }

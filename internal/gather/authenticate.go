@@ -10,8 +10,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
+// ErrFalseRoot is the [ErrFalse] of a copy from which the content can be read.
+var ErrFalseRoot = fmt.Errorf("%w: its slots are wrongly encoded", ErrFalse)
+
 // Authenticate reads all of a copy, shows it to seen, and encodes it again. The error is
-// [ErrFalse] if it is not the content, or if its root is not that content's.
+// [ErrFalse] if it is not the content, and [ErrFalseRoot] if its root is not that content's.
 // No sample can show this, since a false copy may differ in one byte.
 func (g *Gatherer) Authenticate(ctx context.Context, loc api.Location, seen io.Writer) error {
 	entry := loc.Place.Entry
@@ -27,7 +30,7 @@ func (g *Gatherer) Authenticate(ctx context.Context, loc api.Location, seen io.W
 	_, err := g.Fetch(ctx, loc, io.MultiWriter(w, seen), 0, entry.Size)
 	w.CloseWithError(err)
 	if err = cmp.Or(err, <-encoded); err == nil && head.Entry != entry {
-		return fmt.Errorf("%w: its slots are wrongly encoded", ErrFalse)
+		return ErrFalseRoot
 	}
 	return err
 }

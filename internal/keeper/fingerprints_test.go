@@ -168,3 +168,25 @@ func TestBytesThatAreNotTheirFileAreRefused(t *testing.T) {
 		knownbug.Shows(t, "B840", acknowledged)
 	})
 }
+
+// B2160. The file is refused, but its hosts have proved it, so it is listed.
+func TestAFileThatCanBeReadFromAWronglyEncodedCopyIsNotCalledLost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		data := random(5000)
+		wrong := s.packAs(slot.Entry{}, data).Falsify(s.code.N - 1)
+		if err := s.putUnchecked(wrong); !errors.Is(err, rogue.ErrMismatch) {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(file{wrong.CID, data})
+		if report, err := s.client.Stat(t.Context(), wrong.CID); report.State != api.FileRepairing || *report.Genuine {
+			t.Errorf("it is called %q: %v", report.State, err)
+		}
+		_, err := s.client.Put(t.Context(), bytes.NewReader(data), int64(len(data)))
+		s.must(err)
+		if report, err := s.client.Stat(t.Context(), wrong.CID); report.State != api.FileWhole {
+			t.Errorf("once it is stored again it is called %q: %v", report.State, err)
+		}
+	})
+}

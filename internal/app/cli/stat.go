@@ -93,6 +93,8 @@ func describeFile(r client.FileReport, now time.Time) string {
 	fmt.Fprintf(&text, "%v\n%s: %d bytes in %d slots, any %d of which give it back\n", r.CID, r.State, r.Size, r.N, r.K)
 	if r.Genuine == nil {
 		fmt.Fprintln(&text, "This is the state of the slots that are stored under that ID. --read also downloads the file, and checks it.")
+	} else if !*r.Genuine {
+		fmt.Fprintln(&text, "This copy is false or wrongly encoded, and no repair will mend that. Store the file again.")
 	}
 	describeParts(&text, r.Parts)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
