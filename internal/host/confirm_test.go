@@ -94,6 +94,7 @@ func TestASampledSlotThatWasSentAgainOutlastsAPowerCut(t *testing.T) {
 
 		c := api.Confirmation{Shelf: s.ID, Places: s.List(0), Sample: true}
 		r.want(rpc.NotFound, errOf(r.confirm(c)))
+		r.kill()
 		r.restartOn(fsys) // The slot is now kept, and still in the page cache alone.
 		must(r.confirm(c))
 		r.restartOn(fsys.Crash(nil))

@@ -252,6 +252,9 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	work.Wait()
 	h.client.Close()
 	h.save()
+	if err := h.store.DiscardAllUnproved(); err != nil {
+		h.log.Warn("cannot free the slots of unfinished stores, so they stay until a purge", "error", err)
+	}
 	return err
 }
 

@@ -109,6 +109,7 @@ func TestOnlyItsOwnOperatorDiscardsAnUpload(t *testing.T) {
 	anothers := r.ticket(s, s.Slots[1])
 	anothers.Operator = identity.ID{1}
 	r.want(rpc.Denied, errOf(api.DiscardSlot.Do(t.Context(), r.asOperator, r.peer, api.SlotUpload{Ticket: identity.Sign(r.keeper, anothers), Index: shelftest.Index})))
+	r.kill()
 	r.restart()
 	r.wantProofs(s, "-+-")
 }

@@ -30,6 +30,7 @@ func TestAHostRefusesSlotsThatPassItsBudget(t *testing.T) {
 		if taken < fit.least || taken > fit.most {
 			t.Errorf("it took slots of %d files of %d bytes", taken, size)
 		}
+		r.kill()
 		r.restart()
 		r.want(rpc.Busy, r.put(s, s.Slots[len(s.Slots)-1]))
 	}

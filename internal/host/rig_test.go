@@ -31,6 +31,7 @@ type rig struct {
 	host    *Host
 	peer    rpc.Peer
 	stop    func()
+	killed  *atomic.Bool
 
 	keeper, operator     *identity.Self
 	asKeeper, asOperator *rpc.Client
@@ -64,7 +65,8 @@ func (r *rig) start(fsys disk.FS) {
 	r.cfg.Self, r.cfg.Addr = must(identity.DecodePEM(r.cfg.Self.EncodePEM())), listener.Addr().String()
 	r.cfg.Dial = rpctest.Dial(r.t)
 	must(r.cfg.Self.Trust().Adopt(r.set))
-	h := must(newOn(fsys, r.cfg))
+	r.killed = new(atomic.Bool)
+	h := must(newOn(killableFS{fsys, r.killed}, r.cfg))
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {
@@ -76,6 +78,24 @@ func (r *rig) start(fsys disk.FS) {
 	r.host, r.peer = h, rpc.Peer{ID: r.cfg.Self.ID(), Addr: r.cfg.Addr}
 	r.stop = func() { cancel(); <-done }
 	r.t.Cleanup(r.stop)
+}
+
+// kill stops the host, and lets it open no shelf meanwhile.
+func (r *rig) kill() {
+	r.killed.Store(true)
+	r.stop()
+}
+
+type killableFS struct {
+	disk.FS
+	killed *atomic.Bool
+}
+
+func (f killableFS) Open(name string) (disk.File, error) {
+	if f.killed.Load() {
+		return nil, context.Canceled
+	}
+	return f.FS.Open(name)
 }
 
 func (r *rig) restart() { r.restartOn(disk.Dir(r.cfg.DataDir)) }

@@ -166,6 +166,7 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 	r.want("", r.put(s, s.Slots[0])) // a replay must not hide it again
 	r.want("", r.put(s, s.Slots[1]))
 	wantDescribed(0)
+	r.kill()
 	r.restart() // now it cannot know
 	wantDescribed(0, 1)
 }

@@ -1,12 +1,10 @@
 package keeper_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -24,9 +22,7 @@ func TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot(t *testing.T) {
 		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
 		op.send(offer, slots, 0, 1, 2, 3)
 		host := s.hostAt(offer.Hosts[0])
-		host.stop()
 		restore := s.backup(host)
-		s.start(host)
 		if !op.commit(offer).Stored {
 			t.Fatal("the store was not acknowledged")
 		}
@@ -39,7 +35,7 @@ func TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot(t *testing.T) {
 	})
 }
 
-func TestAPurgeFreesTheVanishedClientsSlotThatARestartHasKept(t *testing.T) {
+func TestAPurgeFreesTheVanishedClientsSlotThatAKillHasKept(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := storeIn(newSwarmWith(t, settings.DefaultDeadline))
 		op := s.byHand(s.operator)
@@ -47,7 +43,7 @@ func TestAPurgeFreesTheVanishedClientsSlotThatARestartHasKept(t *testing.T) {
 		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
 		op.send(offer, slots, 0)
 		host := s.hostAt(offer.Hosts[0])
-		host.stop()
+		s.kill(host)
 		s.start(host)
 		time.Sleep(2 * trueDeadline)
 		admin := rpctest.Client(t, s.network.Admin)
@@ -74,10 +70,15 @@ func TestAVanishedClientsSlotIsFreedThoughItsHostRestarts(t *testing.T) {
 		host.stop()
 		s.start(host)
 		time.Sleep(2 * trueDeadline)
-		var stays error
 		if s.anyStatus().SlotsUnlisted > 0 {
-			stays = errors.New("the slot is still kept after two deadlines")
+			t.Error("the slot is still kept after two deadlines")
 		}
-		knownbug.Shows(t, "B1671", stays)
 	})
+}
+
+// kill stops a node, and undoes whatever it wrote while it stopped.
+func (s *swarm) kill(n *node) {
+	restore := s.backup(n)
+	n.stop()
+	restore()
 }

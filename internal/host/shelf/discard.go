@@ -1,6 +1,8 @@
 package shelf
 
 import (
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -27,6 +29,19 @@ func (s *Store) DiscardUnproved(id group.ShelfID) error {
 	places := slices.Clone(sh.recent.unproved)
 	sh.recent.mu.Unlock()
 	return sh.Discard(places)
+}
+
+// DiscardAllUnproved is [Store.DiscardUnproved] for every shelf. It is for a host that has stopped serving.
+func (s *Store) DiscardAllUnproved() (err error) {
+	s.mu.Lock()
+	inUse := maps.Clone(s.inUse)
+	s.mu.Unlock()
+	for _, id := range slices.SortedFunc(maps.Keys(inUse), group.ShelfID.Compare) {
+		if inUse[id].recent.filling.Load() {
+			err = errors.Join(err, s.DiscardUnproved(id))
+		}
+	}
+	return err
 }
 
 func (s *Shelf) discardUploads(places group.List) (found bool, _ error) {
