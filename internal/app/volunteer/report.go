@@ -47,6 +47,8 @@ type Report struct {
 	// Unreadable names the shelves whose files cannot be opened, which only their owner can get rid of.
 	Unreadable []string `json:"shelves_unreadable,omitempty"`
 	Warnings   []string `json:"warnings,omitempty"`
+
+	denied bool // the keepers refuse its key or its program, so they will never give an account
 }
 
 // Report asks the host's disk, the host if it is running, and the keepers. Only
@@ -106,10 +108,12 @@ func namesOf(shelves []group.ShelfID) (names []string) {
 }
 
 // Stuck reports whether a leaving host has only shelves that no successor can take, that cannot be opened,
-// or whose groups cannot be repaired, so that waiting will not help.
+// or whose groups cannot be repaired, or is refused by the keepers, so that waiting will not help.
 func (r Report) Stuck() bool {
 	a := r.Account
-	if !r.Leaving || a == nil || !a.Complete || a.Seats > 0 || r.Running == nil || r.Shelves == a.Superseded {
+	if a == nil {
+		return r.Leaving && r.denied
+	} else if !r.Leaving || !a.Complete || a.Seats > 0 || r.Running == nil || r.Shelves == a.Superseded {
 		return false
 	}
 	// A stuck shelf is needed too if the slots that its successor cannot take are listed.
@@ -150,6 +154,7 @@ func (r *Report) conclude(account api.Account, err error) {
 		r.NotJoined = !r.Leaving
 	default:
 		r.Why, r.NotJoined = err.Error(), !r.Leaving && r.Running != nil && r.Running.PingedAt.IsZero()
+		r.denied = rpc.CodeOf(err) == rpc.Denied
 	}
 	r.Warnings = r.warnings()
 }

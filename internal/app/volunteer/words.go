@@ -76,6 +76,9 @@ func (r Report) Progress() string {
 	switch a := r.Account; {
 	case r.Safe:
 		return "It is safe to switch off: the swarm needs nothing that this host has. You may delete " + r.Dir
+	case r.denied:
+		return "The keepers refuse this host, so they cannot say when it is safe to switch off: " + r.Why +
+			". Keep it running, and ask the network's admin whether its shelves have moved"
 	case a == nil:
 		return "Keep it running: " + r.Why
 	case a.Seats > 0:
