@@ -19,7 +19,7 @@ type Operator struct {
 	ID    identity.ID `json:"id" toml:"id"`
 	Name  string      `json:"name" toml:"name"`            // empty if this folder has no trace of the key
 	Quota int64       `json:"quota" toml:"quota,omitzero"` // zero for no limit, or if the name is unknown
-	// Owner is that of the names that it writes to. Release 0.1.0 did not record it.
+	// Owner is that of the names that it writes to, if they are another key's. Release 0.1.0 neither records nor reads it.
 	Owner *identity.ID `json:"-" toml:"owner,omitempty"`
 
 	Used    int64 `json:"used" toml:"-"` // in the bytes that a quota counts
@@ -27,7 +27,7 @@ type Operator struct {
 }
 
 func operatorOf(c config.Client) Operator {
-	o := Operator{ID: c.Self.ID(), Name: c.Self.Grant().Name, Quota: c.Self.Grant().Quota, Owner: new(c.Self.ID())}
+	o := Operator{ID: c.Self.ID(), Name: c.Self.Grant().Name, Quota: c.Self.Grant().Quota}
 	if c.Succession != nil {
 		o.Owner = &c.Succession.Owner
 	}

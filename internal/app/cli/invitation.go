@@ -165,6 +165,9 @@ invitation, or by ` + "`holdfast invitation hosts`.",
 		} else if err := checkCurrent(network); err != nil {
 			return err
 		}
+		if !slices.Contains(network.Invitations(), line.PrivateInvitation) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This folder has revoked %s already. This is for any that another copy of the folder has since made under that name.\n", line.Name)
+		}
 		// An invitation that the folder has revoked already is only announced again.
 		if line.Revoked = network.IsRevoked(line.PrivateInvitation); !line.Revoked {
 			ctx, cancel := withTimeout()

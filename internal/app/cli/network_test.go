@@ -285,3 +285,28 @@ func TestAnOlderCopyLearnsOfTheRevocationThatItsLaterSetLacks(t *testing.T) {
 		t.Error("the newest set still lacks the revocation")
 	}
 }
+
+// B2163.
+func TestASecondRevocationOfANameSaysWhatItDoes(t *testing.T) {
+	n := newTestNetwork(t)
+	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) {
+		return api.SwarmReport{Complete: true}, nil
+	})
+	for _, again := range []bool{false, true} {
+		out, err := runIn(t, n.dir, "invitation revoke default")
+		if n.check(err); strings.Contains(out, "already") != again {
+			t.Errorf("again: %v, and it says %q", again, out)
+		}
+	}
+}
+
+// B2164. Release 0.1.0 refuses a network.toml with any key that it does not know.
+func TestAPlainOperatorIsRecordedAsTheLastReleaseWouldRecordIt(t *testing.T) {
+	n := newTestNetwork(t)
+	_, err := n.AddOperator(identity.Grant{Name: "a"}, n.ConfigOf("a"))
+	n.check(err)
+	text, err := os.ReadFile(filepath.Join(n.dir, "network.toml"))
+	if n.check(err); strings.Contains(string(text), "\nowner =") {
+		t.Error("its record names an owner")
+	}
+}
