@@ -136,7 +136,6 @@ func New(cfg Config) (_ *Keeper, err error) {
 }
 
 func (k *Keeper) onHeartbeat(beat members.Heartbeat) {
-	k.intake.OnHeartbeat(beat)
 	k.repair.OnHeartbeat(beat)
 	k.trash.OnHeartbeat(beat)
 	k.roster.NotePage(beat.Host.Record.Num, beat.Roster)

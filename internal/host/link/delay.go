@@ -9,12 +9,13 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/delay"
 )
 
 const (
 	// sampleTimeout allows for two lost packets, as a full queue drops them.
 	sampleTimeout = 5 * time.Second
+	// baseLife is how long a shortest round trip is remembered, since routes change.
+	baseLife = 10 * time.Minute
 	// A peer that answers slowly though the link has no queue is overloaded. It is skipped for skipTimes its
 	// delay. Otherwise the busier a keeper was, the more its hosts would call it.
 	skipTimes = 20
@@ -30,8 +31,8 @@ type DelayMeter struct {
 	target func() (rpc.Peer, bool)
 
 	peer      rpc.Peer
-	trip      delay.Least
-	handshake delay.Least
+	trip      windowedMin
+	handshake windowedMin
 	skipUntil time.Time // the peer is not called before this
 	// When the link last had no queue: what we sent, and when it arrived.
 	calmSent    time.Time
@@ -67,7 +68,7 @@ func (s *DelayMeter) Queues(ctx context.Context) (up, down time.Duration, err er
 	if err != nil {
 		return 0, 0, err
 	}
-	both := s.trip.Excess(time.Since(sent))
+	both := s.trip.excess(time.Since(sent))
 	if both < jitter/4 {
 		s.calmSent, s.calmArrived = sent, arrived
 	}
@@ -95,7 +96,7 @@ func (s *DelayMeter) connectTarget(ctx context.Context) error {
 	} else if far == s.peer {
 		return nil
 	}
-	s.peer, s.trip, s.handshake, s.skipUntil = far, delay.Least{}, delay.Least{}, time.Time{}
+	s.peer, s.trip, s.handshake, s.skipUntil = far, windowedMin{}, windowedMin{}, time.Time{}
 	_, err := s.connect(ctx)
 	if err == nil {
 		_, err = api.Clock.Do(ctx, s.client, far, rpc.None{}) // The first call includes a TLS handshake.
@@ -116,11 +117,28 @@ func (s *DelayMeter) connect(ctx context.Context) (time.Duration, error) {
 	trip := time.Since(began)
 	tcp, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return s.handshake.Excess(trip), conn.Close()
+		return s.handshake.excess(trip), conn.Close()
 	}
 	if raw, ok := rawOf(tcp); ok {
 		_ = raw.Control(func(fd uintptr) { trip = kernelRoundTrip(fd, trip) })
 	}
 	// A reset leaves no state at either end.
-	return s.handshake.Excess(trip), errors.Join(tcp.SetLinger(0), tcp.Close())
+	return s.handshake.excess(trip), errors.Join(tcp.SetLinger(0), tcp.Close())
+}
+
+// windowedMin is the shortest of some times, over the last one or two baseLives.
+type windowedMin struct {
+	now, before time.Duration
+	since       time.Time
+}
+
+// excess notes a time, and returns by how much it is over the least.
+func (l *windowedMin) excess(d time.Duration) time.Duration {
+	if l.since.IsZero() {
+		*l = windowedMin{d, d, time.Now()}
+	} else if time.Since(l.since) > baseLife {
+		*l = windowedMin{d, l.now, time.Now()}
+	}
+	l.now = min(l.now, d)
+	return d - min(l.now, l.before)
 }

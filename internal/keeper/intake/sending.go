@@ -44,9 +44,7 @@ type sendQueue struct {
 	countFor time.Duration // a ticket that takes longer is held back by its operator's link, not by the hosts'
 
 	mu      sync.Mutex
-	rate    float64       // the latest [seatRate]
-	pause   time.Duration // the least time between tickets; see [sendQueue.noteStrain]
-	pauseAt time.Time     // when that was set
+	rate    float64 // the latest [seatRate]
 	next    time.Time
 	timer   *time.Timer // for next
 	started map[*ticket]queued
@@ -107,7 +105,7 @@ func (q *sendQueue) admit() {
 		}
 		// Time in which no ticket was wanted is made up for, a little, so that a few which come together need not wait.
 		gap := time.Duration(float64(e.span) / (storeShare * q.rate) * float64(time.Second))
-		q.next = now.Add(max(q.next.Sub(now), -maxGap/4) + max(min(gap, maxGap), q.pause))
+		q.next = now.Add(max(q.next.Sub(now), -maxGap/4) + min(gap, maxGap))
 		e.since = now
 		count(e)
 		q.started[e.ticket] = e

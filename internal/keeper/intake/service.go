@@ -53,7 +53,6 @@ type Service struct {
 	blamed      recent.Times[blame]
 
 	checkedRoots recent.Times[slot.Hash] // whose fingerprints have lately agreed
-	strain       strain
 }
 
 // Deps are the services that this one calls.
