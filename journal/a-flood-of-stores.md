@@ -49,7 +49,7 @@ and we did not measure what it does to stores in a storm.
 We had thought that to admit fewer stores could not help on two cores, since only 1.6 a second were taken. A build that refused them all had a p99 of 1.9 and 2.2 times calm, against 22 and 15.
 To refuse at once when over 16 offers waited was worse (45 and 24). With hosts that never doubted their links it was 13 and 11.
 
-So the delay of pings is now used, but only while 16 offers wait, and far more strongly: the pause between tickets doubles each second, up to 8 s, while most pings are 50 ms late.
+So the delay of pings was then used, but only while 16 offers wait, and far more strongly: the pause between tickets doubles each second, up to 8 s, while most pings are 50 ms late.
 These are single runs on a shared machine, with 60 s of flood on three cores. Each figure is for the long-lived client and for fresh commands.
 
 | seed | | median fetch, ms | p99, times calm | stores a second |
@@ -63,6 +63,20 @@ On two cores the p99 was 11 and 24 times calm in two runs, and in a third a fetc
 The drill's links run on the same cores, so hosts had taken the delay for a full link, and cut their own rates to an eighth.
 
 On five cores, in one run each, the p99 went from 2.4 and 4.8 times calm to 1.1 and 2.1, but stores from 7.8 a second to 0.8. So the pause gives up far more than it need. It was not run on more cores.
+
+## Why the pause was undone
+These are seeds from 7104, with 60 s of flood on three cores of a busy machine. Each p99 is the worse of the two kinds of fetch. No fetch failed in any run, and none met the bar of 3.
+
+| | fetch p99, times calm | stores a second |
+|---|---|---|
+| no pause | 12.9, 18.5, 12.3 | 2.0 to 2.4 |
+| the pause | 4.2, 6.0, 4.9 | 0.8 |
+| at most 1 s, not 8 | 15.2, 13.5 | 2.2, 2.5 |
+| only while 96 offers wait, not 16 | 14.3, 6.4 | 4.3, 4.0 |
+
+It did not slow one `put`, or eight at once, on 30 real hosts that shared those cores: 32, 44 and 30 s with it, against 37, 44 and 39 s.
+But a ping cannot show where it waited. On fake time, 80 ms more on the keeper's link failed 43 of one client's 64 stores, which otherwise take 10 s. Any upload beside a keeper can add that much.
+Failed stores in plain use are worse than slow fetches in a flood on too few cores.
 
 ## What we got wrong
 The queue first served the operator with least under way, and then the oldest offer. An operator whose tickets ended quickly always had nothing under way, so another waited behind its whole queue (B1051). Equals now take turns.

@@ -507,7 +507,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members leaves the keepers with no quorum for a few seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
-| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that restarts keeps the slot of a store whose client vanished, until a purge | **open** |
+| [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that is killed keeps the slot of a store whose client vanished, until a purge | **limit** |
 | [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **partly fixed** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
@@ -518,7 +518,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **partly fixed** |
-| [B1705](b1705-admission-ignores-processors.md) | on machines that are short of processor, a storm can heal late, and a flood of stores slows fetches | **partly fixed** |
+| [B1705](b1705-admission-ignores-processors.md) | on machines that are short of processor, a storm can heal late, and a flood of stores slows fetches | **open** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
@@ -587,6 +587,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
+| [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
+| [B2161](b2161-a-lagging-link-failed-plain-stores.md) | while a keeper's link lagged, one busy client's stores failed | fixed |
+| [B2162](b2162-a-revoked-host-waited-to-leave.md) | `host leave` waited six hours on a revoked host | fixed |
+| [B2163](b2163-a-second-revocation-looked-like-the-first.md) | a second `invitation revoke` revoked another ID, and did not say so | fixed |
+| [B2164](b2164-the-last-release-could-not-read-the-folder.md) | after `operator add`, 0.1.0 could not read the network's folder | fixed |
 | [B2190](b2190-an-abort-over-quota-was-refused.md) | after a Complete was refused over quota, the upload's Abort got 403 | fixed |
 | [B2191](b2191-a-stopping-front-answered-500.md) | a front that stops answered 500 to the requests that it cut short | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

@@ -33,6 +33,14 @@ The patch refuses just that store. A client can have the signed set from its con
 
 The patch would not save that file, though. The same thief needs no invitation to give 16 seats to those hosts and 8 to guests of its own, which is the table's second row. It deletes its 8, and the file again rests on one invitation.
 
+## Why no other attempt is left
+A check must lie with the client, a host or another keeper.
+- The client's is above, and guests get round it.
+- A host knows its group's other seats only from the keeper, so its check would be the client's with less evidence.
+- A second keeper could count banned and silent hosts' invitations too. But the thief can delete their records as well, a lone member has no second, and 16 seats of one invitation with 8 guests pass anyway.
+
+What would end it is a rule that one invitation and the guests *together* get at most n−k seats. That refuses networks that P243 and P254 say must take stores, so it needs other promises.
+
 ## Tests
 `TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. Its case with the vouchers can be mended, and the one without cannot.
 
