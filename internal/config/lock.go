@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // Release 0f04413 locks a file named "lock" before it runs a node or signs a set. Here that is a folder,
@@ -19,7 +21,7 @@ func lockFolder(dir string) string { return filepath.Join(dir, "lock") }
 // LockFile returns the file that [Lock] keeps open. A folder has it once a node has run there.
 func LockFile(dir string) string {
 	if info, err := os.Stat(lockFolder(dir)); err == nil && info.IsDir() {
-		return filepath.Join(lockFolder(dir), "held")
+		return disk.SoundPath(filepath.Join(lockFolder(dir), "held"))
 	}
 	return lockFolder(dir)
 }

@@ -29,6 +29,8 @@ type pin struct {
 	anchorInfo   fs.FileInfo
 	diskInfo     fs.FileInfo // of something on the folder's disk
 	gone         atomic.Pointer[error]
+	required     atomic.Pointer[string] // see [Pinned.Require]
+	seen         atomic.Bool            // it has been there
 }
 
 // Pin returns the folder at path, for as long as it is on the disk that it is on now and anchor
@@ -46,6 +48,9 @@ func Pin(path, anchor string) (_ *Pinned, err error) {
 
 // Sub returns a folder in this one, which goes when this one does.
 func (p *Pinned) Sub(name string) *Pinned { return &Pinned{dir{p.dir.join(name), os.O_RDWR}, p.pin} }
+
+// Require makes the folder count as gone if a folder in it goes, once a check has seen that.
+func (p *Pinned) Require(name string) { p.required.Store(new(p.dir.join(name))) }
 
 // statOrParent describes a folder, or the one in which it would be made. A link that leads nowhere is an error.
 func statOrParent(path string) (fs.FileInfo, error) {
@@ -82,6 +87,13 @@ func (p *Pinned) change() error {
 		return err
 	} else if err == nil && !sameDisk(now, p.diskInfo) {
 		return fmt.Errorf("%s leads to another disk now", p.path)
+	}
+	if path, seen := p.required.Load(), p.seen.Load(); path != nil {
+		if _, err := os.Stat(*path); err == nil {
+			p.seen.Store(true)
+		} else if seen && IsMissing(err) {
+			return err
+		}
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (d disk) read() (img image, err error) {
 // stage lays out a data folder for self beside the current one. fill is to
 // make the database, and sync it.
 func (d disk) stage(img image, self Member, fill func(path string) error) error {
-	if err := os.RemoveAll(d.staged()); err != nil {
+	if err := sysdisk.Discard(d.staged()); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(datadir.ToSnapDir(d.staged()), 0o700); err != nil {
@@ -129,7 +129,7 @@ func (d disk) swap(keep bool) error {
 	if keep {
 		return move(d.replaced(), d.damaged())
 	}
-	return os.RemoveAll(d.replaced())
+	return sysdisk.Discard(d.replaced())
 }
 
 // setAside leaves the disk empty.
@@ -137,7 +137,7 @@ func (d disk) setAside() error { return move(d.current(), d.damaged()) }
 
 // erase leaves the disk empty, and keeps nothing.
 func (d disk) erase() error {
-	return errors.Join(os.RemoveAll(d.replaced()), move(d.current(), d.staged()), os.RemoveAll(d.staged()))
+	return errors.Join(sysdisk.Discard(d.replaced()), move(d.current(), d.staged()), sysdisk.Discard(d.staged()))
 }
 
 // move replaces one folder with another, if there is that other.
@@ -145,7 +145,7 @@ func move(from, to string) error {
 	if !exists(from) {
 		return nil
 	}
-	if err := os.RemoveAll(to); err != nil {
+	if err := sysdisk.Discard(to); err != nil {
 		return err
 	}
 	return os.Rename(from, to)

@@ -1,0 +1,18 @@
+# B2303: one corrupt inode kept a keeper or host down
+
+Status: fixed.
+
+## How it showed
+A model that tested the admin's tools found it. One inode on ext4 was cleared while the node was stopped. If it was the index's or the lock's, the node exited 1. If it was under etcd's folder, the member never got its vote. With the same file deleted, all started.
+
+## Cause
+Such a file can be neither opened, removed nor renamed, and the node insisted on one of those.
+
+## Fix
+The node goes round the file (`disk/corrupt.go`). The index and the lock take the next name, such as `index-2`, and keep it, so that a mended old index is never taken up again.
+A folder of etcd's that cannot be removed is renamed. A plain I/O error does not count, since it may pass. The cost is the old folder's space, until the admin has checked the file system and deleted it.
+
+A corrupt inode of `data`, `lock`, `data/etcd` or an entry right in that still needs a check of the file system, or a new folder.
+
+## Tests
+`TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt` in `e2e`, and `corrupt_linux_test.go` in `internal/system/disk`. Etcd's part needs a mounted image, and was checked end to end only with one.
