@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -30,7 +31,7 @@ func TestInterruptedWrites(t *testing.T) {
 	t.Run("abort beside complete", func(t *testing.T) { testAbortBesideComplete(t, a, s.Keepers()[0]) })
 	t.Run("date of a slow copy", func(t *testing.T) { testDateOfSlowCopy(t, a, s.Keepers()[0]) })
 	t.Run("upload across a restart", func(t *testing.T) { testUploadAcrossARestart(t, s) })
-	t.Run("copy of a lost object", func(t *testing.T) { testCopyOfLostObject(t, a, s) })
+	t.Run("copy of a lost object", testCopyOfLostObject)
 }
 
 // pause returns once the front has stopped.
@@ -168,7 +169,10 @@ func testDateOfSlowCopy(t *testing.T, f server, keeper *swarm.Node) {
 	}
 }
 
-func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
+func testCopyOfLostObject(t *testing.T) {
+	s := startSwarmWith(t, swarm.Options{Hosts: 10, Keepers: 1, K: 2, N: 4, Deadline: 5 * time.Minute})
+	f := startFront(t, s.Config)
+	f.want(t, 200, "PUT /b", "")
 	lost := random(200_000)
 	f.want(t, 200, "PUT /b/lost", lost)
 	u := f.begin(t, "/b/joined")
@@ -186,11 +190,16 @@ func testCopyOfLostObject(t *testing.T, f server, s *swarm.Swarm) {
 	f.want(t, 503, "PUT /other/sound", "", "X-Amz-Copy-Source: b/lost")
 	f.wantObject(t, "/other/sound", "sound")
 
-	for began := time.Now(); reports[0].State != "lost" && reports[0].State != "unavailable" && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if again, _ := s.Stat(t.Context(), fmt.Sprint(reports[0].CID)); len(again) > 0 {
-			reports = again
+	awaitState := func(states ...string) {
+		for began := time.Now(); !slices.Contains(states, reports[0].State) && time.Since(began) < 2*time.Minute; time.Sleep(100 * time.Millisecond) {
+			if again, _ := s.Stat(t.Context(), fmt.Sprint(reports[0].CID)); len(again) > 0 {
+				reports = again
+			}
 		}
 	}
+	awaitState("unavailable", "lost")
+	f.want(t, 503, "POST "+u, completion(partXML(1, lost))) // B2196: its hosts may be back within the grace.
+	awaitState("lost")
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
 }
 

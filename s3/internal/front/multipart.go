@@ -169,14 +169,14 @@ func (f *front) settle(request context.Context, u *upload) error {
 	return nil
 }
 
-// checkNoneLost refuses content with a part that the keepers know cannot be read. It may have been stored a day ago.
+// checkNoneLost refuses content with a part that the keepers know is lost. One that is only unavailable fails its proofs, and may be tried again.
 func (f *front) checkNoneLost(content client.Content) error {
 	checks, ctx := errgroup.WithContext(client.WithoutRetries(f.life))
 	checks.SetLimit(32)
 	for _, piece := range content.Pieces() {
 		checks.Go(func() error {
 			report, err := f.client.QuickStat(ctx, piece.In.CID)
-			if err == nil && report.Root == piece.In.Root && report.State != "whole" && report.State != "repairing" {
+			if err == nil && report.Root == piece.In.Root && report.State == "lost" {
 				return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", piece.In.CID), HTTPStatusCode: http.StatusBadRequest}
 			}
 			return err
