@@ -68,7 +68,7 @@ that the config knows of have gone too, give the address of any other with --hos
 			} else if *list != "" {
 				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
-			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
+			return getOne(ctx, cmd, bulk.Patient{Source: bulk.From(c)}, args[0], *output, flags.quiet)
 		}, client.WithHosts(*hosts...), client.WithSource(*source), client.WithPartsAhead())
 	}
 	return cmd

@@ -72,13 +72,13 @@ func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	if err != nil {
 		return err
 	}
-	version, err := name.Snapshot(ctx)
+	version, err := bulk.UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Snapshot(ctx) })
 	if errors.Is(err, client.ErrNoKeeper) && !name.IsPinned() {
 		return fmt.Errorf("%w. Only keepers know the latest version, but `holdfast ls NAME` finds the highest, which can be restored as NAME@N", err)
 	} else if err != nil {
 		return err
 	}
-	items, err := bulk.ItemsOf(ctx, c, version, prefix)
+	items, err := bulk.UntilDeadline(ctx, func() ([]bulk.Item, error) { return bulk.ItemsOf(ctx, c, version, prefix) })
 	if err = cmp.Or(err, checkMatched(version, prefix, int64(len(items)))); err != nil {
 		return err
 	}
