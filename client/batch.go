@@ -83,7 +83,7 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 		return
 	}
 	b.tried = s.client.newStore(putOptionsOf(nil))
-	b.tried.files, b.tried.timing = files, s.timing
+	b.tried.files, b.tried.timing, b.tried.options.spare = files, s.timing, s.options.spare
 	keeper, reply, err := b.tried.offerToAny(ctx)
 	if err == nil {
 		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.

@@ -30,6 +30,7 @@ type putOptions struct {
 	partAcked func(offset int64, acked Copy)
 	readBack  bool
 	unpacked  bool
+	spare     int64 // see [WithSpareQuota]
 }
 
 func putOptionsOf(opts []PutOption) putOptions {
@@ -46,6 +47,9 @@ func putOptionsOf(opts []PutOption) putOptions {
 func WithProgress(f func(done, size int64)) PutOption {
 	return func(o *putOptions) { o.progress = f }
 }
+
+// WithSpareQuota has a new file refused unless it leaves some bytes of the quota free, as for the version that is to name it.
+func WithSpareQuota(bytes int64) PutOption { return func(o *putOptions) { o.spare = bytes } }
 
 // WithRoot has root set once the file is acknowledged. Keep it with the content
 // ID: it spares [Client.Verify] reading the whole file.

@@ -239,7 +239,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
 	s.silent, req.Insist = s.client.silent.toAvoid(s.timing.slowHost)
 	req.Avoid, req.Insist = s.hostsToAvoid(), req.Insist || s.insists
-	req.Following, req.Advance = s.options.following(), s.advance()
+	req.Following, req.Advance = s.options.following()+s.options.spare, s.advance()
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)

@@ -150,3 +150,73 @@ func TestAPutIntoANameMarksADateThatItsKeyHasHadBefore(t *testing.T) {
 		}
 	})
 }
+
+// B2192
+func TestAPutIntoANameDatesAFileFromBeforeItWasRead(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.writeFiles(dir, contents{"head": "old", "large": string(random(400_000))})
+		rewritten := time.Now().Add(time.Second)
+		_, err := s.putName(t.Context(), s.clientWith(s.operator, nil, client.WithRate(200_000)), dir)
+		s.must(err)
+		if object, err := s.snapshotOf("n").Stat(t.Context(), "head"); err != nil || object.Modified.After(rewritten) {
+			t.Errorf("it is dated %v (%v), so a sync would miss a rewrite at %v", object.Modified, err, rewritten)
+		}
+	})
+}
+
+// B2193
+func TestAPutIntoANameKeepsRoomToNameWhatItStores(t *testing.T) {
+	for quota := int64(3_000_000); quota < 3_150_000; quota += 10_000 {
+		dir := t.TempDir()
+		simtest.RunNamed(t, fmt.Sprint(quota), func(t *testing.T) {
+			s := newSwarm(t)
+			for i := range 30 {
+				s.writeFiles(dir, contents{fmt.Sprintf("%0250d", i): string(random(135_000))})
+			}
+			c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: quota}))
+			if stored, err := s.putName(t.Context(), c, dir); stored < 16 || client.CodeOf(err) != client.Denied {
+				t.Errorf("%d files of 135 kB were stored: %.200v", stored, err)
+			}
+		})
+	}
+}
+
+// B2194
+func TestAPutIntoANameKnowsAFileThatWasUploadedInParts(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s, first := newSwarm(t), string(random(200_000))
+		change := s.change("a", first)
+		change.Content = client.Join(change.Content, s.change("a", "last").Content)
+		_, err := s.apply(s.name("n"), change)
+		s.must(err)
+		if s.putFolder(dir, contents{"a": first + "last"}); s.snapshotOf("n").Version() != 1 {
+			t.Error("an unchanged file made a version")
+		}
+		job := &bulk.Store{Sink: s.client, Remove: true, Report: func(r bulk.Result) error { return r.Err }}
+		_, err = job.Publish(t.Context(), s.client, s.name("n"), "", []string{dir})
+		s.must(err)
+		object, err := s.snapshotOf("n").Stat(t.Context(), "a")
+		if left, _ := os.ReadDir(dir); err != nil || object.Parts != 2 || len(left) > 0 {
+			t.Errorf("after a put that removes it, it has %d parts (%v), and the folder has %v", object.Parts, err, left)
+		}
+	})
+}
+
+// B2195
+func TestAPutThatBeginsWhileTheKeeperRestartsKnowsItsUnchangedFiles(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.putFolder(dir, smallFiles(1)) // With more, fake time would stop while one waits on a lock for the proof of their pack.
+		s.keeper.stop()
+		time.AfterFunc(5*time.Second, func() { s.start(s.keeper) })
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+		defer cancel()
+		if _, err := s.putName(ctx, s.clientOf(s.operator), dir); err != nil || s.snapshotOf("n").Version() != 1 {
+			t.Errorf("the name is at version %d: %v", s.snapshotOf("n").Version(), err)
+		}
+	})
+}

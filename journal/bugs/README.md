@@ -594,6 +594,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2164](b2164-the-last-release-could-not-read-the-folder.md) | after `operator add`, 0.1.0 could not read the network's folder | fixed |
 | [B2190](b2190-an-abort-over-quota-was-refused.md) | after a Complete was refused over quota, the upload's Abort got 403 | fixed |
 | [B2191](b2191-a-stopping-front-answered-500.md) | a front that stops answered 500 to the requests that it cut short | fixed |
+| [B2192](b2192-put-name-dated-old-bytes-late.md) | `put --name` dated a file late, so a sync missed its rewrite | fixed |
+| [B2193](b2193-put-name-spent-the-quota-and-named-nothing.md) | `put --name` spent the whole quota, and named few files or none | fixed |
+| [B2194](b2194-put-name-sent-multipart-objects-again.md) | `put --name` sent again what S3 had uploaded in parts | fixed |
+| [B2195](b2195-a-keepers-restart-charged-unchanged-files.md) | a `put --name` that began while the keeper restarted stored unchanged files again | fixed |
+| [B2196](b2196-a-short-outage-gave-invalid-part.md) | Complete said `InvalidPart` of sound parts during a short outage | fixed |
+| [B2197](b2197-get-gave-up-before-its-timeout.md) | `get CID` and `get --name` gave up after 30 s, whatever `--timeout` allowed | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
 | [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a clock that was wrong for a moment erased a host's traffic of the month | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |

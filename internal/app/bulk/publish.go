@@ -28,6 +28,12 @@ const (
 // begin with firstVersionBytes and double, and shrink again as a timeout nears.
 const firstVersionBytes, leastVersionBytes = 1 << 20, 256 << 10
 
+// versionQuota is kept free for a version and the nodes that it writes again, so that a file which has been paid for can be named.
+const versionQuota = 256 << 10
+
+// rowQuota is kept free besides, for each row.
+func rowQuota(key string) int64 { return 2 * int64(128+len(key)) }
+
 var errStale = fmt.Errorf("%w, and another writer may have stored it since", client.ErrChanged)
 
 // publisher gives the files of a [Store] their paths in a name, many in each version.
@@ -35,7 +41,7 @@ type publisher struct {
 	proofs
 	name   *client.Name
 	folder string
-	before *client.Snapshot // nil if the name is new, or could not be read
+	before *client.Snapshot // nil if the name is new
 
 	confirmed   func() (*client.Snapshot, error) // calls [client.Name.Confirm], once
 	confirmedAt uint64                           // the version that it returned
@@ -43,6 +49,7 @@ type publisher struct {
 	uploaded chan *uploaded
 	failure  atomic.Pointer[error] // set once a version has failed
 	version  uint64
+	unnamed  atomic.Int64 // the [rowQuota] of the files that wait for a version
 }
 
 // uploaded is a file that waits for a version.
@@ -51,6 +58,7 @@ type uploaded struct {
 	result Result
 	object client.Object
 	old    client.ContentID // the sum of what its key had at the start, if anything
+	read   time.Time        // just before its bytes were. A sync sends a file that has changed since its date in the name.
 	listed bool             // the name had just these bytes under its key
 }
 
@@ -62,11 +70,15 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if err := name.CheckWritable(); err != nil {
 		return 0, err
 	}
-	before, err := name.Snapshot(client.WithoutRetries(ctx))
-	if errors.Is(err, client.ErrCatalogLost) { // Any other failure may have passed by the time of the first version.
+	p := &publisher{proofs: proofs{client: c}, name: name, folder: folder, uploaded: make(chan *uploaded)}
+	before, err := UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Base(ctx) })
+	if errors.Is(err, client.ErrCatalogLost) {
 		return 0, err
+	} else if err != nil {
+		p.giveUp(err)
+	} else if before.Version() == 0 {
+		before = nil
 	}
-	p := &publisher{proofs: proofs{client: c}, name: name, folder: folder, before: before, uploaded: make(chan *uploaded)}
 	p.confirmed = sync.OnceValues(func() (*client.Snapshot, error) {
 		version, err := name.Confirm(ctx)
 		if err == nil {
@@ -74,7 +86,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		}
 		return version, err
 	})
-	if s.publisher = p; before != nil {
+	if s.publisher, p.before = p, before; before != nil {
 		p.version = before.Version()
 	}
 	go func() {
@@ -90,7 +102,10 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		p.check(ctx, files)
 		p.apply(ctx, files)
 		room = nextRoom(ctx, room, bytes, time.Since(began))
-		each(files, widest, func(f *uploaded) { s.finish(ctx, f.upload, f.result, f.object.Content.Sum()) })
+		each(files, widest, func(f *uploaded) {
+			p.unnamed.Add(-rowQuota(f.object.Key))
+			s.finish(ctx, f.upload, f.result, f.object.Content.Sum(), f.object.Content.Pieces()...)
+		})
 	}
 	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
 		return name.Apply(ctx)
@@ -134,12 +149,18 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
 	}
 	var old client.Object
 	if p.before != nil {
-		old, _ = p.before.Stat(client.WithoutRetries(ctx), f.result.Path) // If it cannot be read, the file counts as new.
+		var err error
+		if old, err = p.before.Stat(ctx, f.result.Path); err != nil && client.CodeOf(err) != client.NotFound {
+			return err
+		}
 	}
-	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content)
+	f.read = time.Now()
+	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
+	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, opts)
 	if err != nil {
 		return err
 	}
+	p.unnamed.Add(rowQuota(f.result.Path))
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
@@ -245,7 +266,7 @@ func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error
 	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old || f.mayBeAsItWas()) {
 		return client.Attributes{}, errStale
 	}
-	return client.Attributes{}, nil
+	return client.Attributes{Modified: f.read}, nil
 }
 
 // mayBeAsItWas reports whether the file has its old bytes again, or is gone. A store of those leaves no trace in the name.

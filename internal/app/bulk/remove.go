@@ -51,7 +51,7 @@ func (s *Store) checkAtRest(path string) error {
 //
 // The last check comes after a rename. Until then a program can open the file by
 // its name, or give that name to another.
-func remove(ctx context.Context, u upload, cid client.ContentID) error {
+func remove(ctx context.Context, u upload, cid client.ContentID, pieces ...client.Piece) error {
 	root, name, err := u.openFolder()
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 		}
 		return nil
 	}
-	_, same := holds(ctx, f, cid)
+	_, same := holds(ctx, f, cid, pieces...)
 	switch err := untouched(name); {
 	case ctx.Err() != nil:
 		return ctx.Err()

@@ -142,7 +142,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 }
 
 // finish reports a file, and removes it if it is acknowledged and still hashes to sum.
-func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.ContentID) {
+func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.ContentID, pieces ...client.Piece) {
 	defer u.tally.finish()
 	if s.report(u, &result) != nil || result.Err != nil || !s.removes(u) {
 		return
@@ -152,7 +152,7 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 		err = s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
 	}
 	if err == nil {
-		err = remove(ctx, u, sum)
+		err = remove(ctx, u, sum, pieces...)
 	}
 	if err != nil {
 		result.Err = fmt.Errorf("stored, but not removed: %w", err)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -20,23 +21,31 @@ type proofs struct {
 	waited   bool     // for repairs, which is done once
 }
 
-// isWhole reports whether all slots of a file or pack have just been proved. One that can still be read gives [errUnderRepair] at first.
+// isWhole reports whether all slots of a file or pack have just been proved. One that may yet be repaired gives [errUnderRepair] at first.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored) (bool, error) {
 	verdict, _ := p.verdicts.LoadOrStore(stored, sync.OnceValue(func() error {
 		return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, client.ProofsAndSample))[0].Err
 	}))
 	err := verdict.(func() error)()
-	if client.CodeOf(err) == client.Failed && !p.waited && ctx.Err() == nil {
+	switch {
+	case errors.Is(err, client.ErrNoKeeper): // That says nothing of the file.
+		p.verdicts.Delete(stored)
+		return false, err
+	case mayBeRepaired(err) && !p.waited && ctx.Err() == nil:
 		return false, errUnderRepair
 	}
 	return err == nil, nil
+}
+
+func mayBeRepaired(verdict error) bool {
+	return client.CodeOf(verdict) == client.Failed || MayPassLater(verdict)
 }
 
 // awaitRepairs waits for the files that gave [errUnderRepair], and has them proved again when they are next asked for.
 func (p *proofs) awaitRepairs(ctx context.Context) {
 	var damaged []client.ContentID
 	for stored, verdict := range p.verdicts.Range {
-		if client.CodeOf(verdict.(func() error)()) == client.Failed {
+		if mayBeRepaired(verdict.(func() error)()) {
 			damaged = append(damaged, stored.(client.Stored).CID)
 		}
 	}
@@ -46,18 +55,18 @@ func (p *proofs) awaitRepairs(ctx context.Context) {
 }
 
 // contentOf uploads a file, unless old has its bytes and is whole. So a second run stores nothing, unless something was lost.
-func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content) (_ client.Content, isOld bool, err error) {
+func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, opts []client.PutOption) (_ client.Content, isOld bool, err error) {
 	var content client.Content
 	if u.isStream() {
-		content, err = p.client.Upload(ctx, s.stream(ctx, u.path), s.optionsFor(u)...)
+		content, err = p.client.Upload(ctx, s.stream(ctx, u.path), opts...)
 	} else if file, openErr := s.open(u); openErr != nil {
 		return content, false, openErr
 	} else {
 		defer file.Close()
-		if isOld, err = p.isStoredAs(ctx, file, u, old); err != nil || isOld && !s.Remove { // One that is to be removed is read back too.
+		if isOld, err = p.isStoredAs(ctx, file, u, old); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
 			return old, isOld, err
 		}
-		content, err = p.client.UploadOpened(ctx, file, s.optionsFor(u)...)
+		content, err = p.client.UploadOpened(ctx, file, opts...)
 	}
 	if err != nil || old.Sum() != content.Sum() || old.Size() != content.Size() {
 		return content, false, err
@@ -68,12 +77,26 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	return content, isOld, err
 }
 
-// isStoredAs is [proofs.isWhole] for a file that is too large to pack, if it has the bytes of old.
+// isStoredAs reports whether a file that is not packed has the bytes of old, all of whose pieces are whole.
 func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content) (bool, error) {
-	if u.size() <= client.MaxPacked || u.size() != old.Size() || old.Stored() == (client.Stored{}) {
+	pieces := old.Pieces()
+	if u.size() != old.Size() || len(pieces) < 2 && old.Stored() == (client.Stored{}) {
 		return false, nil
-	} else if _, same := holds(ctx, file, old.Sum()); !same || u.hasChanged() {
+	} else if _, same := holds(ctx, file, old.Sum(), pieces...); !same || u.hasChanged() {
 		return false, nil
 	}
-	return p.isWhole(ctx, old.Stored())
+	var failure error
+	for _, piece := range pieces {
+		if whole, err := p.isWhole(ctx, piece.In); err == errUnderRepair { // The others are to be waited for too.
+			failure = err
+		} else if !whole {
+			return false, err
+		}
+	}
+	return failure == nil, failure
+}
+
+// readsBack does what [client.WithReadBack] does for a store.
+func (p *proofs) readsBack(ctx context.Context, content client.Content) bool {
+	return p.client.CopyContent(client.WithoutRetries(ctx), content, io.Discard, 0, content.Size()) == nil
 }

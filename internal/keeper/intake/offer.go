@@ -160,6 +160,9 @@ func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
 	return len(t.places) == 0 || t.places.Span()+e.Layout().Span() < s.ShelfSize(v)/2
 }
 
+// maxSpare is how much of what is to follow a file its operator's other stores may not take. It has room for a version of a name.
+const maxSpare = 4 << 20
+
 // checkLimits says why an operator may not put one more file on a ticket, if it may not.
 // The caller holds the ticket table's lock.
 func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry, following int64) error {
@@ -170,7 +173,7 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
 	case quota > 0 && following > quota-used-cost:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and %d more bytes are to follow these; ask the network's admin for more", used, quota, following)
-	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost > quota:
+	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost+min(max(following, 0), maxSpare) > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
 	case quota > 0 && used+underWay.bytes+d.unfinished[from.ID].heldAgainst(e)+cost > quota:
