@@ -3,11 +3,14 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -65,5 +68,28 @@ func TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt(t *testing.T) {
 		}
 		s.client = poor
 		s.putLarge(largeFile(2 * testPart)) // The two that were refused have used none of it.
+	})
+}
+
+func TestAnotherStoreLeavesAFileInPartsItsQuota(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmWithSmallParts(t), largeFile(12*testPart)
+		poor := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 14 * testPart}))
+		stream, feed := io.Pipe()
+		var otherErr error
+		var other sync.WaitGroup
+		other.Go(func() {
+			defer feed.Close()
+			feed.Write(f.data[:9*testPart])
+			time.Sleep(time.Second)
+			_, _, otherErr = poor.PutStream(t.Context(), bytes.NewReader(largeFile(3*testPart).data))
+			feed.Write(f.data[9*testPart:])
+		})
+		_, _, err := poor.PutStream(t.Context(), stream, client.WithKnownSize(12*testPart))
+		stream.Close()
+		if other.Wait(); err != nil && (otherErr != nil || client.CodeOf(err) != client.Denied) {
+			t.Fatalf("the first store gave %v, and the other %v", err, otherErr)
+		}
+		knownbug.Shows(t, "B2283", err)
 	})
 }

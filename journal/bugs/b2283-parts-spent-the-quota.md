@@ -1,6 +1,6 @@
-# B2283: large files spent the quota on parts, and none was stored
+# B2283: another store can use up the quota of a large file that is under way, whose parts stay charged
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients stored three files of 500 MiB under a quota of 700 MiB. `put` was charged 539 MB for good, and stored none.

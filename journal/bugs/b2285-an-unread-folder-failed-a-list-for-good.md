@@ -1,6 +1,6 @@
-# B2285: a folder that once could not be read failed its list for good
+# B2285: a folder that once could not be read fails a list that is written through a pipe, until its line is deleted
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients made a folder unreadable for one `put --json d >> list`. The next run stored all of it, but `get --list` still exited 1, and advised storing it again (P125).

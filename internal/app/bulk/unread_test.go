@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // failsOnce is a context that seems to have ended at one look only. A walk looks once for each folder.
@@ -43,4 +46,20 @@ func TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored(t *testing.T) {
 	put("c", nil, "c")
 	check(t, os.Rename("unmounted", "c"))
 	put("c", nil)
+}
+
+func TestAListThatIsWrittenThroughAPipeClearsAFoldersFailure(t *testing.T) {
+	t.Chdir(tree{"unmounted/1": "1"}.write(t))
+	var printed bytes.Buffer
+	put := func() {
+		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(t.Context(), []string{"a"})
+	}
+	put()
+	check(t, os.Rename("unmounted", "a"))
+	put()
+	list, err := ReadList(&printed)
+	if check(t, err); len(list.Unstored) > 0 {
+		err = fmt.Errorf("the list still lacks %q", list.Unstored)
+	}
+	knownbug.Shows(t, "B2285", err)
 }
