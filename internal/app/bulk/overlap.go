@@ -10,12 +10,21 @@ import (
 
 // A restore takes a path's last line. So a file that was replaced during its store must not be listed after its successor.
 
-// unlessSuperseded returns a stored file's result, or else a failure without the content ID, which would count as its line.
-func (s *Store) unlessSuperseded(u upload, r Result) Result {
-	if r.CID == (client.ContentID{}) || u.isStream() || isDescriptor(u.path) || !u.hasChanged() || !s.mayHaveLaterLine(u, r) {
-		return r
+// reportUnlessSuperseded reports a stored file's result, or else a failure without the content ID, which would count as its line.
+// The list is not locked, so it looks again afterwards: this process may have been stopped before its write.
+func (s *Store) reportUnlessSuperseded(u upload, r *Result) error {
+	superseded := func() bool {
+		return r.CID != (client.ContentID{}) && !u.isStream() && !isDescriptor(u.path) && u.hasChanged() && s.mayHaveLaterLine(u, *r)
 	}
-	return Result{Path: r.Path, Err: fmt.Errorf("%w. Another run may have listed it since, so its earlier bytes (%v) are not listed now", client.ErrChanged, r.CID)}
+	outcome := "are not listed now"
+	if r.origin = u.origin; !superseded() {
+		if err := s.Report(*r); err != nil || r.Err != nil || !superseded() {
+			return err
+		}
+		outcome = "may have the list's last line for it: store it again, or delete that line"
+	}
+	*r = Result{Path: r.Path, origin: u.origin, Err: fmt.Errorf("%w. Another run may have listed it since, and its earlier bytes (%v) %s", client.ErrChanged, r.CID, outcome)}
+	return s.Report(*r)
 }
 
 // mayHaveLaterLine reports whether other bytes may have been listed under a file's path since it was opened.

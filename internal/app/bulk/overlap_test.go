@@ -56,3 +56,22 @@ func TestASlowStoreDoesNotEndTheListWithOldBytes(t *testing.T) {
 		}
 	}
 }
+
+// B2284
+func TestARunThatIsStoppedJustBeforeItsLineFails(t *testing.T) {
+	dir := tree{"checkpoint": "old"}.write(t)
+	list, err := OpenListFile(filepath.Join(t.TempDir(), "list"))
+	check(t, err)
+	defer list.Close()
+	stopped := Store{Sink: &memory{}, List: list, Report: func(r Result) error {
+		if err = r.Err; err != nil {
+			return nil
+		}
+		check(t, os.Rename(filepath.Join(tree{"next": "new"}.write(t), "next"), filepath.Join(dir, "checkpoint")))
+		(&Store{Sink: &memory{}, List: list, Report: func(r Result) error { return list.Append(r.Line()) }}).Run(t.Context(), []string{dir})
+		return list.Append(r.Line())
+	}}
+	if stopped.Run(t.Context(), []string{dir}); !errors.Is(err, client.ErrChanged) {
+		t.Errorf("the list ends with the old bytes, and their store gave %v", err)
+	}
+}

@@ -412,9 +412,8 @@ func (s *Store) stream(ctx context.Context, path string) io.Reader {
 func (s *Store) report(u upload, r *Result) error {
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
-	if s.publisher == nil {
-		*r = s.unlessSuperseded(u, *r)
-		r.origin = u.origin
+	if s.publisher != nil {
+		return s.Report(*r)
 	}
-	return s.Report(*r)
+	return s.reportUnlessSuperseded(u, r)
 }
