@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -126,9 +129,21 @@ func (p *commitPlan) addSwap(request *commit) error {
 	_, taken := p.heads[swap.Name]
 	if g := p.state.generation.value; taken || p.state.heads[swap.Name.Owner][swap.Name.Label].value != swap.Old || g.Number != swap.Generation || g.LastLoss != swap.Loss {
 		return fmt.Errorf("name %v has moved on: %w", swap.Name, ErrConflict)
+	} else if swap.Old == (NameHead{}) && p.countNames(swap.Name.Owner) >= api.MaxNames {
+		return fmt.Errorf("other names have used up the owner's limit: %w", ErrConflict)
 	}
 	p.heads[swap.Name] = request.place.Entry.Ref()
 	return nil
+}
+
+func (p *commitPlan) countNames(owner identity.ID) int {
+	count := len(p.state.heads[owner])
+	for name := range p.heads {
+		if _, exists := p.state.heads[owner][name.Label]; name.Owner == owner && !exists {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *commitPlan) writeHeads(t *txn) {
@@ -138,7 +153,11 @@ func (p *commitPlan) writeHeads(t *txn) {
 	}
 	now := group.Mark{Generation: g.value.Number, Revision: p.state.revision}
 	for name, version := range p.heads {
-		t.require(stillAt(headKey(name), p.state.heads[name.Owner][name.Label].revision))
+		if old, exists := p.state.heads[name.Owner][name.Label]; exists || len(p.state.heads[name.Owner]) < api.MaxNames/2 {
+			t.require(stillAt(headKey(name), old.revision))
+		} else { // Towards the limit the count must hold too, though any of the owner's writes then costs a retry.
+			t.require(clientv3.Compare(clientv3.ModRevision(headKey(slot.Name{Owner: name.Owner})), "<", p.state.revision+1).WithPrefix())
+		}
 		t.do(put(headKey(name), NameHead{Version: version, Written: now, History: g.value.History, BehindMS: g.value.BehindMS, Loss: g.value.LastLoss}))
 	}
 }
