@@ -30,7 +30,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 	}
 	if req.SaveMark != nil {
 		h.state.keepCharges(req.Charges)
-		if err := h.state.saveMark(ctx, req.SaveMark); err != nil {
+		if err := h.state.saveMark(ctx, req.SaveMark, h.deadline().CallTimeout()); err != nil {
 			return api.PingReply{}, refusal(err)
 		}
 	}

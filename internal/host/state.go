@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -63,8 +64,9 @@ type savedState struct {
 	trust  *identity.Trust
 	urgent chan struct{} // signals a change that should be saved now
 
-	saving chan struct{} // a lock that a caller can give up on, if the disk hangs
-	saved  []byte
+	saving       chan struct{} // a lock that a caller can give up on, if the disk hangs
+	saved        []byte
+	writingSince atomic.Pointer[time.Time] // nil between writes
 
 	mu      sync.Mutex
 	current state
@@ -124,6 +126,8 @@ func (m *savedState) saveWithin(ctx context.Context) error {
 	if bytes.Equal(data, m.saved) {
 		return nil
 	}
+	m.writingSince.Store(new(time.Now()))
+	defer m.writingSince.Store(nil)
 	err := disk.WriteFile(m.fs, stateFile, data)
 	if err == nil {
 		m.saved = data
@@ -251,13 +255,17 @@ func (m *savedState) replaceMark(mark group.Mark, signed api.SignedMark) {
 	m.noteMark(mark, signed)
 }
 
-// saveMark returns nil once the disk has a working keeper's mark, or a later one.
-func (m *savedState) saveMark(ctx context.Context, signed *identity.Signed[group.Mark]) error {
+// saveMark returns nil once the disk has a working keeper's mark, or a later one. It fails at once while
+// an earlier write has taken longer than limit, since keepers replace a witness that refuses, and wait for one that is silent.
+func (m *savedState) saveMark(ctx context.Context, signed *identity.Signed[group.Mark], limit time.Duration) error {
 	mark, err := signed.Open(m.trust)
 	if err != nil {
 		return err
 	}
 	m.replaceMark(mark, api.SignedMark{Mark: signed})
+	if since := m.writingSince.Load(); since != nil && time.Since(*since) > limit {
+		return errors.New("this host's disk hangs")
+	}
 	return m.saveWithin(ctx)
 }
 

@@ -3,13 +3,11 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -109,11 +107,8 @@ func TestAQuotaThatIsConfirmedBeforeThereAreWitnessesOutlastsTheCatalog(t *testi
 		s.start(s.keeper)
 		s.addHosts(s.code.N)
 		time.Sleep(time.Duration(s.deadline))
-		var broken error
 		if _, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000); rpc.CodeOf(err) != rpc.Denied {
-			s.must(err)
-			broken = errors.New("a store over the quota was taken")
+			t.Errorf("a store over the quota: %v", err)
 		}
-		knownbug.Shows(t, "B2041", broken)
 	})
 }

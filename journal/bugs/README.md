@@ -574,7 +574,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
 | [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | fixed |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
-| [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgets a quota that was set before the network had n hosts | **partly fixed** |
+| [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgot a quota that had just been confirmed | fixed |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
 | [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files | fixed |
@@ -584,6 +584,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members made a sound catalog count as lost | fixed |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
+| [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |
+| [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
+| [B2103](b2103-emptied-hosts-of-the-last-release-vouched.md) | a witness that ran release 0.1.0 still vouched for the catalog after it had lost its disk | fixed |
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |

@@ -1,6 +1,6 @@
-# B2041: a lost catalog forgets a quota that was set before the network had n hosts
+# B2041: a lost catalog forgot a quota that had just been confirmed
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the fixes found it on real processes, in 2 runs of 2. A quota was set to 1 GB and then to 2 KB, and the keeper's disk was lost at once. The operator had 1 GB again (P249).
@@ -17,6 +17,6 @@ It confirms a quota as it does a store, once half of the witnesses have saved it
 ## Tests
 `TestAQuotaIsConfirmedOnlyOnceTheWitnessesHaveIt` in `internal/keeper`.
 
-## What is left
-A model that wrote none of the fix reopened this. While there are no witnesses yet, a quota is confirmed though only the catalog has it. Set it again after such a loss.
-Expected failure: `TestAQuotaThatIsConfirmedBeforeThereAreWitnessesOutlastsTheCatalog` in `internal/keeper`.
+## Reopened
+A model that wrote none of the fix found that a quota was still confirmed at once while a new network had no witnesses. The hosts that have joined now save it in their place, and with no host the command is `unavailable`
+(`TestAQuotaThatIsConfirmedBeforeThereAreWitnessesOutlastsTheCatalog`).

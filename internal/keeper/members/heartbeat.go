@@ -314,11 +314,12 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 		w.history.Hurry() // The host has restarted, perhaps with another disk.
 		w.checked, w.inventoryWanted = 0, true
 	}
+	p.NoTally = reply.NoTally || reply.MayLackTally() && (w.checked == 0 || w.tally == nil)
 	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
 	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
-	p.Version, p.NoTally = reply.Version.Sanitized(), reply.NoTally
+	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
 	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)

@@ -30,7 +30,11 @@ func (s *Service) pingWithCharges(ctx context.Context, h catalog.Host, c *contac
 		now = s.Catalog.ChargesChanged()
 		req.Charges = s.pagesSince(c.charges, now)
 	}
-	reply, err := s.ping(ctx, api.Ping, h, req)
+	call := api.Ping
+	if req.AskMark {
+		call = api.PingForMark
+	}
+	reply, err := s.ping(ctx, call, h, req)
 	if err != nil {
 		return err
 	} else if c.boot != 0 && reply.Boot != c.boot { // It may have lost its disk.
@@ -76,7 +80,7 @@ func (s *Service) Register(server *rpc.Server) { api.SetQuota.Handle(server, s.s
 
 var errQuotaNotSaved = rpc.Errorf(rpc.Unavailable, "the keepers have the quota, but would forget it with their catalog: too few of the hosts that witness the catalog have saved it")
 
-// setQuota makes no first list of witnesses, which could be too short to last. [Service.Tick] makes one, and gives it the quota.
+// setQuota makes no first list of witnesses, which could be too short to last. Until [Service.Tick] does, the hosts that it would choose save the quota.
 func (s *Service) setQuota(ctx context.Context, _ rpc.Caller, quota api.Quota) (rpc.None, error) {
 	if quota.Bytes < 0 {
 		return rpc.None{}, rpc.Errorf(rpc.Usage, "a quota cannot be negative")
@@ -85,7 +89,12 @@ func (s *Service) setQuota(ctx context.Context, _ rpc.Caller, quota api.Quota) (
 	defer cancel()
 	if s.Catalog.SetQuota(ctx, quota) != nil {
 		return rpc.None{}, s.Unavailable()
-	} else if g := s.Catalog.Generation(); len(g.Witnesses) > 0 && (!s.saveMark(ctx, g) || !s.tellFormer(ctx, g)) {
+	}
+	g := s.Catalog.Generation()
+	if len(g.Witnesses) == 0 {
+		g.Witnesses = s.choose(s.View())
+	}
+	if !s.isSavedBy(ctx, g) {
 		return rpc.None{}, errQuotaNotSaved
 	}
 	return rpc.None{}, nil

@@ -68,15 +68,16 @@ func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struc
 			c = &contact{}
 			s.contacts[w.Host] = c
 		}
+		rested := func(since time.Time) bool { return time.Since(since) > s.Deadline.Retry() || h.StatusAt.After(since) }
 		switch {
 		case p.counts(h, c):
 			count++
 		case c.calling:
 			calling++
-		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && (time.Since(c.failedAt) > s.Deadline.Retry() || h.StatusAt.After(c.failedAt)):
+		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && rested(c.failedAt) && (!p.save || rested(c.refusedAt)):
 			c.calling, calling = true, calling+1
-			scanned := h.Status.Scanned
-			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
+			status := h.Status
+			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, status.Scanned, status.Version.Protocol, p.save) })
 		}
 	}
 	return count, calling, s.answered
@@ -87,13 +88,15 @@ func mayCall(latest catalog.Host, h *view.Host) bool {
 	return latest.Standing == api.Good || h.Shelves > 0 || h.MayAnswer()
 }
 
-func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned uint64, save bool) {
+func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned uint64, protocol rpc.Protocol, save bool) {
 	defer s.endCall(c)
 	sent, mark := time.Now(), s.Catalog.Mark()
 	req := api.PingRequest{Generation: mark.Generation, SetNumber: s.Self.Trust().Set().Number}
 	var err error
 	if save {
 		req.SaveMark = new(identity.Sign(s.Self, mark))
+	} else {
+		req.AskMark = protocol < rpc.ThisProtocol // see [api.PingReply.MayLackTally]
 	}
 	if scanned != mark.Generation { // The host's own mark may be the only sign of a loss, and ours would overwrite it.
 		_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
@@ -106,8 +109,8 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	defer s.mu.Unlock()
 	if _, refused := errors.AsType[*rpc.Error](err); refused && save {
 		c.told, c.refusedAt = mark, time.Now()
-	}
-	if err != nil || c.forgetful && !save {
+		return // It must still be asked to answer, or it could not be replaced.
+	} else if err != nil || c.forgetful && !save {
 		c.failedAt = time.Now()
 		return
 	} else if !c.forgetful {
@@ -134,7 +137,7 @@ func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.P
 	}
 	founded := s.Catalog.Generation().History != catalog.Unfounded
 	s.mu.Lock()
-	s.contacts[h.Peer.ID].forgetful = reply.NoTally && founded // A contact is kept while it is being called.
+	s.contacts[h.Peer.ID].forgetful = reply.MayLackTally() && founded // A contact is kept while it is being called.
 	s.mu.Unlock()
 	return reply, s.generation.CheckMark(ctx, h, reply)
 }

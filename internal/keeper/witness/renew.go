@@ -84,10 +84,13 @@ func (s *Service) choose(v *view.View) group.Holders {
 	}
 	s.mu.Unlock()
 	lately := s.lately()
-	return v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool {
-		id := h.Record.Peer.ID
-		return !refused[id] && (h.StatusAt.After(lately) || v.Generation.Witnesses.Has(id))
-	})
+	present := func(h *view.Host) bool {
+		return h.StatusAt.After(lately) || v.Generation.Witnesses.Has(h.Record.Peer.ID)
+	}
+	if list := v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool { return present(h) && !refused[h.Record.Peer.ID] }); len(list) > 0 {
+		return list
+	}
+	return v.ChooseWitnesses(s.CodeForNewFiles(), present) // Or a fault that all have shared would stop stores for a grace after it.
 }
 
 func (s *Service) hasRefused(c *contact) bool { return time.Since(c.refusedAt) < s.Deadline.Grace() }
@@ -101,11 +104,12 @@ func (s *Service) forgetAllBut(list group.Holders) {
 }
 
 // replace does nothing unless both lists answer now: those that have just been cut off answered lately too.
+// The new one must save a mark first, or hosts whose disks still fail would stop stores whenever they are tried again.
 func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
 	now, after := time.Now(), g
-	if after.Witnesses = next; !s.haveAnswered(ctx, g, now) || len(g.Witnesses) > 0 && !s.haveAnswered(ctx, after, now) {
+	if after.Witnesses = next; !s.haveAnswered(ctx, g, now) || len(g.Witnesses) > 0 && (!s.haveAnswered(ctx, after, now) || !s.saveMark(ctx, after)) {
 		return nil
 	}
 	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, g.Witnesses, next); err != nil {

@@ -48,10 +48,14 @@ func (s *Service) Record(ctx context.Context) error {
 	if v := s.View(); len(s.Catalog.Generation().Witnesses) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
-	if g := s.Catalog.Generation(); len(g.Witnesses) == 0 || !s.saveMark(ctx, g) || !s.tellFormer(ctx, g) {
+	if !s.isSavedBy(ctx, s.Catalog.Generation()) {
 		return node.ErrNoWitnesses
 	}
 	return nil
+}
+
+func (s *Service) isSavedBy(ctx context.Context, g catalog.Generation) bool {
+	return len(g.Witnesses) > 0 && s.saveMark(ctx, g) && s.tellFormer(ctx, g)
 }
 
 func (s *Service) saveMark(ctx context.Context, g catalog.Generation) bool {
