@@ -227,7 +227,7 @@ func fileState(v *view.View, code erasure.Code, held, lost int) string {
 var lastProofsCall = rpc.Call[api.TicketID, []int64]{Path: "/v1/keepers/last-proofs", From: identity.Keeper}
 
 // lastProofs returns when each slot of a file last passed a proof here, in
-// milliseconds since 1970, or zero.
+// milliseconds since 1970, or zero. After those comes the time now, since this clock may be wrong.
 func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID) ([]int64, error) {
 	rec, ok := s.Catalog.Group(file.Group)
 	if !ok {
@@ -238,7 +238,20 @@ func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID)
 		times[i] = max(0, s.intake.FirstProof(file, seat.Host).UnixMilli(), s.repair.MoveProof(rec.ID, seat.Host).UnixMilli())
 		times[i] = max(times[i], s.DateMS(s.members.MonitorOf(seat.Host).LastProofOf(rec.ID, file.Offset)))
 	}
-	return times, nil
+	return append(times, time.Now().UnixMilli()), nil
+}
+
+// byOurClock corrects the n dates of a reply to [lastProofsCall] that has just come. A keeper of protocol 2 does not tell its time.
+func byOurClock(reply []int64, n int, asked time.Time) []int64 {
+	if len(reply) > n {
+		behind := min(max(reply[n], asked.UnixMilli()), time.Now().UnixMilli()) - reply[n]
+		for i, ms := range reply[:n] {
+			if ms > 0 {
+				reply[i] += behind
+			}
+		}
+	}
+	return reply
 }
 
 // gatherLastProofs asks every keeper that can be called. A late one is not worth waiting for if the
@@ -255,8 +268,9 @@ func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.T
 	replies <- own
 	for _, other := range others {
 		go func() {
+			asked := time.Now()
 			reply, _ := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), lastProofsCall, other, file) // What it knows is then left out.
-			replies <- reply
+			replies <- byOurClock(reply, n, asked)
 		}()
 	}
 	times, late := make([]time.Time, n), time.After(s.Deadline.Retry())

@@ -131,3 +131,21 @@ func TestAProofIsDatedByTheClockAsItIsNow(t *testing.T) {
 		})
 	}
 }
+
+// B2133.
+func TestAnotherKeepersWrongClockChangesNoLastProof(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := keepertest.Empty(t)
+		k, proved := serviceOn(s), time.Now().Add(-time.Minute)
+		for _, wrongBy := range []time.Duration{time.Hour, -time.Hour} {
+			other := rpctest.Start(t, s.Network.Keeper())
+			lastProofsCall.Handle(other.Server, func(context.Context, rpc.Caller, api.TicketID) ([]int64, error) {
+				return []int64{proved.Add(wrongBy).UnixMilli(), 0, time.Now().Add(wrongBy).UnixMilli()}, nil
+			})
+			v := &view.View{Self: k.ID(), Keepers: []catalog.Keeper{{Peer: other.Peer}}}
+			if got := k.gatherLastProofs(t.Context(), v, api.TicketID{}, 2); got[0].Sub(proved).Abs() > time.Second || !got[1].IsZero() {
+				t.Errorf("with a clock that is wrong by %v, a proof at %v and none are given as %v", wrongBy, proved, got)
+			}
+		}
+	})
+}
