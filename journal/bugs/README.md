@@ -590,6 +590,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
+| [B2133](b2133-another-keepers-clock-dated-proofs.md) | one keeper's wrong clock falsified the last proofs that the others gave | fixed |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
 | [B2161](b2161-a-lagging-link-failed-plain-stores.md) | while a keeper's link lagged, one busy client's stores failed | fixed |
 | [B2162](b2162-a-revoked-host-waited-to-leave.md) | `host leave` waited six hours on a revoked host | fixed |

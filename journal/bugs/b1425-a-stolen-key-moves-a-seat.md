@@ -20,6 +20,9 @@ A thief can also write a seat to the catalog, as any keeper may. That is [B48](b
 We let a label displace a sound holder only if the catalog had found that it went back. The seat still moved. The label's host shows its mark at the restart, and the keeper logs that the catalog has gone back in time, as after a true loss.
 So the fix must be in what a keeper believes of one host's mark, against its witnesses. To ignore such a mark would give up a defence against [B55](b55-the-admins-word.md), which is a wrong answer.
 
+[A second attempt](../unmerged/b1425-attempt.patch) let no label displace a holder whose shelf names all the same slots. The expected failure then passed. But seed 170844, in which a slow host is robbed so, failed just as before.
+And after a true restore the seat would stay with an old holder on its own word, though it had lost the seat for a lie, and the true holder would be robbed. It was not kept.
+
 ## Tests
 `TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper` is expected to fail. Without the label its restart moves no seat.
 The judge has no excuse for this, so a seed with `thief-orders` and a keeper's restart can fail again.

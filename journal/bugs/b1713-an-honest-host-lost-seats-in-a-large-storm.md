@@ -9,9 +9,13 @@ The simulator shows it too: `drill storm --sim --target --hosts 50 --weight 3 --
 ## Cause
 By the trace, such a host's pings, proofs and joins all run out of time, as they would on a link that its readers have filled. Its proofs are then overdue, and it is declared gone: three times in that storm.
 
+The simulator's case says little of real hosts. A trace of the hosts' link samples there showed byte counts of zero, since those come from the kernel. So no simulated host can find that its link is slower than it was told.
+The same storm on real processes, with `--weight 2.4`, robbed nobody (one run).
+
 ## What was tried
 In a storm, keepers declared no host gone that had answered late within three graces, and gave every excused proof twice as long. That seed still took 172 slots, and seed 1 took 102, so it was not kept.
-No excuse with an end is likely to do. The host must keep room on its link for those calls, which was not tried.
+No excuse with an end is likely to do. The host must keep room on its link for those calls.
+We also had a host take a sample of its delay that runs out of time for a long queue. The simulated storm was the same in every figure, for the reason above. With no case to judge it by, it was not kept.
 
 ## Tests
 Expected failure: `TestASlowHostWhoseLinkRebuildsHaveFilledKeepsItsSeat` in `internal/keeper`.
