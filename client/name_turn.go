@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -33,7 +34,10 @@ func (n *Name) takeTurn(ctx context.Context, writer uint64, earlier *turn) *turn
 	if earlier != nil {
 		patience = 2 * earlier.patience
 	}
-	req := api.QueueRequest{Name: n.id, Writer: writer, SinceMS: time.Now().UnixMilli()}
+	req := api.QueueRequest{Name: n.id, Writer: writer, SinceMS: time.Now().UnixMilli(), Seen: math.MaxUint64}
+	if state, err := ask(ctx, c, api.ReadName, api.NameRequest{Name: n.id, ToWrite: true}); err == nil {
+		req.Seen = state.Head.Number // Going by an older one, it would take the turn of a writer that is under way.
+	}
 	queued, leave := context.WithCancel(ctx)
 	waiting, stopWaiting := context.WithTimeout(queued, c.timing().call)
 	defer stopWaiting()

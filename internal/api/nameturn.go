@@ -22,4 +22,5 @@ type QueueRequest struct {
 	Writer  uint64    `cbor:"2,keyasint"` // see [Advance]
 	SinceMS int64     `cbor:"3,keyasint"` // by the writer's clock, so that all keepers agree on the order
 	Leaves  bool      `cbor:"4,keyasint,omitempty"`
+	Seen    uint64    `cbor:"5,keyasint,omitempty"` // the latest version when the writer came. It counts before SinceMS, as clocks differ
 }

@@ -57,7 +57,7 @@ func (q *queues) update(operator identity.ID, req api.QueueRequest) {
 	if !req.Leaves {
 		places = append(places, place{req, time.Now()})
 		slices.SortFunc(places, func(a, b place) int {
-			return cmp.Or(cmp.Compare(a.SinceMS, b.SinceMS), cmp.Compare(a.Writer, b.Writer))
+			return cmp.Or(cmp.Compare(a.Seen, b.Seen), cmp.Compare(a.SinceMS, b.SinceMS), cmp.Compare(a.Writer, b.Writer))
 		})
 	}
 	if q.byOperator == nil {
