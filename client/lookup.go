@@ -121,6 +121,9 @@ func (c *Client) Echo(ctx context.Context) error {
 	return err
 }
 
+// FirstKeeper returns the address of the keeper that [Client.Echo] would now ask first.
+func (c *Client) FirstKeeper() string { return c.keepers.First().Addr }
+
 // lookupTime is how long keepers have for a look-up. Their answer queues behind
 // our own reads, and on a link that those have filled it loses packets too.
 func (c *Client) lookupTime() time.Duration { return c.timing().answer + c.roundTrips() }

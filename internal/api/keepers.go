@@ -191,6 +191,9 @@ func (k *Keepers) Ranked(key []byte) []rpc.Peer {
 	return append(first, last...)
 }
 
+// First returns the keeper that [Ask] would now try first, if any is known.
+func (k *Keepers) First() rpc.Peer { return append(k.Ranked(k.rankKey), rpc.Peer{})[0] }
+
 func rank(key []byte, peers []rpc.Peer) []rpc.Peer {
 	ids := make([]identity.ID, len(peers))
 	for i, peer := range peers {

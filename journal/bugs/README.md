@@ -254,7 +254,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
 | [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
-| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | files on very slow hosts can hold up the rest of a list, if they are large or keepers are far away | **partly fixed** |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | files on very slow hosts can hold up the rest of a list, if they are large or no keeper is within 250 ms | **partly fixed** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
@@ -604,6 +604,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2195](b2195-a-keepers-restart-charged-unchanged-files.md) | a `put --name` that began while the keeper restarted stored unchanged files again | fixed |
 | [B2196](b2196-a-short-outage-gave-invalid-part.md) | Complete said `InvalidPart` of sound parts during a short outage | fixed |
 | [B2197](b2197-get-gave-up-before-its-timeout.md) | `get CID` and `get --name` gave up after 30 s, whatever `--timeout` allowed | fixed |
+| [B2198](b2198-a-slow-clock-kept-the-front-of-the-queue.md) | a writer with a slow clock went before those that waited for a name | fixed |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
 | [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a clock that was wrong for a moment erased a host's traffic of the month | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |

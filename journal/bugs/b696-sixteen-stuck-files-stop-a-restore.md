@@ -1,4 +1,4 @@
-# B696: files on very slow hosts can hold up the rest of a list, if they are large or keepers are far away
+# B696: files on very slow hosts can hold up the rest of a list, if they are large or no keeper is within 250 ms
 
 Status: partly fixed. Effect: requests.
 
@@ -25,8 +25,7 @@ Two more causes were fixed later, and shown on fake time only:
 A fetch that has found its file, by reading its last stripe or all of a short one, does not give way. It is making progress, or else it fails by its own time limits. To end it would throw away the start of every
 large file when all hosts are slow, and to add places beside it would lift the bound on a restore's memory.
 
-Once all 16 places are taken, any answer within 250 ms lets their fetches give way. But a restore widens to 16 only on answers as prompt as its first, or by one a minute, or at half its timeout.
-So it is slow to widen if it goes on with a keeper that is further away. Timing each keeper against its own idle answer was not tried.
+A restore was also slow to widen if it went on with a keeper that was further away. Each keeper is now timed against its own best answer.
 
 ## Cost
 Each 13 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
@@ -34,7 +33,7 @@ Each 13 files on silent hosts still delay the rest by two or three seconds, afte
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
 `TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` fail without the two later fixes.
-`TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` passes with a timeout of 30 s, and is expected to fail with one of an hour.
+`TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` fails without that last fix. `TestManyLargeFilesThatTrickleStopNoOther` is expected to fail.
 A second model found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 

@@ -29,6 +29,7 @@ Each case was then run again, on a busy machine:
 | neither | all, in 125 and 132 s | 13 |
 
 The third cause remains, since a queue that never empties looks just like distance. To distrust every far keeper would slow many more restores than it would help.
+That was tried, by counting no answer over 150 ms as prompt. The expected failure then passed. But with keepers 170 ms away, a healthy file behind 60 on slow hosts did not come in ten minutes, where it comes within 30 s. Both were on fake time. It was not kept.
 
 ## Tests
 `TestARestoreStaysNarrowThoughItsFirstAnswerWasLate` in `internal/app/bulk`, and `TestBytesAreCountedBeneathTLS` in `client`. `TestARestoreStaysNarrowThoughItsLinkWasBusyAtFirst` is expected to fail.

@@ -9,5 +9,9 @@ By design: see [the S3 front](../the-s3-front.md). `TestProtocol/refused` shows 
 Each large part is stored in the swarm, but only the memory of one front lists the parts of an upload. No key is promised before the upload is completed, so nothing acknowledged is lost.
 Keeping the list in a name would cost a version for each part. The client could carry it instead, if a part's ETag named the stored file. But S3's clients expect that ETag to be the part's MD5.
 
+## What was tried
+A front was built whose parts' ETags also named their stored files. On real processes aws-cli and rclone each completed an upload through it, so those two do not need the MD5.
+Resuming from such ETags was not built. A new front could not know that an upload had been aborted or completed, so a late Complete could overwrite a later write. That is worse than this bug.
+
 ## What a user sees
 A multipart upload fails with `NoSuchUpload` if its front restarts, or if its requests go to different fronts. Begin it again, through one front. The parts already stored still count against the quota.

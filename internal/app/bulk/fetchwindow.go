@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -109,11 +110,16 @@ func promptLimit(ctx context.Context, echo func(context.Context) error) time.Dur
 }
 
 // probe times a keeper's answer every second while the window holds fetches back, until ctx ends.
-func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error, limit time.Duration) {
+func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error, keeper func() string, first time.Duration) {
+	if keeper == nil {
+		keeper = func() string { return "" }
+	}
+	limits := map[string]time.Duration{keeper(): first}
 	for echo != nil && pause.For(ctx, time.Second) {
-		if began := time.Now(); w.holdsBack() && echo(ctx) == nil {
+		if began, asked := time.Now(), keeper(); w.holdsBack() && echo(ctx) == nil {
 			took := time.Since(began)
-			limit = min(limit, took+queueDelay) // The link may have been busy at the start.
+			limit := min(cmp.Or(limits[asked], promptAnswer), took+queueDelay) // The link may have been busy at the start.
+			limits[asked] = limit
 			w.mu.Lock()
 			w.prompt, w.heard = w.prompt || took < limit, w.heard || took < promptAnswer
 			w.mu.Unlock()

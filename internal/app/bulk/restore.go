@@ -29,6 +29,8 @@ type Restore struct {
 	Received func() int64
 	// Echo waits for a keeper's answer. Without it, slow hosts are taken for a slow link.
 	Echo func(context.Context) error
+	// Keeper, unless it is nil, names the one that Echo would ask. Each is timed against its own best answer.
+	Keeper func() string
 	// Expect is told which files are about to be fetched, as [client.Client.Expect] is. It is optional.
 	Expect   func([]client.ContentID) (done func())
 	Report   func(Result) // is told of each file, one at a time
@@ -72,7 +74,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go r.window.follow(following, r.Received)
-	go r.window.probe(following, r.Echo, promptLimit(ctx, r.Echo))
+	go r.window.probe(following, r.Echo, r.Keeper, promptLimit(ctx, r.Echo))
 
 	var reporting sync.Mutex
 	finish := func(d *download) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,17 @@ type stuckList struct {
 	echo    time.Duration
 	timeout time.Duration
 
-	laterEcho time.Duration // is added to echo after the first second
+	laterEcho time.Duration // is added to echo after the first second, when another keeper takes over
+	found     bool          // the stuck files hang only once they have been found
+}
+
+type hangingFile struct{}
+
+func (hangingFile) Size() int64 { return 2 << 20 }
+
+func (hangingFile) CopyRange(ctx context.Context, _ io.Writer, _, _ int64) error {
+	<-ctx.Done()
+	return rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
 }
 
 // restore returns an error unless the healthy file comes within a limit.
@@ -51,6 +62,8 @@ func (l stuckList) restore(t *testing.T, limit time.Duration) error {
 		Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
 			if !isStuck(file.CID) && ctx.Err() == nil {
 				return m.Find(ctx, file)
+			} else if l.found {
+				return hangingFile{}, nil
 			}
 			<-ctx.Done()
 			return nil, rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
@@ -63,6 +76,7 @@ func (l stuckList) restore(t *testing.T, limit time.Duration) error {
 			pause.For(ctx, l.echo)
 			return ctx.Err()
 		},
+		Keeper: func() string { return fmt.Sprint(l.laterEcho > 0 && time.Since(began) >= time.Second) },
 		Report: func(r Result) {
 			if r.Err == nil && time.Since(began) <= limit {
 				late = nil
@@ -114,6 +128,13 @@ func TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway(t *testing
 		list := stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 25, laterEcho: 100 * time.Millisecond, timeout: 30 * time.Second}
 		check(t, list.restore(t, 30*time.Second))
 		list.timeout = time.Hour
+		check(t, list.restore(t, time.Minute))
+	})
+}
+
+func TestManyLargeFilesThatTrickleStopNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := stuckList{stuck: restoreWidth, link: thinLinkRate, echo: promptAnswer / 25, timeout: time.Minute, found: true}
 		knownbug.Shows(t, "B696", list.restore(t, time.Minute))
 	})
 }

@@ -62,7 +62,7 @@ that the config knows of have gone too, give the address of any other with --hos
 			return usagef("give either a content ID, or --list and --into, or --name and --into; see `holdfast get --help`")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Expect: c.Expect, Latest: *latest, Replace: *replace}
+			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Keeper: c.FirstKeeper, Expect: c.Expect, Latest: *latest, Replace: *replace}
 			if *name != "" {
 				return getName(ctx, cmd, c, job, *name, *into, flags.quiet)
 			} else if *list != "" {
