@@ -53,6 +53,9 @@ type Config = node.Config
 // IndexDir is the folder in a keeper's DataDir that IndexFS stands in for.
 const IndexDir = "index"
 
+// EtcdDir is the folder in a keeper's DataDir that has a member's catalog.
+const EtcdDir = "etcd"
+
 // ErrRestart is how [Keeper.Run] ends when its etcd has failed. That keeps its files locked, so the
 // caller must replace the process.
 var ErrRestart = fitness.ErrRestart
@@ -207,7 +210,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 	// The node's own client looks callees up in the catalog, and this one calls before there is any.
 	client := rpc.NewClient(n.Self, rpc.ClientOptions{Dial: n.Dial, Source: n.Source})
 	cfg := quorum.Config{
-		Dir: filepath.Join(n.DataDir, "etcd"), Self: n.Self, Client: client,
+		Dir: filepath.Join(n.DataDir, EtcdDir), Self: n.Self, Client: client,
 		Members: n.Members, Listen: n.Source, Deadline: n.Deadline, Log: n.Log, Intact: catalog.Intact,
 		Former: n.Former, Restored: k.generation.Restoring(),
 	}
