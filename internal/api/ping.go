@@ -73,6 +73,8 @@ type PingReply struct {
 	Version Version    `cbor:"50,keyasint,omitzero"`
 	Roster  PageDigest `cbor:"70,keyasint,omitempty"` // of its latest page
 	NoTally bool       `cbor:"22,keyasint,omitempty"` // it is new, or has lost the file that had its mark
+	// Unwritable means that it can make no file, though its disk is not full.
+	Unwritable bool `cbor:"64,keyasint,omitempty"`
 	// NoNews means that it has had no [News] for a grace. Every keeper that has a session sends some far more often.
 	NoNews bool `cbor:"80,keyasint,omitempty"`
 

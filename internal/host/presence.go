@@ -62,6 +62,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 func (h *Host) pingReply() api.PingReply {
 	v := api.PingReply{Boot: h.boot, Disk: h.cfg.Disk, Crowded: h.link.Crowded()}
 	v.Free, _ = h.room()
+	v.Unwritable = h.writes.failing.Load()
 	v.Version, v.Roster = api.ThisVersion(), h.roster.latest(h.cfg.Self.Trust())
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()

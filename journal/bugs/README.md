@@ -623,4 +623,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
 | [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | one corrupt inode kept a keeper or host down | fixed |
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
+| [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |

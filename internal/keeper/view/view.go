@@ -243,7 +243,7 @@ func (v *View) Weigh() {
 		v.Swarm.Hosts[h.Num] = planner.Host{
 			Host: h.Host, Member: h.Record.Standing == api.Good, Reachable: h.Reachable(), ReachedByOthers: h.Status.Reached,
 			Slow: h.Status.Standing == api.Slow || h.SlowLink, Up: h.Status.Up,
-			Free: h.Status.Free, Shedding: h.Status.Shed != 0, Spare: h.Status.Spare, Orders: h.Status.Orders,
+			Free: h.Status.Free, Unwritable: h.Status.Unwritable, Shedding: h.Status.Shed != 0, Spare: h.Status.Spare, Orders: h.Status.Orders,
 			AsOf: h.StatusAt, StatusCount: h.Status.Replies, MostlyDown: h.MostlyDown, BanWaits: h.Record.BanWaits(), ForLosses: v.Room.forLosses(h),
 		}
 	}

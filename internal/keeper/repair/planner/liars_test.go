@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -219,4 +220,32 @@ func TestALeavingHostsShelfIsSoonTriedAgainAndThenEverLessOften(t *testing.T) {
 	if waits[1] > w.deadline.Grace() || waits[11] != w.deadline.Day()/6 {
 		t.Errorf("the only free host was asked after %v", waits)
 	}
+}
+
+// B2305.
+func TestAPartialFilesHoleMovesFromAHolderThatCannotWrite(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[1].Unwritable = true, true, true
+	rec := w.groups[group.ID{}]
+	rec.Partial = []int64{0}
+	seats.AddHoles(rec, 0, []int64{0}, 1)
+	mv := w.wantOneMoveTo(t, 1)
+	w.End(w.now, mv, Abandoned)
+	w.wait(mv.Limit)
+	w.wantOneMoveTo(t, 25)
+}
+
+func TestAHolderThatRestartedOnceFillsAPartialFileWithinTheDeadline(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	w.groups[group.ID{}].Partial = []int64{0}
+	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
+	mv := w.wantOneMoveTo(t, 1)
+	w.wait(mv.Limit)
+	w.End(w.now, mv, Abandoned)
+	var broken error
+	if took, _ := w.timeToHeal(1, lie{ending: Abandoned}); took > time.Duration(w.deadline) {
+		broken = fmt.Errorf("the hole was open for %v", took)
+	}
+	knownbug.Shows(t, "B2305", broken)
 }

@@ -56,11 +56,11 @@ func (s *search) choose() *Move {
 func (s *search) chooseInTier() *Move {
 	need := s.need
 	// The holder fills its own holes. Another host is asked only after a step, and not if too few slots are left.
-	// Nor for holes in partial files, which other hosts may have added to make the holder fail.
+	// Nor for holes in partial files, which other hosts may have added to make the holder fail, unless it says that it cannot write.
 	if need.Reason == seats.Holed && !s.holderAsked && s.holderCanRepair() {
 		return s.inPlace()
 	}
-	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
+	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && (!seats.OnlyPartialHoles(s.rec, need.Shelf.Index) || s.host(need.Holder).Unwritable)
 	for _, tried := range []bool{false, true} {
 		if tried && s.now.Before(s.retryTriedAt) {
 			break

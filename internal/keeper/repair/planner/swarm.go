@@ -68,6 +68,7 @@ type Host struct {
 	// The host's own report, as of a time.
 	Free        int64
 	Up          int64 // bytes a second; zero if unknown
+	Unwritable  bool  // it can fill no hole
 	Shedding    bool  // it wants some of its shelves moved
 	Spare       int   // more rebuilds that it would take
 	AsOf        time.Time
