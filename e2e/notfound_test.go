@@ -34,6 +34,10 @@ func TestOnlyANetworksFirstCatalogSaysNotFound(t *testing.T) {
 	}
 
 	stopKeeper, stopHosts := start(t, "keeper", keeper), startHosts("old", port+3)
+	awaitStat(unavailable, "cannot be sure yet")
+	if got := want(t, unavailable, "stat", "--config", reader, unknown); strings.Contains(got.stderr.String(), "cannot be sure yet") && strings.Contains(got.stderr.String(), "connection") {
+		t.Errorf("B2220: a keeper answered, and the connection is blamed: %v", got)
+	}
 	want(t, done, endWait...)
 	awaitStat(notFound, `"code":"not_found"`)
 

@@ -123,7 +123,9 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 			}
 			// A keeper's own refusal tells more than a failed connection, so the first is kept.
 			if _, haveRefusal := errors.AsType[*rpc.Error](reason); !haveRefusal {
-				reason = a.err
+				if reason = a.err; refused {
+					reason = KeeperRefusal{a.err}
+				}
 			}
 		}
 	}
@@ -136,6 +138,11 @@ func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, ca
 
 // ErrNoKeeper matches a failure that is the keepers', and no one file's or host's.
 var ErrNoKeeper = &rpc.Error{Code: rpc.Unavailable, Message: "no keeper could answer", Cause: "no_keeper"}
+
+// KeeperRefusal is the reason for an [ErrNoKeeper] if a keeper was reached, and said why it cannot serve.
+type KeeperRefusal struct{ error }
+
+func (r KeeperRefusal) Unwrap() error { return r.error }
 
 // ErrCatalogFull is a keeper's answer to a write while etcd is at its quota.
 var ErrCatalogFull = &rpc.Error{

@@ -135,7 +135,8 @@ func failureOf(err error) failure { return failure{codeOf(err), err.Error(), api
 
 // adviceFor returns a line on what to do, for errors that any command may meet.
 func adviceFor(err error) string {
-	if errors.Is(err, api.ErrNoKeeper) && !errors.Is(err, context.Canceled) && !errors.Is(err, api.ErrCatalogFull) {
+	_, reached := errors.AsType[api.KeeperRefusal](err)
+	if errors.Is(err, api.ErrNoKeeper) && !reached && !errors.Is(err, context.Canceled) && !errors.Is(err, api.ErrCatalogFull) {
 		return "\nCheck this machine's connection, and that most of the keepers in the config are running."
 	}
 	return ""
