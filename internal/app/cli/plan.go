@@ -24,7 +24,7 @@ needs and its odds of losing a file. It asks no network. The defaults are the si
 that Holdfast is designed for: 2 PB in 60 million files, on 40,000 hosts.
 
 The heal time and the room are those of a network whose first hosts have been
-replaced. A young one admits more, and is then too full once it has aged.`,
+replaced. A young one admits more, and may then heal late once it has aged.`,
 		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB`,
 		Args:    cobra.NoArgs,
 	}
