@@ -28,9 +28,9 @@ class Front:
         self.node.await_port()
         swarm.nodes.append(self.node)
 
-    def request(self, method: str, path: str, body: bytes = b"", header: str = "") -> tuple[Event, bytes]:
+    def request(self, method: str, path: str, body: bytes = b"", header: str = "", *options: str) -> tuple[Event, bytes]:
         argv = ["curl", "--disable", "--silent", "--noproxy", "*", "--max-time", str(PATIENCE_SECONDS), "--request", method,
-                "--write-out", "%{http_code} %header{etag}", "--header", "Expect:", f"http://{self.addr}/{path}"]
+                "--write-out", "%{http_code} %header{etag}", "--header", "Expect:", *options, f"http://{self.addr}/{path}"]
         if method != "GET":
             argv += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", self.user, "--data-binary", "@-",
                      "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--header", "Content-Type: application/octet-stream"]
@@ -47,3 +47,6 @@ class Front:
         if call["http"] >= 400:
             call["error"] = reply[:400].decode(errors="replace")
         return call, reply
+
+    def give_up_after(self, seconds: float, method: str, path: str, body: bytes = b"") -> None:
+        self.request(method, path, body, "", "--max-time", str(seconds))

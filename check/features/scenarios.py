@@ -7,7 +7,8 @@ from typing import Callable
 
 import judge as usual
 from faults import Faults
-from features import budgets, lone_keeper, names, names_judge, objects, objects_judge, parts, seats, upgrade, upgrade_judge
+from features import (admin, budgets, folders, lone_keeper, names, names_judge, objects, objects_judge, old_catalogs, parts, rewrites, seats, stories,
+                      upgrade, upgrade_judge)
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -20,6 +21,10 @@ class Scenario:
     usual_load: bool = False  # judge.py judges the record too.
 
 
+def story(play: Callable[[Faults], None], rules: list[str], **shape: object) -> Scenario:
+    return Scenario(play, stories.judge, stories.forgeries(rules), dict(k=2, n=6, hosts=13, keepers=3) | shape)
+
+
 SCENARIOS = {
     "names": Scenario(names.play, names_judge.judge, names_judge.FORGERIES, dict(hosts=20, keepers=3)),
     "parts": Scenario(parts.play, parts.judge, parts.FORGERIES, dict(hosts=20, keepers=3, part_size=f"{parts.PART >> 10}KiB")),
@@ -30,7 +35,20 @@ SCENARIOS = {
     "open-network": Scenario(seats.play, seats.judge, seats.OPEN_FORGERIES, dict(hosts=12, guests=20, keepers=3, open=True), usual_load=True),
     "lone-keeper": Scenario(lone_keeper.play, lone_keeper.judge, lone_keeper.FORGERIES, dict(hosts=20, keepers=3)),
     "upgrade": Scenario(upgrade.play, upgrade_judge.judge, upgrade_judge.FORGERIES, dict(hosts=24, keepers=3, code="msr", link="20mbit", shelf_size="4MiB")),
+    "rewrites": story(rewrites.play, rewrites.RULES),
+    "folders": story(folders.play, folders.RULES, part_size=f"{folders.PART >> 10}KiB"),
+    "brief-rollback": story(old_catalogs.brief_rollback, old_catalogs.RULES, keepers=1, deadline=480),
+    "emptied-hosts": story(old_catalogs.emptied_hosts, old_catalogs.RULES),
+    "two-catalogs": story(old_catalogs.two_catalogs, old_catalogs.RULES, hosts=16),
+    "resumed-twice": story(old_catalogs.resumed_twice, [old_catalogs.PINNED], hosts=14),
+    "member-count": story(admin.member_count, [admin.CARRIED_OVER, admin.KEPT]),
+    "old-folder": story(admin.old_folder, [admin.KEPT], keepers=1, code="lanes", shelf_size="64KiB"),
+    "revocations": story(admin.revocations, [admin.REVOKED]),
+    "wider-code": story(admin.wider_code, [admin.SPREAD], code="rs", k=4, hosts=48, regions=8, shelf_size="64KiB"),
+    "missing-disk": story(admin.missing_disk, [admin.NOT_SAFE]),
+    "rolling-upgrade": Scenario(admin.rolling_upgrade, stories.judge, stories.forgeries([admin.UPGRADED]), dict(hosts=21, keepers=3), usual_load=True),
 }
+WITH_OLD_PROGRAM = ["upgrade", "rolling-upgrade"]
 
 
 def catches(scenario: Scenario, forgery: Forgery, path: str) -> bool:
@@ -55,7 +73,7 @@ def judge(path: str, strict: bool = False) -> tuple[str, int]:
     broken = sorted({rule.split()[0] for rule, _ in verdict.broken} | set(re.findall(r"^(P\d+) BROKEN", usual_report, re.MULTILINE)))
     status = 1 if broken else 2 if faults or usual_status else 0
     outcome = ["kept", " ".join(["BROKEN", *broken]), "INCOMPLETE"][status]
-    summary = [f"{len(history.of('call'))} calls, {len(history.of('fault'))} faults, {len(scenario.forgeries)} forgeries",
+    summary = [f"{len(history.of('call') + history.of('command'))} calls, {len(history.of('fault'))} faults, {len(scenario.forgeries)} forgeries",
                f"seed {history.setup['seed']} {history.setup['scenario']} {outcome}", ""]
     return usual_report + "\n".join(report + faults + summary), status
 

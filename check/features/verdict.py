@@ -78,7 +78,7 @@ def right_bytes(file: Event) -> bool:
 
 
 def judge_processes(history: History, verdict: Verdict) -> None:
-    for call in history.of("call"):
+    for call in history.of("call") + history.of("command"):
         verdict.require("P9 no call hangs or crashes", not call.get("hung") and "dump" not in call, call)
     ended = {event["node"]: event for event in history.of("exit")}
     for node in history.of("node"):
