@@ -34,7 +34,7 @@ Words were changed only where they misdescribed a right behaviour. A broken prom
 | D11 | A slow host loses a shelf | B1423. A host that gives no proof in a grace cannot be told from one that stalls (P55) |
 | D12 | Damage that proofs miss | B18, B52 |
 | D13 | Late or missing warnings | B1312, B1315, B1673 |
-| D14 | A young network admits more | P54 holds by the forecast. Filled when young, the target heals in up to 29 of its 30 minutes once it has aged, which a test of `app/plan` now checks. No real swarm has been aged |
+| D14 | A young network admits more | B2221. The first answer, that P54 holds by the forecast, had been tried for only one spread of links |
 | D15 | A node that has not heard of a revocation | The behaviour is right. A keeper catches up with the quorum before each offer, so no store begins under a revoked key. A host that is cut off cannot know, and takes only what already has a ticket |
 | D16 | The list of buckets | B1580, and the words are mended. `end-wait` is the admin's word that the absent hosts are gone, so the list is then whole as far as anything can be read (P191) |
 | D17 | Two thirds lie on invited hosts | The README now agrees with P92 |
@@ -66,6 +66,36 @@ Words were changed only where they misdescribed a right behaviour. A broken prom
 | C18 | Give an invitation as a file | B1818 |
 | C20 | Refresh the published hosts | `status` now warns once most of the hosts in its config have gone or moved. A config that names no running node cannot be helped, but by `--host` |
 | C21 | Keep another copy, yet use `--remove` | The guide now agrees with the README. `put` deletes nothing by default |
+
+## Why three defaults stay
+Each of these got only a line in `status`.
+
+| | what happens if the admin does nothing | why no default is safer |
+|---|---|---|
+| C6, one invitation | Only its holders could destroy a file, and the threat model trusts them not to. The file is readable by its owner alone, and `put` and `--join` refuse to expose it. Strangers get guests' seats, which no file needs | `init` could write three, but cannot see who gets them. Three in one owner's hands protect nothing (B54), and would only end the true line in `status`. To demand three owners would refuse every store in a network that one organisation runs |
+| C7, an upgraded network | A network of 0f04413 is as open as it was. Every network that `init` has made since is closed, unless it was given `--open` | A closing is signed by the network's key, which no running node has. Nor can a program tell which of the hosts are strangers: to invite them all would trust a stranger for good, and to invite none would stop stores. P296 promises that it stays open |
+| C20, an unused config | It works while one of its keepers or one of its hosts answers, and its first use saves today's hosts. If none answers, the read is `unavailable`, and the error says to give `--host`. Nothing is lost or denied | No program can update a file that nobody runs it on. To find a network with no address needs a service outside it, which can vanish in the same way |
+
+## Tried again
+A model read the guides at aa1a626f against both lists, and tried the rows below on real processes at da0ec6e5, with three keepers at 2 of 6. The other rows have a bug's test.
+
+| | what was done | what came |
+|---|---|---|
+| D5 | A running host's folder was moved | It exited 1, and said why |
+| D8, D17 | A store with three invited hosts and six guests | `busy`, with the rule. It was taken once a fourth was invited |
+| D9 | An unknown ID, before and after `end-wait` | `unavailable`, and then `not_found`. The first error also blamed the connection: B2220 |
+| D14 | The forecast, for wider spreads of links | Late: B2221 |
+| D15 | A key was revoked while a keeper and a host were frozen. They were thawed, and the other keepers frozen | Its store was `unavailable`, and `denied` once the others were back |
+| D21 | `holdfast plan` | The page's figures |
+| D22 | A store through a gateway whose `TMPDIR` is missing | 500 and `failed` |
+| C6, C18, C19 | The invitation was given to `--join` as text, and it and a key to `put` | All were refused. `status` told of the lone invitation |
+| C10 | One member was started with `--restored` | It was refused, and `not_found` stayed |
+| C15 | An invitation that stores needed was revoked | Nothing changed without `--yes` |
+| C20 | A config whose hosts have all moved | It read a file, and then did so with no keeper. `status` warned. An unused copy needed `--host`, and said so |
+
+D11, D18 and D20 were not tried there. D20 has `TestGroupsNearKGoFirstThenTheOldestLoss`, and the others the tests of B1423 and B866.
+
+Two caveats had outlived their causes, and are deleted: that a revocation ignores room, and that any new protocol needs the whole network to stop.
 
 ## The limits in the list of attacks
 A model judged [each](attacks-and-defences.md#limits) against the promises, by reading.

@@ -605,6 +605,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2196](b2196-a-short-outage-gave-invalid-part.md) | Complete said `InvalidPart` of sound parts during a short outage | fixed |
 | [B2197](b2197-get-gave-up-before-its-timeout.md) | `get CID` and `get --name` gave up after 30 s, whatever `--timeout` allowed | fixed |
 | [B2198](b2198-a-slow-clock-kept-the-front-of-the-queue.md) | a writer with a slow clock went before those that waited for a name | fixed |
+| [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
+| [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
 | [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a clock that was wrong for a moment erased a host's traffic of the month | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
