@@ -23,4 +23,6 @@ A page holds 200 operators, so beyond about 10,000 in all the smallest users are
 
 ## What is left
 A model that wrote none of the fix reopened this. An operator that its page leaves out loses its count, and any quota that was set later than its key (P62).
+Pages without a limit were tried, and passed the test. But with its page padded to as many as 50,000 lines, the witnesses saved no mark, which would stop all stores.
+A line has up to 66 bytes, and a ping 2 MB. Pages would need calls and files of their own.
 Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper`.

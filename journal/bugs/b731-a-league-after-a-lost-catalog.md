@@ -24,4 +24,9 @@ That costs repair traffic, and each seat is drawn anew, so it may go to another 
 
 ## A fix that was undone
 A recovered file that a seated holder denied was rescued to a new group, so that no seat moved for it. That passed this bug's test.
-A model that tested it then showed that half-full hosts have no room for the second copy: after an ordinary restore, 18 files stayed at 4 of 6 slots, which 779d6422 healed in 26 s. That is worse, and needs no hostile host. To fill holes in place first, and rescue only if that fails, is untried. [The patch](../unmerged/b731-attempt.patch) is kept.
+A model that tested it then showed that half-full hosts have no room for the second copy: after an ordinary restore, 18 files stayed at 4 of 6 slots, which 779d6422 healed in 26 s. That is worse, and needs no hostile host.
+
+## A third attempt
+The holders were given their turn to fill the holes in place, and only the files that were still short were then rescued. That passed this bug's test too.
+But the keeper forgot the rescue if it restarted meanwhile. A file whose other holders were full was then never repaired, in three runs of three, though it is today.
+A sound version must keep the pending rescue in the catalog. It would still not stop hosts that are in league with an operator. [The patch](../unmerged/b731-attempt.patch), a plain diff, has tests of both.

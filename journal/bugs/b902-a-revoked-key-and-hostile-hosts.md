@@ -18,6 +18,7 @@ Readers now go first by the ancestors of the keepers' head, or of a *checkpoint*
 Where no ancestor has a number, a reader still takes the revoked key's commit note. A thief can so fill the numbers that a resume has passed over, or any of a name that has no checkpoint.
 A name gets none if the keepers were not sure of its head, or ran release 0.1.0: run `operator revoke` again once they are, or once it is resumed.
 To take no such word at all was tried, and made true versions unreadable ([B2010](b2010-a-revocation-voided-true-versions.md)).
+Without a checkpoint, the shelves of an open group look the same whether a version came before the revocation or after. To tell needs a keeper's receipt beside each commit note, which has not been built.
 
 ## Cost
 - A revoked key's `NAME@N` takes one small read for each version between N and the checkpoint, 64 at a time. `NAME@N.ROOT` takes none.
