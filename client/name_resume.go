@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -72,10 +73,50 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	}
 	if err != nil {
 		return Resumed{}, err
+	} else if next.rows, err = n.withStoredBytes(ctx, next); err != nil {
+		return Resumed{}, err
 	} else if _, err := n.publish(ctx, next); err != nil {
 		return Resumed{}, err
 	}
 	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest()}, nil
+}
+
+// withStoredBytes returns a resume's rows, so changed that no bytes lie in a version that it goes on from and the keepers do not list.
+// That one's write may have been cut off. It can then be read only until its hosts free the slots that they never proved.
+func (n *Name) withStoredBytes(ctx context.Context, next draft) ([]listing.Row, error) {
+	rows, copies := slices.Clone(next.base.record.With(next.rows).Changes), map[Root]Stored{}
+	for i := range rows {
+		rows[i].Extents = slices.Clone(rows[i].Extents)
+		for j := range rows[i].Extents {
+			e := &rows[i].Extents[j]
+			if e.Version == 0 || e.Version != next.base.Version() {
+				continue
+			} else if _, done := copies[e.Root]; !done {
+				file, err := n.copyUnlessListed(ctx, slot.VersionRef{Number: e.Version, Root: e.Root})
+				if copies[e.Root] = file; err != nil {
+					return nil, err
+				}
+			}
+			if file := copies[e.Root]; file != (Stored{}) {
+				e.Version, e.File, e.Root = 0, file.CID, file.Root
+			}
+		}
+	}
+	return rows, nil
+}
+
+// copyUnlessListed stores a version's bytes as a file. It returns none if the keepers list the version, and so repair it.
+func (n *Name) copyUnlessListed(ctx context.Context, ref slot.VersionRef) (file Stored, _ error) {
+	c := n.client
+	report, err := askForReport(WithoutRetries(ctx), c, api.StatRoot, api.RootRequest{CID: n.id.Version(ref.Number).ID(), Root: ref.Root})
+	if err == nil && (report.State == api.FileWhole || report.State == api.FileRepairing) {
+		return file, nil
+	}
+	b, err := c.versionBytes(ctx, n.id, ref)
+	if err == nil {
+		file.CID, err = c.Put(ctx, bytes.NewReader(b), int64(len(b)), WithRoot(&file.Root))
+	}
+	return file, err
 }
 
 // stateToResume returns a state that has a loss if the name needs a resume. It has a head too if it is that version which is lost.

@@ -14,9 +14,12 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -34,7 +37,11 @@ func (s *swarm) signVersion(signer *identity.Self, number uint64, parent slot.Ve
 	for _, key := range keys {
 		record.Changes = append(record.Changes, listing.Row{Key: key})
 	}
-	statement, data := slot.Name{Owner: s.operator.ID(), Label: "n"}.Version(number), listing.EncodeVersion(record, nil)
+	return s.signBytes(signer, number, parent, listing.EncodeVersion(record, nil))
+}
+
+func (s *swarm) signBytes(signer *identity.Self, number uint64, parent slot.VersionRef, data []byte) signedVersion {
+	statement := slot.Name{Owner: s.operator.ID(), Label: "n"}.Version(number)
 	statement.Parent = parent
 	slots := make([][]byte, s.code.N)
 	head, err := slot.EncodeVersion(signer, statement, s.code, bytes.NewReader(data), int64(len(data)), slot.AsBlocks(s.code, func(blocks [][]byte) error {
@@ -246,6 +253,39 @@ func TestAResumeGoesOnFromTheRivalThatWasAcknowledged(t *testing.T) {
 		s.wantContents("n@2", contents{"a": "", "both": "acknowledged"})
 		s.resume(2)
 		s.wantContents("n", contents{"a": "", "both": "acknowledged"})
+	})
+}
+
+// B2255
+func TestAResumeKeepsTheBytesOfAVersionThatOnlyOneHostProved(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var resumed atomic.Bool
+		for _, h := range slices.Clone(s.hosts) {
+			front := s.putFrontOn(h)
+			api.SealShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, o api.SealOrder) (rpc.None, error) {
+				if !resumed.Load() {
+					return rpc.None{}, errors.New("not yet") // A seal frees what was never proved.
+				}
+				return api.SealShelf.Do(ctx, front.client, front.real, o)
+			})
+		}
+		time.Sleep(s.deadline.Grace())
+		s.put(1000) // so that every shelf of the group gets its seat back
+		op, packed := s.byHand(s.operator), []byte("cut off")
+		row := listing.Row{Key: "a", Extents: []listing.Extent{{Length: int64(len(packed)), Packed: merkle.Sum(packed)}}}
+		v := s.signBytes(s.operator, 1, slot.VersionRef{}, listing.EncodeVersion(listing.Record{Changes: []listing.Row{row}}, packed))
+		offer, err := s.offerVersion(s.operator, v)
+		s.must(err)
+		op.send(offer, v.slots, 0, 1, 2)
+		challenge := api.Challenge{Shelf: group.ShelfID{Group: offer.ID.Group}, Offsets: []int64{offer.ID.Offset}}
+		_, err = api.Prove.Do(s.Context(), s.byHand(s.keeper.self).c, offer.Hosts[0], challenge)
+		s.must(err)
+		s.loseCatalogWithout()
+		s.resume(1)
+		resumed.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		s.wantContents("n", contents{"a": "cut off"})
 	})
 }
 
