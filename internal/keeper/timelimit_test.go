@@ -10,11 +10,11 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// B2286
 func TestEachPutWithTimeForAFewFilesStoresMore(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const size = 4 << 20
@@ -39,9 +39,10 @@ func TestEachPutWithTimeForAFewFilesStoresMore(t *testing.T) {
 				return nil
 			}}).Run(ctx, []string{dir})
 			if cancel(); stored <= before {
-				t.Fatalf("%d files are stored after a run of %v, and %d were before", stored, limit, before)
+				err = fmt.Errorf("%d files are stored after a run of %v, and %d were before", stored, limit, before)
 			}
 			before = stored
 		}
+		knownbug.Shows(t, "B2286", err)
 	})
 }

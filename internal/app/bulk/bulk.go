@@ -53,10 +53,9 @@ func (p *Progress) Total() int64 {
 
 // tally is one file's share of a Progress.
 type tally struct {
-	progress *Progress
-	size     int64
-	done     atomic.Int64 // a [deadlineWatch] reads it
-	sized    bool
+	progress   *Progress
+	size, done int64
+	sized      bool
 }
 
 func (p *Progress) add() *tally {
@@ -74,19 +73,20 @@ func (t *tally) setSize(size int64) {
 
 // moveTo records that the file's first done bytes have been sent or fetched.
 func (t *tally) moveTo(done int64) {
-	t.progress.Moved.Add(max(done-t.done.Load(), 0))
+	t.progress.Moved.Add(max(done-t.done, 0))
 	t.skipTo(done)
 }
 
 // skipTo records that they need no sending or fetching.
 func (t *tally) skipTo(done int64) {
-	t.progress.BytesDone.Add(done - t.done.Swap(done))
+	t.progress.BytesDone.Add(done - t.done)
+	t.done = done
 }
 
 // advance records more bytes that have been fetched, and more that needed no fetching.
 func (t *tally) advance(fetched, kept int64) {
-	t.skipTo(t.done.Load() + kept)
-	t.moveTo(t.done.Load() + fetched)
+	t.skipTo(t.done + kept)
+	t.moveTo(t.done + fetched)
 }
 
 func (t *tally) finish() {
@@ -97,7 +97,7 @@ func (t *tally) finish() {
 
 // Write counts the bytes of a download.
 func (t *tally) Write(p []byte) (int, error) {
-	t.moveTo(t.done.Load() + int64(len(p)))
+	t.moveTo(t.done + int64(len(p)))
 	return len(p), nil
 }
 

@@ -104,10 +104,6 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 	if c, ok := s.Sink.(*client.Client); ok {
 		window.heldUp = c.HeldUp
 	}
-	var watch deadlineWatch
-	watching, stop := context.WithCancel(ctx)
-	defer stop()
-	go watch.follow(watching, window)
 	return round(uploads, withinDescriptors(widest), func(u upload) bool {
 		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}
 		result := &file.result
@@ -115,19 +111,18 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 		if mayPutOff {
 			trying = noDeadline{ctx}
 		}
-		send := func(ctx context.Context) error {
-			if s.removes(u) && ctx.Err() == nil { // That may search every process, and the store fails anyway.
-				if err := s.checkAtRest(u.path); err != nil {
-					return err
+		if result.Err == nil {
+			result.Err = window.through(u.size(), func() error {
+				if s.removes(u) && ctx.Err() == nil { // That may search every process, and the store fails anyway.
+					if err := s.checkAtRest(u.path); err != nil {
+						return err
+					}
 				}
-			}
-			if s.publisher != nil {
-				return s.publisher.send(ctx, s, &file)
-			}
-			return s.put(ctx, &u, result)
-		}
-		for again := u.err == nil; again; again = result.Err == errPreempted {
-			result.Err = window.through(u.size(), func() error { return watch.run(trying, u, send) })
+				if s.publisher != nil {
+					return s.publisher.send(trying, s, &file)
+				}
+				return s.put(trying, &u, result)
+			})
 		}
 		if result.Err == errUnderRepair || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
 			return false

@@ -71,16 +71,9 @@ func (w *window) leaveCrowd(crowds int) bool {
 	if w.crowds == crowds {
 		return false
 	}
-	w.inFlight, w.width = w.inFlight-1, min(w.width, narrowest)
+	w.inFlight, w.width = w.inFlight-1, narrowest
 	w.changed.Broadcast()
 	return true
-}
-
-// oneAtATime lets no store begin beside another, until some have been quick.
-func (w *window) oneAtATime() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.width = 1
 }
 
 // refusals counts the refusals that a file of some size would have met too.
@@ -125,7 +118,7 @@ func (w *window) leave(size int64, took time.Duration, err error) {
 	case took < quick:
 		w.refused, w.width = nil, min(w.width+1, widest)
 	case took > slow:
-		w.refused, w.width = nil, max(w.width-1, min(w.width, narrowest))
+		w.refused, w.width = nil, max(w.width-1, narrowest)
 	default:
 		w.refused = nil
 	}
