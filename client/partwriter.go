@@ -28,7 +28,7 @@ const (
 type partWriter struct {
 	client   *Client
 	options  putOptions
-	size     int64           // of the file; zero if it is not known
+	size     int64           // of the file; zero for a stream
 	free     map[int64]int64 // the sizes of the parts that the swarm is known to have, by their offsets
 	ahead    filesAhead      // see [partsQueue]
 	unstored *atomic.Int64   // is lowered by each part that is stored

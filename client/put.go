@@ -24,7 +24,6 @@ type putOptions struct {
 	onlyAs    []slot.Entry  // if there are any, a file that encodes as none of them is not offered
 	version   *versionStore // nil unless it is a version of a name
 	expected  int64         // the size of a stream, if it was given
-	known     int64         // see [WithKnownSize]
 	root      *Root
 	acked     *Copy
 	partAcked func(offset int64, acked Copy)

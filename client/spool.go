@@ -15,10 +15,6 @@ import (
 // maxSpools is the most temporary files of one stream. Seven parts of the usual size stay under 2 GiB.
 const maxSpools = 7
 
-// WithKnownSize tells [Client.PutStream] and [Client.Upload] a length that their stream is sure to have. One that the quota
-// has no room for is then refused before any part of it is charged. All that follows its first new part counts as new.
-func WithKnownSize(size int64) PutOption { return func(o *putOptions) { o.known = size } }
-
 // putSpooled stores a stream through temporary files, each of which holds one part at a time.
 func (c *Client) putSpooled(ctx context.Context, stream io.Reader, o putOptions) (ContentID, int64, error) {
 	files := &spools{spare: c.spareSpools, free: make(chan *os.File, maxSpools)}
@@ -52,7 +48,7 @@ func (c *Client) putSpooledParts(ctx context.Context, rest *bufio.Reader, files 
 		cid, err := c.putInParts(ctx, joinedSpools{files.all, c.partSize()}, size, o)
 		return cid, size, err
 	}
-	w := c.newPartWriter(ctx, o, o.known)
+	w := c.newPartWriter(ctx, o, 0)
 	add := func(spool *os.File, size int64) error { return w.add(spool, size, func() { files.free <- spool }) }
 	for i := 0; err == nil && i < len(files.all); i++ {
 		err = add(files.all[i], c.partSize())

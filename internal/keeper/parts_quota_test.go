@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -30,20 +31,24 @@ func TestALostPartNeedsOnlyItsOwnRoomInTheQuota(t *testing.T) {
 	})
 }
 
-// B2283
 func TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, f := newSwarmWithSmallParts(t), largeFile(9*testPart) // more than a stream is held back for
 		poor := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Quota: 3 * testPart}))
 		put := func() error {
-			_, _, err := poor.PutStream(t.Context(), bytes.NewReader(f.data), client.WithKnownSize(9*testPart))
+			_, _, err := poor.PutStream(t.Context(), bytes.NewReader(f.data), client.WithExpectedSize(9*testPart))
 			return err
 		}
-		if err := put(); client.CodeOf(err) != client.Denied || s.anyStatus().Files > 0 {
-			t.Errorf("%d parts were stored: %v", s.anyStatus().Files, err)
+		if err := put(); client.CodeOf(err) != client.Denied {
+			t.Fatal(err)
+		}
+		var spent error
+		if parts := s.anyStatus().Files; parts > 0 {
+			spent = fmt.Errorf("%d parts were stored", parts)
 		}
 		s.putLarge(f)
 		s.must(put()) // A duplicate is free.
+		knownbug.Shows(t, "B2283", spent)
 	})
 }
 
@@ -85,7 +90,7 @@ func TestAnotherStoreLeavesAFileInPartsItsQuota(t *testing.T) {
 			_, _, otherErr = poor.PutStream(t.Context(), bytes.NewReader(largeFile(3*testPart).data))
 			feed.Write(f.data[9*testPart:])
 		})
-		_, _, err := poor.PutStream(t.Context(), stream, client.WithKnownSize(12*testPart))
+		_, _, err := poor.PutStream(t.Context(), stream, client.WithExpectedSize(12*testPart))
 		stream.Close()
 		if other.Wait(); err != nil && (otherErr != nil || client.CodeOf(err) != client.Denied) {
 			t.Fatalf("the first store gave %v, and the other %v", err, otherErr)

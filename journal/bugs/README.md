@@ -616,10 +616,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
 | [B2282](b2282-half-a-line-blocked-the-list.md) | after a full disk, half a line kept `put --list` from running again | fixed |
-| [B2283](b2283-parts-spent-the-quota.md) | another store can use up the quota of a large file that is under way, whose parts stay charged | **partly fixed** |
+| [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
 | [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that once could not be read fails a list that is written through a pipe, until its line is deleted | **partly fixed** |
-| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` with time enough for three files never stored one | fixed |
+| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | **open** |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
 | [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | **partly fixed** |
 | [B2301](b2301-one-bad-disk-stopped-a-count.md) | one read-only disk kept every host of a `--count` from starting | fixed |

@@ -1,4 +1,4 @@
-# B2283: another store can use up the quota of a large file that is under way, whose parts stay charged
+# B2283: a large upload that meets the quota midway leaves its first parts charged
 
 Status: partly fixed. Effect: requests.
 
@@ -11,10 +11,10 @@ An offer told the keeper only of the rest of its own file, and a stream's told o
 
 ## Fix
 A client queues its files in parts, and each offer also counts what the files ahead still lack. That sum can be too high, as when those are duplicates. So a file that is refused waits for them to end, and tries again alone. Nothing waits unless the quota is short.
-The gateway and the S3 front pass a body's length with `WithKnownSize`. `WithExpectedSize` could not serve, since a wrong one may cost only time (P201).
 
-The cost: a stream cannot be read ahead, so all that follows its first new part must fit the quota, even if the swarm has some of it.
-No quota is reserved. Streams, small files and other programs can still use up what a large file was going to need.
+## What is left
+No quota is reserved, so other stores can use up what a large file was going to need. And a stream, such as a body at the gateway or the S3 front, is refused only when it meets the quota.
+To refuse it by its length was tried and undone: a stream cannot be read ahead, so a changed file whose other parts the swarm had got 403, though it fitted.
 
 ## Tests
-`TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` and `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` in `internal/keeper`.
+`TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` in `internal/keeper`. Beside it, `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` and `TestAnotherStoreLeavesAFileInPartsItsQuota` are expected to fail.

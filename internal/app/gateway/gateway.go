@@ -48,7 +48,7 @@ type through struct{ c *client.Client }
 func (t through) Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error) {
 	opts := []client.PutOption{client.WithCopy(acked)}
 	if u, ok := body.(*upload); ok {
-		opts = append(opts, client.WithExpectedSize(u.size), client.WithKnownSize(u.size))
+		opts = append(opts, client.WithExpectedSize(u.size))
 	}
 	return t.c.PutStream(ctx, body, opts...)
 }

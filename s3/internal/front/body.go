@@ -29,7 +29,7 @@ func (f *front) receive(body io.Reader, size int64, algorithm types.ChecksumAlgo
 	}
 	checked := &stickyReader{r: hashed}
 	// The writer may delete its own copy after a 200, so one that the swarm already has is read back.
-	content, err := f.client.Upload(f.life, checked, append(opts, client.WithReadBack(), client.WithKnownSize(size))...)
+	content, err := f.client.Upload(f.life, checked, append(opts, client.WithReadBack())...)
 	if errors.Is(checked.err, io.ErrUnexpectedEOF) {
 		return part{}, s3err.GetAPIError(s3err.ErrIncompleteBody)
 	} else if err != nil {
