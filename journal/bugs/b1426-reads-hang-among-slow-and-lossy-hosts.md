@@ -23,6 +23,12 @@ That process runs two of the three clients, the floods, and the front that delay
 
 The runs on a busy machine had the fixes of B1940 and B1943. In the first row the drill had a third of a core or less after the freeze. Its clients' reads then took 15 to 20 s, and the gateway's under 4.
 
+Two later runs had four cores of a machine with a load of over 100:
+- At the usual deadline the drill's timers were 11.9 s late, against a grace of 5 s. The host that was robbed answers through a front in the drill's process, and the keepers kept losing their sessions.
+- With `--deadline 75s` the timers were 1.7 s late, and nobody was robbed. But 172 reads ran out of time. Of those begun in the freeze, only the drill's own clients' did: the gateway's had all ended 12 s after it.
+  From 550 to 1,300 reads were open then, and almost none ended in the seven seconds after the hosts woke. We could not tell a queue in the client from want of processor.
+  That run also broke `repaired` (by 0.3 s), `counted` and `overload` once each, which we did not trace. The last was a store whose connection to the gateway closed with no answer.
+
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.
 
