@@ -13,3 +13,4 @@ It has one file under way for each 12 descriptors. That slows it only under a li
 
 ## Tests
 `TestAStoreKeepsWithinALowLimitOnDescriptors` in `internal/app/bulk`.
+A second model found that `put --name --remove` still failed. It now has the same bound: `TestANamesFilesAreRemovedUnderALowLimitOnDescriptors` in `e2e`.

@@ -102,7 +102,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		p.check(ctx, files)
 		p.apply(ctx, files)
 		room = nextRoom(ctx, room, bytes, time.Since(began))
-		each(files, widest, func(f *uploaded) {
+		each(files, withinDescriptors(widest), func(f *uploaded) {
 			p.unnamed.Add(-rowQuota(f.object.Key))
 			s.finish(ctx, f.upload, f.result, f.object.Content.Sum(), f.object.Content.Pieces()...)
 		})
@@ -213,7 +213,7 @@ func (p *publisher) check(ctx context.Context, files []*uploaded) {
 		return
 	}
 	version, unread := p.name.Base(ctx)
-	each(files, widest, func(f *uploaded) {
+	each(files, withinDescriptors(widest), func(f *uploaded) {
 		err := unread
 		if failure := p.failure.Load(); failure != nil {
 			f.fail(*failure)
