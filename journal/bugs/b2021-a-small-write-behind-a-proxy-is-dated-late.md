@@ -12,7 +12,8 @@ Dating every write by its signature, and that bound, each mend one of the two ca
 
 ## Fix
 A proxy does not hold back a request with no body, so the age of its signature shows its sender's clock. A sync begins with one: its listing.
-The front keeps the latest such reading of each sender (`front/clocks.go`), and dates an upload back by whatever age the clock does not explain.
+The front keeps each sender's least lag of the last day (`front/clocks.go`), and dates an upload back by whatever age that does not explain.
+It first kept the latest, and a model that tested the fix showed that a paused front then blamed the sender's clock.
 A sender is an address, the forwarded addresses and the first word of `User-Agent`. One that this front has had no such request from keeps the old bound.
 
 ## Why no further fix is possible

@@ -113,7 +113,7 @@ func testDates(t *testing.T, a, b server) {
 	// Two uploads begin, and end over a second later, after another write.
 	u := a.begin(t, "/dates/a")
 	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
-	heldSmall := a.wire(t, "PUT /dates/held-small", "by a proxy")
+	heldListing, heldSmall := a.wire(t, "GET /dates", ""), a.wire(t, "PUT /dates/held-small", "by a proxy")
 	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back", "X-Forwarded-For: 192.0.2.21")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
@@ -146,15 +146,17 @@ func testDates(t *testing.T, a, b server) {
 	if date, _ := http.ParseTime(dateOf("/dates/held")); !date.Before(rewritten) {
 		t.Errorf("an upload that a proxy held back is dated %v", date)
 	}
-	late = a.dial(t)
-	late.send(t, heldSmall)
-	late.status(t)
+	for _, request := range []string{heldListing, heldSmall} { // as if the front had been paused during the listing
+		late = a.dial(t)
+		late.send(t, request)
+		late.status(t)
+	}
 	if date, _ := http.ParseTime(dateOf("/dates/held-small")); !date.Before(rewritten) {
 		t.Errorf("a small upload that a proxy held back is dated %v", date)
 	}
 	a.clockLag = time.Minute
-	a.want(t, 200, "GET /dates", "")
-	a.want(t, 200, "PUT /dates/lagging", "by a clock that has been set back")
+	a.want(t, 200, "GET /dates", "", "User-Agent: lagging")
+	a.want(t, 200, "PUT /dates/lagging", "by a slow clock", "User-Agent: lagging")
 	if date, _ := http.ParseTime(dateOf("/dates/lagging")); date.Before(rewritten) {
 		t.Errorf("a write from a clock that is known to be slow is dated %v", date)
 	}

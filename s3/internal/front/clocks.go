@@ -20,7 +20,7 @@ const (
 )
 
 // clocks knows how far each writer's clock is behind the front's. An old signature on an upload may mean a slow clock, or a
-// proxy that held the upload back. On a request with no body, such as the listing that begins a sync, it can only mean the first.
+// proxy that held the upload back. On a request with no body, such as the listing that begins a sync, it cannot mean the second.
 type clocks struct {
 	mu       sync.Mutex
 	bySender map[sender]clockReading
@@ -69,6 +69,9 @@ func (s *clocks) learn(c fiber.Ctx) error {
 func (s *clocks) note(from sender, reading clockReading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if old := s.bySender[from]; old.lag < reading.lag && reading.at.Sub(old.at) < clockLife {
+		return // The request may have been delayed.
+	}
 	for other := range s.bySender {
 		if len(s.bySender) < maxClocks {
 			break
