@@ -2,15 +2,16 @@ package keeper_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -33,26 +34,35 @@ func TestTheFilesOfOnePackAreRestoredTogether(t *testing.T) {
 
 // B1522
 func TestUnchangedFilesAreNotSentAgainForOneAbsentHost(t *testing.T) {
-	for _, size := range []int{1, ownGroup} {
-		t.Run(strconv.Itoa(size), func(t *testing.T) {
-			dir := t.TempDir()
-			simtest.Run(t, func(t *testing.T) {
-				s, files := newSwarm(t), contents{"a": string(random(size))}
-				s.putFolder(dir, files)
-				holder := s.holderOfKey("a")
-				time.Sleep(s.deadline.Grace())
-				before := s.anyStatus().Files
-				s.stopOneHostOf(holder)
-				s.putFolder(dir, files)
-				report, err := s.client.QuickStat(t.Context(), holder.CID)
-				s.must(err)
-				time.Sleep(s.deadline.Grace())
-				if version, copies := s.snapshotOf("n").Version(), s.anyStatus().Files-before; version != 1 || copies != 0 || report.State != "whole" {
-					t.Errorf("a file of %d bytes is %s, in version %d with %d new copies", size, report.State, version, copies)
-				}
-			})
-		})
+	simtest.RunNamed(t, "packed", func(t *testing.T) { s := newSwarm(t); s.must(s.putAgainWithoutAHost(t.TempDir(), 1, false)) })
+	simtest.RunNamed(t, "large", func(t *testing.T) { s := newSwarm(t); s.must(s.putAgainWithoutAHost(t.TempDir(), ownGroup, true)) })
+	simtest.RunNamed(t, "large, before keepers notice", func(t *testing.T) {
+		knownbug.Shows(t, "B1522", newSwarm(t).putAgainWithoutAHost(t.TempDir(), ownGroup, false))
+	})
+}
+
+// putAgainWithoutAHost returns an error if the second put of a file stores anything, or leaves it short of slots.
+func (s *swarm) putAgainWithoutAHost(dir string, size int, onceNoticed bool) error {
+	files := contents{"a": string(random(size))}
+	s.putFolder(dir, files)
+	holder := s.holderOfKey("a")
+	state := func() string {
+		report, err := s.client.QuickStat(s.Context(), holder.CID)
+		s.must(err)
+		return report.State
 	}
+	time.Sleep(s.deadline.Grace())
+	before := s.anyStatus().Files
+	if s.stopOneHostOf(holder); onceNoticed {
+		s.await("the keeper to notice", func() bool { return state() != "whole" })
+	}
+	s.putFolder(dir, files)
+	left := state()
+	time.Sleep(s.deadline.Grace())
+	if version, copies := s.snapshotOf("n").Version(), s.anyStatus().Files-before; version != 1 || copies != 0 || left != "whole" {
+		return fmt.Errorf("the file is %s, in version %d with %d new copies", left, version, copies)
+	}
+	return nil
 }
 
 // B1522. With no repair in time, a file must not be acknowledged with fewer than n slots.

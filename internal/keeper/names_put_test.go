@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -217,6 +218,32 @@ func TestAPutThatBeginsWhileTheKeeperRestartsKnowsItsUnchangedFiles(t *testing.T
 		defer cancel()
 		if _, err := s.putName(ctx, s.clientOf(s.operator), dir); err != nil || s.snapshotOf("n").Version() != 1 {
 			t.Errorf("the name is at version %d: %v", s.snapshotOf("n").Version(), err)
+		}
+	})
+}
+
+// B2199
+func TestAPipedFileIsNotPutOffForARepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), contents{"a": "state"}
+		s.write(s.name("n"), files)
+		s.stopOneHostOf(s.holderOfKey("a"))
+		job := &bulk.Store{Sink: s.client, Stdin: strings.NewReader("state"), Report: func(r bulk.Result) error { s.must(r.Err); return nil }}
+		_, err := job.Publish(t.Context(), s.client, s.name("n"), "a", []string{bulk.Stdin})
+		s.must(err)
+		s.wantContents("n", files)
+	})
+}
+
+// B2200
+func TestAnUnchangedLargeFileIsNotDownloaded(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.putFolder(dir, contents{"a": string(random(250_000))})
+		c := s.clientOf(s.operator)
+		if _, err := s.putName(t.Context(), c, dir); err != nil || c.Received() > 200_000 {
+			t.Errorf("%d bytes came: %v", c.Received(), err)
 		}
 	})
 }

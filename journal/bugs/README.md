@@ -462,7 +462,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
-| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` sends and charges unchanged files again | fixed |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | just after one of their hosts has stopped, `put --name` sends and charges unchanged large files again | **partly fixed** |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
@@ -605,6 +605,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2196](b2196-a-short-outage-gave-invalid-part.md) | Complete said `InvalidPart` of sound parts during a short outage | fixed |
 | [B2197](b2197-get-gave-up-before-its-timeout.md) | `get CID` and `get --name` gave up after 30 s, whatever `--timeout` allowed | fixed |
 | [B2198](b2198-a-slow-clock-kept-the-front-of-the-queue.md) | a writer with a slow clock went before those that waited for a name | fixed |
+| [B2199](b2199-a-piped-put-stored-an-empty-file.md) | with one host down, a piped `put --name` emptied its key and exited 0 | fixed |
+| [B2200](b2200-unchanged-files-held-up-new-ones.md) | unchanged files kept `put --name` from reaching its new ones | fixed |
 | [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
 | [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |

@@ -1,6 +1,6 @@
-# B1522: while one of their hosts is down, `put --name` sends and charges unchanged files again
+# B1522: just after one of their hosts has stopped, `put --name` sends and charges unchanged large files again
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients ran the same `put --name` twice, with one host off. The second run made a version, and took quota for good (P26, P110, P175). Another saw the same with files that are too large to pack.
@@ -20,3 +20,8 @@ Such a `put` takes about a grace longer, which is five minutes by default. It sa
 
 ## Tests
 `TestUnchangedFilesAreNotSentAgainForOneAbsentHost` and `TestUnchangedFilesAreSentAgainOnceHalfOfTheTimeoutIsOver` in `internal/keeper`.
+
+## What is left
+A file of over 128 KiB is put off only once the keepers have noticed the host's silence, which takes a few beats. To prove each one first was tried, and was worse ([B2200](b2200-unchanged-files-held-up-new-ones.md)).
+A pipe cannot be put off ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name does not wait. All of these are sent again, and nothing is lost.
+The last case of the first test is expected to fail.

@@ -17,6 +17,7 @@ A front gives 304 only for a later date. That also mends a date that goes back, 
 ## Cost
 `Name.Apply` reads what each key has, as fronts and `put --name` always did. In a large name that takes up to three nodes for a key, which are cached.
 A row grows by up to 12 bytes. Release 0.1.0 skips the new fields, and drops them from the rows that it writes again.
+So a model that tested the fix still got the 304 where 0.1.0 had written within that second. No reader can mend that: such a row is the same as that of a key which was written once, and which must get 304.
 
 ## Tests
 `TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.

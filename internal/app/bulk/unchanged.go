@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 // errUnderRepair puts off a file until the others are done. It is never reported.
@@ -18,36 +19,49 @@ var errUnderRepair = errors.New("the name has it, but some of its slots have yet
 type proofs struct {
 	client   *client.Client
 	verdicts sync.Map // of client.Stored to a func() error
+	damaged  sync.Map // has the client.ContentID of each that gave [errUnderRepair]
 	waited   bool     // for repairs, which is done once
 }
 
-// isWhole reports whether all slots of a file or pack have just been proved. One that may yet be repaired gives [errUnderRepair] at first.
-func (p *proofs) isWhole(ctx context.Context, stored client.Stored) (bool, error) {
+// putOff returns [errUnderRepair], unless the wait for repairs is over.
+func (p *proofs) putOff(ctx context.Context, stored client.Stored) error {
+	if p.waited || ctx.Err() != nil {
+		return nil
+	}
+	p.damaged.Store(stored.CID, true)
+	return errUnderRepair
+}
+
+// lacksSlots reports whether the keepers say that a file does. Unlike a proof, that waits for no silent host.
+func (p *proofs) lacksSlots(ctx context.Context, stored client.Stored) bool {
+	report, err := p.client.QuickStat(ctx, stored.CID)
+	return err == nil && report.Root == stored.Root && report.State == api.FileRepairing
+}
+
+// isWhole reports whether all slots of a pack or a piece have just been proved.
+func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
 	verdict, _ := p.verdicts.LoadOrStore(stored, sync.OnceValue(func() error {
-		return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, client.ProofsAndSample))[0].Err
+		if p.lacksSlots(ctx, stored) {
+			return errUnderRepair
+		}
+		return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
 	}))
 	err := verdict.(func() error)()
 	switch {
 	case errors.Is(err, client.ErrNoKeeper): // That says nothing of the file.
 		p.verdicts.Delete(stored)
 		return false, err
-	case mayBeRepaired(err) && !p.waited && ctx.Err() == nil:
-		return false, errUnderRepair
+	case client.CodeOf(err) == client.Failed || MayPassLater(err):
+		return false, p.putOff(ctx, stored)
 	}
 	return err == nil, nil
-}
-
-func mayBeRepaired(verdict error) bool {
-	return client.CodeOf(verdict) == client.Failed || MayPassLater(verdict)
 }
 
 // awaitRepairs waits for the files that gave [errUnderRepair], and has them proved again when they are next asked for.
 func (p *proofs) awaitRepairs(ctx context.Context) {
 	var damaged []client.ContentID
-	for stored, verdict := range p.verdicts.Range {
-		if mayBeRepaired(verdict.(func() error)()) {
-			damaged = append(damaged, stored.(client.Stored).CID)
-		}
+	for cid := range p.damaged.Range {
+		damaged = append(damaged, cid.(client.ContentID))
 	}
 	p.client.AwaitRepair(ctx, damaged)
 	p.verdicts.Clear()
@@ -73,21 +87,26 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	} else if whole := content.Stored(); whole != (client.Stored{}) || content.Size() == 0 {
 		return content, whole == old.Stored(), nil
 	}
-	isOld, err = p.isWhole(ctx, old.Pieces()[0].In)
+	if isOld, err = p.isWhole(ctx, old.Pieces()[0].In, client.ProofsAndSample); u.isStream() {
+		err = nil // It cannot be read again, so it must be stored now.
+	}
 	return content, isOld, err
 }
 
-// isStoredAs reports whether a file that is not packed has the bytes of old, all of whose pieces are whole.
+// isStoredAs reports whether a file has the bytes of old, which is joined from pieces that are all whole.
+// A file of one piece is left to be proved by its store, unless that would send it again.
 func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content) (bool, error) {
-	pieces := old.Pieces()
-	if u.size() != old.Size() || len(pieces) < 2 && old.Stored() == (client.Stored{}) {
+	pieces, whole := old.Pieces(), old.Stored()
+	if u.size() != old.Size() || len(pieces) < 2 && (whole == client.Stored{} || !p.lacksSlots(ctx, whole)) {
 		return false, nil
 	} else if _, same := holds(ctx, file, old.Sum(), pieces...); !same || u.hasChanged() {
 		return false, nil
+	} else if len(pieces) == 1 {
+		return false, p.putOff(ctx, whole)
 	}
 	var failure error
 	for _, piece := range pieces {
-		if whole, err := p.isWhole(ctx, piece.In); err == errUnderRepair { // The others are to be waited for too.
+		if whole, err := p.isWhole(ctx, piece.In, client.ProofsOnly); err == errUnderRepair { // The others are to be waited for too.
 			failure = err
 		} else if !whole {
 			return false, err
