@@ -256,6 +256,27 @@ func TestAResumeGoesOnFromTheRivalThatWasAcknowledged(t *testing.T) {
 	})
 }
 
+// B2256
+func TestAHostThatStallsHidesNoNameWhoseWritesHaveFailed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for _, h := range slices.Clone(s.hosts[:len(s.hosts)-s.code.N+1]) { // One of these is in every group.
+			api.ShowCommitNotes.Handle(s.putFrontOn(h).Server, func(ctx context.Context, _ rpc.Caller, _ api.NotesWanted) ([]slot.CommitNote, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		}
+		time.Sleep(s.deadline.Grace())
+		s.write(s.name("n"), contents{"a": "1"})
+		for i := range 30 {
+			s.sendUncommitted("a", listing.Key(fmt.Sprint("b", i)))
+			s.awaitStatus("the version to be listed", func(r api.SwarmReport) bool { return r.Files == int64(i+2) })
+		}
+		s.restartAndSettle()
+		s.wantContents("n", contents{"a": "1"})
+	})
+}
+
 // B2255
 func TestAResumeKeepsTheBytesOfAVersionThatOnlyOneHostProved(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

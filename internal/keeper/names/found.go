@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -13,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
 
 // highestVersions returns [api.NameLoss.Found], by the survey as it stands. The known versions count even if their hosts are away.
@@ -66,17 +68,21 @@ func (s *Service) statementOf(ctx context.Context, c claim) (_ slot.VersionState
 }
 
 // hasNotedChild reports whether some host has the commit note of a version that was made from parent.
+// Failed writes may have left many copies. It asks of them side by side, or one host that stalls would hold it up for each.
 func (s *Service) hasNotedChild(ctx context.Context, name slot.Name, parent slot.VersionRef) bool {
-	for _, f := range s.copiesOf(claimTo(name, parent.Number+1)) {
+	const atOnce = 64
+	var noted atomic.Bool
+	_ = task.EachOf(s.copiesOf(claimTo(name, parent.Number+1)), atOnce, func(f catalog.Found) error {
 		if time.Since(s.statements.unnoted.Get(f)) < s.Deadline.Retry() {
-			continue
+			return nil
 		} else if v, err := s.readStatement(ctx, f); err == nil && v.Parent == parent && s.showsNote(ctx, f, v.Signer) {
-			return true
+			noted.Store(true)
 		} else if ctx.Err() == nil {
 			s.statements.unnoted.Set(f)
 		}
-	}
-	return false
+		return nil
+	})
+	return noted.Load()
 }
 
 // showsNote passes over silent hosts. A loser has no note, so each read of its name would wait for them.
