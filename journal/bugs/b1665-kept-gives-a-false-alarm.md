@@ -11,5 +11,8 @@ A seat had moved from a dead host, and the drill erased the successor's shelf wi
 ## Fix
 It also counts one that had the slot on its disk, and that the last `stat` before the silence named as the holder.
 
+The first fix went only by a `stat` of the dropped file, though the drill follows one file of each group. So the same seed failed again at 9f37ccac: by the keeper's log the seat had moved 2 s before the successor's disk was emptied,
+and every `stat` of the group had said so since. The judge now goes by the group.
+
 ## Tests
-`TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved` in `drill/verdict`. If `stat` still names the dead host, the drop breaks the rule.
+`TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved` in `drill/verdict`. If `stat` still names the dead host, or is of another group, the drop breaks the rule.

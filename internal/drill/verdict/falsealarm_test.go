@@ -9,11 +9,13 @@ import (
 
 // B1665. This is [story.dropAfterErasure], but e has had the slot for under a grace. Only a report shows who has the seat.
 func TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved(t *testing.T) {
-	for holder, broken := range map[string]bool{"e": false, "b": true} {
-		s := newStory()
+	for _, c := range []struct{ holder, statOf string }{{"e", "file"}, {"b", "file"}, {"e", "neighbour"}, {"b", "neighbour"}, {"e", "late"}} {
+		s, holder, broken := newStory(), c.holder, c.holder == "b" || c.statOf == "late" // which is in another group
+		s.place("neighbour", "g", 12, "a", "b", "c")
+		s.store("neighbour", "", 12, ok)
 		s.fault("b", 45, forGood, down)
 		s.gain("e", 1, 57)
-		s.seats(58, "a", holder, "c")
+		s.seats(58, "a", holder, "c").CID = c.statOf
 		slot := record.Slot{Root: "file", Group: "g", Index: 1}
 		s.eraseAt("e", 60, slot)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(59.9, 60), Host: "e", Lost: []record.Slot{slot}})
@@ -24,7 +26,7 @@ func TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		} else if slices.Contains(v.Broken(), "kept") != broken {
-			t.Errorf("with %s in the seat, these are broken: %v", holder, v.Broken())
+			t.Errorf("with %s in the seat by a stat of %s, these are broken: %v", holder, c.statOf, v.Broken())
 		}
 	}
 }

@@ -123,16 +123,24 @@ func (h *history) erasedSuccessor(p *placing, index int, s record.Span) *holding
 	if last == nil || !last.destroyed || !last.went.Widen(0, period).Touches(s) {
 		return nil
 	}
-	seated := false // by the last report before s
-	for _, r := range h.seatsOf()[p] {
-		if last.came.From <= r.To && r.To <= s.From {
-			seated = r.Hosts[index] == last.host && r.Held(index)
-		}
-	}
-	if !seated && !h.settled(p, last, last.went.From) {
+	if !h.wasSeated(p.group, index, last, s.From) && !h.settled(p, last, last.went.From) {
 		return nil
 	}
 	return last
+}
+
+// wasSeated reports whether the last stat of a group before t named a holding's host. The drill follows only one file of each group.
+func (h *history) wasSeated(group string, index int, c *holding, t record.Time) (seated bool) {
+	latest := c.came.From
+	for p, reports := range h.seatsOf() {
+		for _, r := range reports {
+			if p.group == group && latest <= r.To && r.To <= t {
+				named := r.Hosts[index] == c.host && r.Held(index)
+				latest, seated = r.To, named || seated && r.To == latest // Reports of one instant come in any order.
+			}
+		}
+	}
+	return seated
 }
 
 // orderedDuring reports whether a drop must have been ordered by an honest keeper during s. A fault of
