@@ -9,11 +9,12 @@ A model that checked the argument of [B21](b21-second-catalog.md) showed it on f
 An empty catalog under a later set waited only a grace for word of a rival ([B1903](b1903-new-keepers-overlooked-the-old.md)), and then took stores.
 
 ## Fix
-It fears a rival if its set shows that most of some former members were removed, by the rule of [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md). It then waits for a host's tally, or for `end-wait`.
+It fears a rival if its set has any former members (`Set.LeavesQuorum`). It then waits for a host's tally, or for `end-wait`.
 A set now keeps a list of former members though none of them is left. The wait of a grace is gone.
+At first that was only if most of them had been removed. A model that tested it had a file denied on real processes, where an empty copy of the old member's folder passed for that member.
 
 ## Cost
-A network whose members were replaced before its first start needs `end-wait` before its first store.
+A network whose members were changed before its first start needs `end-wait` before its first store.
 A set that release 0.1.0 signed names no former members, so keepers must be replaced with this release's commands.
 
 ## Tests

@@ -43,13 +43,14 @@ type FormerMembers struct {
 }
 
 // LeavesQuorum reports whether members that the network has had since an earlier set could still be running a catalog of their own.
-// They cannot if most of them are still keepers, since new members first wait until so many have stopped. The zero set precedes all.
+// They cannot if most of them are still keepers, since new members first wait until so many have stopped.
+// An empty catalog has the zero set. It was carried over from nobody, so those that were waited for may be only copies of their folders.
 func (s Set) LeavesQuorum(since Set) bool {
 	changes := slices.DeleteFunc(slices.Clone(s.Former), func(f FormerMembers) bool { return f.Until <= since.Number })
 	if len(changes) == 0 { // Release 0.1.0 recorded none.
 		return since.Number != 0 && !slices.Equal(since.Keepers[:since.Members], s.Keepers[:s.Members])
 	}
-	return slices.ContainsFunc(changes, func(f FormerMembers) bool { return len(f.Left) <= f.Count/2 })
+	return since.Number == 0 || slices.ContainsFunc(changes, func(f FormerMembers) bool { return len(f.Left) <= f.Count/2 })
 }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.

@@ -99,6 +99,7 @@ func TestOnlyFormerMembersThatAreNotWaitedForCanKeepAQuorum(t *testing.T) {
 		"release 0.1.0 replaces some":      {first, others, nil, true},
 		"all were replaced earlier":        {first, first.Keepers, []FormerMembers{{2, 1, nil}}, false},
 		"and the catalog is empty":         {Set{}, first.Keepers, []FormerMembers{{2, 1, nil}}, true},
+		"an empty one stands in for one":   {Set{}, first.Keepers, []FormerMembers{{2, 1, []uint{0}}}, true},
 		"a new network has had a new code": {Set{}, first.Keepers, nil, false},
 	} {
 		if got := (Set{Number: 5, Keepers: c.keepers, Members: 3, Former: c.former}).LeavesQuorum(c.since); got != c.want {
