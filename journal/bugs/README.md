@@ -581,7 +581,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time | **partly fixed** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | fixed |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
-| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | one keeper's whole folder from before a change of members made a sound catalog count as lost | fixed |
+| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's whole folder from before a change of members makes a sound catalog count as lost, if it meets a host that missed the change too | **partly fixed** |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
 | [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |

@@ -1,6 +1,6 @@
-# B2071: one keeper's whole folder from before a change of members made a sound catalog count as lost
+# B2071: a keeper's whole folder from before a change of members makes a sound catalog count as lost, if it meets a host that missed the change too
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the fix of B1986 found it on real processes (P10, P17, P28, P316). One member became three. The first one's whole folder was then put back from before the change, and started without `--restored`, as a machine does that boots from a snapshot.
@@ -20,7 +20,12 @@ A keeper begins no generation under a set whose members are not its own. Keepers
 
 ## Cost
 A keeper that has missed a second change learns of it by asking the members, and no longer from their catalog.
-A host that has been away since before the change cannot tell that the old keeper is old. If it takes that keeper's mark, the catalog counts as lost, as it does after any second catalog.
+
+## What is left
+A host that has missed the change cannot tell that the keeper is old, and takes its mark. The true catalog then counts as lost. A model that tested the fix saw that in six runs of six.
+To ignore a mark from before the last change, while the witnesses vouch for the catalog, was tried. It passed the test below. But where the old keeper had been given new hosts and `end-wait`, its file was then denied in two runs of three.
+To give hosts no mark until enough witnesses have answered is untried. Copy `keeper.toml` again before you start such a folder.
 
 ## Tests
 `TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e`, and `TestAKeeperDoesNotUseTheCatalogOfOtherMembers` in `catalog/quorum`.
+Expected failure: `TestAnOldFolderThatMeetsOneStaleHostLosesNoCatalog` in `internal/keeper`.
