@@ -32,3 +32,15 @@ The first two storms of that page ran side by side, on 16 cores each, with their
 | alone | 0.46, 0.49, 0.50 | 0.56, 0.57, 0.51 |
 
 In all twelve, no fetch failed, the liar was banned, and no honest host was robbed or banned. The second storm is about a seventh slower; the cause was not traced.
+
+## The later fixes
+`taskset -c 0-7 bin/drill files --keepers 3 --small 1500 --lone 100 --large 2`, with the two commits in turn. No difference is beyond the spread of the runs.
+
+| | 9766875c | 1bdaed5a | ratio of the medians |
+|---|---|---|---|
+| small stores a second | 217, 272, 285 | 264, 268, 268 | 0.98 |
+| lone stores a second | 33, 34, 40 | 36, 35, 34 | 1.04 |
+| large stores, MB/s | 150, 263, 280 | 270, 262, 286 | 1.03 |
+| small fetches a second | 1414, 1806, 1618 | 1665, 1708, 1591 | 1.03 |
+| lone fetches a second | 366, 391, 492 | 385, 398, 431 | 1.02 |
+| large fetches, MB/s | 1511, 1261, 1386 | 1367, 1301, 1511 | 0.99 |
