@@ -616,6 +616,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2254](b2254-a-new-holder-had-its-predecessors-proof.md) | `stat` gave a slot's new holder its predecessor's proof | fixed |
 | [B2255](b2255-a-resume-pointed-at-bytes-that-were-then-freed.md) | a resume pointed at bytes that their hosts then freed | fixed |
 | [B2256](b2256-one-stalling-host-hid-a-name.md) | one host that stalled made a name unreadable, after many failed writes | fixed |
+| [B2257](b2257-a-restarting-member-was-taken-for-stopped.md) | `keeper remove` took a former member that was restarting for a stopped one | fixed |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
 | [B2282](b2282-half-a-line-blocked-the-list.md) | after a full disk, half a line kept `put --list` from running again | fixed |
