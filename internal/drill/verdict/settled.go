@@ -89,12 +89,12 @@ func (h *history) listable(at record.Time) []*placing {
 	})
 }
 
-// mustKeepTryingLiars reports whether, while some host lied, a file lacked a slot that no honest host could rebuild.
+// mustKeepTryingLiars reports whether, while some host lied and too few were fit, a file lacked a slot that no honest host could rebuild.
 // Keepers cannot tell that, and a liar may sit on each try. What is left of a failed store is a file only with k slots.
 func (h *history) mustKeepTryingLiars(s record.Span) bool {
 	beyondRepair := func(p *placing) bool {
 		if h.readableSlots(p, s) < h.run.K {
-			return p.acked != 0
+			return p.acked != 0 && h.groupless.Touches(s)
 		}
 		return h.lackedAHost(p, s)
 	}

@@ -36,6 +36,11 @@ func TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry(t *testing.T) {
 			s.gain("d", 0, 30)
 		}},
 		"fewer than k slots are left": {true, func(s *story) {
+			lie(s, "d", "e", "x", "y", "z")
+			s.fault("a", 20, forGood, down)
+			s.fault("b", 20, forGood, down)
+		}},
+		"the same, with honest hosts enough for a group": {false, func(s *story) {
 			lie(s, "d")
 			s.fault("a", 20, forGood, down)
 			s.fault("b", 20, forGood, down)
