@@ -191,6 +191,7 @@ func TestHostileKeysStayInTheFolderAndAreOnlyTextToABrowser(t *testing.T) {
 	check(t, err)
 	get("/slow", 412, "If-Unmodified-Since", "Wed, 01 Jan 2020 00:00:00 GMT")
 	_, header = get("/slow", 200)
+	time.Sleep(time.Second) // The date must be the write's, and not the request's.
 	get("/slow", 200, "If-Unmodified-Since", header.Get("Last-Modified"))
 
 	longest := strings.Repeat("é", client.MaxKey/2)
