@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -92,6 +93,32 @@ func TestAFoldersHostsOfferTheirDisksRoomOnce(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestHostsThatAreStartedApartOfferTheirDisksRoomOnce(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(9)
+	admin := filepath.Join(root, "network")
+	want(t, done, "init", "--dir", admin, loopback(port))
+	var offered int64
+	for i := range 6 {
+		dir := filepath.Join(root, fmt.Sprint("host-", i))
+		startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3+i))
+		before(t, time.Now().Add(waitLimit), func() error {
+			for _, r := range lines[volunteer.Report](t, run(t, "host", "status", "--json", "--dir", dir)) {
+				if r.Running != nil && r.Running.Free > 0 {
+					offered += r.Running.Free
+					return nil
+				}
+			}
+			return errors.New("a host offers no room")
+		})
+	}
+	free, err := disk.Dir(root).Free()
+	if check(t, err); offered > 2*free {
+		err = fmt.Errorf("the hosts offer %d bytes of %d", offered, free)
+	}
+	knownbug.Shows(t, "B2253", err)
 }
 
 // startLogged starts a command that is stopped when the test ends, or has waited too long.

@@ -3,10 +3,13 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2303. A link to itself stands in for a damaged inode: it can be neither opened nor described.
@@ -15,16 +18,31 @@ func TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt(t *testing.T) {
 	for _, name := range []string{"lock/held", "data/index", "data/index/rows"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			admin := filepath.Join(t.TempDir(), "network")
-			want(t, done, "init", "--dir", admin, loopback(freePorts(3)))
-			dir := filepath.Join(admin, "keeper-1")
-			path := filepath.Join(dir, name)
-			check(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))
-			_, log := startLogged(t, "keeper", "--dir", dir)
+			admin, _, log := startWithCorrupt(t, name)
 			log.await(t, "keeper listening")
 			awaitSession(t, admin)
 		})
 	}
+}
+
+func TestAKeeperStartsThoughItsDataFolderIsCorrupt(t *testing.T) {
+	t.Parallel()
+	_, process, log := startWithCorrupt(t, "data")
+	var down error
+	if process.Wait(); process.ProcessState.ExitCode() == failed {
+		down = errors.New(log.String())
+	}
+	knownbug.Shows(t, "B2303", down)
+}
+
+func startWithCorrupt(t *testing.T, name string) (admin string, process *exec.Cmd, log *lockedText) {
+	admin = filepath.Join(t.TempDir(), "network")
+	want(t, done, "init", "--dir", admin, loopback(freePorts(3)))
+	dir := filepath.Join(admin, "keeper-1")
+	path := filepath.Join(dir, name)
+	check(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.RemoveAll(path), os.Symlink(filepath.Base(path), path)))
+	process, log = startLogged(t, "keeper", "--dir", dir)
+	return admin, process, log
 }
 
 // B2306.

@@ -144,3 +144,29 @@ In both seeds the judge was wrong to demand that the moves end, since each file 
 Seed 160 has four honest hosts left, and its last failed moves are all of one shelf, to four liars in turn. In seed 420 all 13 hosts lie, and 1,446 moves fail in the last 65 minutes.
 In both, `status` warns that repair is late.
 The test of ab7e70b1 now also demands that the trash is needed during the second wait.
+
+## The sixth check
+A model that wrote none of them read each change from 9766875c to 7556f080 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
+
+| change | as strict? |
+|---|---|
+| ac099d5c, `mustKeepTryingLiars` | **No.** One liar and one lost file excused every move, even with honest hosts to spare, where 779d6422 excused none. It now needs too few fit hosts. *Ran:* seed 160 and the seven that B2250 names pass. One such file still excuses the moves of others |
+| 0c41b0e3, the set of `replaceKeeper` | **No.** *Ran:* with the old set, which is what 0.1.0 signs, a file is still denied. That is B2050's expected failure again |
+| 33882395, `slowDisk` | **No.** It had been slow for each line, and the fix puts many lines in a write. *Ran:* the old case is 20 s late, and is B722's expected failure again |
+| c1a6dbf5, the date in `e2e/names_test.go` | **Not quite.** It would have passed with the time of the request. It now waits a second |
+| ced02726, `mayMakeWay` | Looser, and accepted. A new shelf shows that a host made way as new slots do, within the same grace, and the case without one is still a violation |
+| 651c9bad, B2060's test | Accepted. P139 wants `lost` once the copies' hosts are gone, so the old test asked for a wrong answer. The new one bounds it on both sides |
+| 1f62a35a, the lost part | Yes. The old test demanded B2196, and the new one still demands 400 of a lost part |
+| 5ff9a714, `testDates` | Yes. One sender's clock cannot be both right and slow, and both cases are still there |
+| 13454984, kills in place of stops | Yes. The assertions are the same, and a clean stop has its own test |
+| 0c41b0e3, four networks in `oldfolder_test.go` | Yes: all must hold, where one of 20 had to fail |
+| 71517ce9 deleted the flood's test | Accepted: it tested only the code that was undone. B1705 now has no test at all |
+| da0ec6e5, 0c47e266, 849fdd3a, 997491c6 | Yes. The first is stricter, and the others follow a changed interface |
+
+The same model checked the new limits, and the entries that had been marked as fixed. Each that it reopened says why.
+
+| outcome | bugs |
+|---|---|
+| The limit holds | B1671. A note that is synced before each proof would free the slot, but a host that is put back from before that note would then delete what it had proved (P30). The trash gives no room in time for P44 |
+| The limit fails | B1692 and B2072, for names |
+| Only partly fixed | B722, B2021, B2050, B2251, B2253, B2282, B2303 |

@@ -238,9 +238,14 @@ func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
 // replaceKeeper is an admin on the far side of a partition, which has left some hosts with the keeper.
 // It returns the swarm as the first keeper's clients see it.
 func (s *swarm) replaceKeeper(near ...*node) *swarm {
+	s.network.Former = []identity.FormerMembers{{Until: 2, Count: 1}}
+	return s.replaceKeeperAsRelease010(near...)
+}
+
+// replaceKeeperAsRelease010 adds no former members to the set.
+func (s *swarm) replaceKeeperAsRelease010(near ...*node) *swarm {
 	s.moveApart(near...)()
 	first := *s
-	s.network.Former = []identity.FormerMembers{{Until: 2, Count: 1}}
 	s.set = s.network.Set(2, s.code, s.deadline, first.keeper.self.ID())
 	s.keeper, _ = s.newKeeper(s.network.Keeper())
 	s.start(s.keeper)
@@ -430,6 +435,20 @@ func TestOneKeeperOfSeveralCannotDenyAFile(t *testing.T) {
 		if rpc.CodeOf(err) != rpc.NotFound || rpc.CodeOf(verdicts[0].Err) != rpc.NotFound {
 			t.Errorf("with two keepers, get: %v; verify: %v", err, verdicts[0].Err)
 		}
+	})
+}
+
+func TestNewKeepersUnderASetOfRelease010HaveNoFileDenied(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		first := s.replaceKeeperAsRelease010(s.hosts...)
+		s.addHosts(s.code.N)
+		time.Sleep(time.Duration(s.deadline))
+		var denied error
+		if s.anyStatus().Storing {
+			denied = first.denial(s.put(1000))
+		}
+		knownbug.Shows(t, "B2050", denied)
 	})
 }
 

@@ -1,6 +1,6 @@
 # B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes, in 2 runs of 2. At 2 of 6, with 8 invited hosts and 8 guests, four invited hosts were killed.
@@ -16,11 +16,17 @@ A casting vote: a catalog that a majority had answered since it last started fro
 But a model that tested it on real processes had a file denied. A backup that runs release 0.1.0 stores with half, and so does any after `end-wait --yes`.
 A restart just after the loss also stopped stores. The right answer wins, so it was undone.
 
-## Why it cannot be fixed
+## What no fix can reach
 With at most 2(n−k) invited hosts, split them into two parts of at most n−k. A fix must go on with either part gone, and also after a plain restart.
 So stop the second part, and write a version. Then stop the first part, start the second, and put the keeper's disk back from before the write.
 Let the guests say nothing of the write, as they may: a closed network promises not to depend on them.
 The keeper now sees just what it would after a plain restart with n−k hosts gone, so it would give the old version as the latest. It can be right or available there, and the right answer wins.
+
+## Why it is no limit
+A second model found that sound, by reading, but it needs a restart. The bug showed with none, and after one 779d6422 refuses names too.
+A catalog that starts from disks with half of its witnesses takes plain files, but no version, and cannot change its witnesses. So keepers that have run throughout still have the latest heads.
+They could serve names, and withhold only `not_found`. The casting vote gave them both, and it was a denied file that undid it.
+What would remain is a copy that runs 0.1.0, or that the admin has told to go on, as in [B21](b21-second-catalog.md). That narrower rule has not been tried.
 
 ## Tests
 `TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure.

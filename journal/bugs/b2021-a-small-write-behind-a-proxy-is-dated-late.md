@@ -1,6 +1,6 @@
-# B2021: behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite
+# B2021: behind a proxy that buffers, a slow S3 upload is dated late if its front has just restarted, so a sync can miss a rewrite
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that checked changes to tests found it. `testDates` had held back a write of ten bytes for three seconds. The second fix of [B1501](b1501-copies-and-proxied-uploads-were-dated-late.md) made that 1 MiB, and the first case, put back, fails.
@@ -16,9 +16,15 @@ The front keeps each sender's least lag of the last day (`front/clocks.go`), and
 It first kept the latest, and a model that tested the fix showed that a paused front then blamed the sender's clock.
 A sender is an address, the forwarded addresses and the first word of `User-Agent`. One that this front has had no such request from keeps the old bound.
 
-## Why no further fix is possible
+## What is left
 If an upload is all that a front ever sees of a sender, a slow clock and a proxy give it the same bytes at the same time. The same goes for two senders that a proxy makes alike in every byte.
 So send all of a sync's requests to one front, as multipart uploads need anyway.
+
+We argued from this that no further fix was possible. A model that wrote none of it reopened the bug, for two reasons.
+- A front that restarts after a sync's listing has forgotten its reading (P9).
+- A front can ask for more. If it refuses an upload that is in doubt, the retry is signed just after a time that it knows, which shows the clock. To send the body twice is only a cost.
+
+Neither has been built. Expected failure: `TestInterruptedWrites/date_across_a_restart`.
 
 ## Tests
 `TestProtocol/dates` in `s3/cmd/holdfast-s3`. Its two small writes were alike but for their keys, so no program could pass. The one from a slow clock now has a sender of its own, and a third comes from a clock that is known to be slow.

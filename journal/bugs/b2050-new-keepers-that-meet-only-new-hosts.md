@@ -1,6 +1,6 @@
-# B2050: if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files
+# B2050: keepers that 0.1.0's commands replaced can deny new files, if they still run and no old host reaches the new ones
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that checked the argument of [B21](b21-second-catalog.md) showed it on fake time (P16). The only keeper was cut off with all its hosts, and replaced. Nobody ran `end-wait`.
@@ -15,7 +15,13 @@ At first that was only if most of them had been removed. A model that tested it 
 
 ## Cost
 A network whose members were changed before its first start needs `end-wait` before its first store.
-A set that release 0.1.0 signed names no former members, so keepers must be replaced with this release's commands.
 
 ## Tests
 `TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied` in `internal/keeper`.
+
+## What is left
+A model that wrote none of the fix reopened this. A set that release 0.1.0 signed names no former members, so new keepers under it fear no rival. The test had had such a set until the fix.
+Expected failure: `TestNewKeepersUnderASetOfRelease010HaveNoFileDenied`.
+
+## Known issue
+Replace keepers with this release's commands, and stop the old ones first.

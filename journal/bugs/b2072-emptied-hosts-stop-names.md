@@ -1,6 +1,6 @@
 # B2072: names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks
 
-Status: limit.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the fixes emptied three of six hosts at once, at 2 of 6, on real processes (P10, P17, P286, P290). The keeper was never touched.
@@ -18,10 +18,13 @@ An empty host also took back the answer that it had given a moment before, with 
 An answer now counts for its full four beats. So hosts that are back within that time, as in the runs above, are given a tally, and names go on.
 If they take longer, `status` sets `awaits_admin` and says why, and `end-wait` no longer calls them away.
 
-## Why the rest cannot be fixed
+## What is left
 While the three were away, a backup of the keeper may have run with them and with new hosts. It must take stores, since it sees just what a keeper does that restarts after three hosts have gone.
-Once the three are emptied, no host that the first keeper knows has a trace of those stores, though the new hosts have their files. So the first keeper sees the same whether or not its heads are the latest.
+Once the three are emptied, no host that the first keeper knows has a trace of those stores, though the new hosts have their files. So the first keeper sees the same whether or not it lacks files.
 [B1907](b1907-emptied-witnesses-still-vouched.md) had such a file denied on real processes. The right answer wins.
+
+We called the rest a limit for that reason. A second model found, by reading, that it holds only for `not_found`. With half of the witnesses that backup takes no version, so the first keeper's heads are still the latest.
+Names could go on by the rule that [B1692](b1692-guests-do-not-keep-names-going.md#why-it-is-no-limit) describes.
 
 ## Tests
 `TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper`. `TestStatusAsksForTheAdminIfHalfOfTheHostsReturnLateAndEmpty` has the expected failure.

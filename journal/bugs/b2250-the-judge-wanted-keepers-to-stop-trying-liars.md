@@ -10,9 +10,9 @@ At 779d6422 `settled` was not judged at all in a network that was short of hones
 - The file has fewer than k slots, so no host can make the others (170074).
 - The file was listed from its shelves, and never acknowledged (170168).
 
-**Fix.** `mustKeepTryingLiars` covers those. It is still far stricter than at 779d6422. The slot that is missing must now be the very one that has no host.
+**Fix.** `mustKeepTryingLiars` covers those. It is still far stricter than at 779d6422, and like that needs a network that is short of honest hosts. The slot that is missing must now be the very one that has no host.
 
-**Test.** `TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry`, which also has four cases that must stay violations.
+**Test.** `TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry`, which also has five cases that must stay violations.
 
 **A like mistake in `kept`** (seed 170304). A host handed a stray over to make way for a vacant seat, and then rebuilt only holes, since too few sources answered.
 The judge knew that a host had made way only by its new slots. A new shelf at another index now counts too.

@@ -1,6 +1,6 @@
-# B2253: hosts on one disk each offered all of its room
+# B2253: hosts that are started apart on one disk, with no `--space`, each offer all of its room
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 **Found by** a model that tested the core. Six machines ran `host --count 7` with no `--space`. Stores left 1.5% for repairs, and not a tenth (P271), so the loss of two hosts never healed.
 
@@ -11,3 +11,7 @@ Keepers could instead have grouped hosts by a disk's ID, at the cost of a field 
 A host that is started apart is to the others like any program that fills their disk: the volunteers' guide says to give it `--space`.
 
 **Test.** `TestAFoldersHostsOfferTheirDisksRoomOnce`.
+
+## What is left
+A model that wrote none of the fix reopened this. Hosts that are started apart still each offer the whole disk by default, and advice in a guide is no fix.
+Expected failure: `TestHostsThatAreStartedApartOfferTheirDisksRoomOnce` in `e2e`.

@@ -1,6 +1,6 @@
-# B2282: after a full disk, half a line kept `put --list` from running again
+# B2282: half a line that could not be erased keeps `put --list` from running again
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients cut a write to the list short with `ulimit -f`. The same command then exited 2 until the list was edited (P111).
@@ -13,3 +13,7 @@ It overwrites them with spaces and a line break, which is read as a blank line. 
 
 ## Tests
 `TestAListTakesMoreLinesAfterAWriteThatWasCutShort` in `internal/app/bulk`.
+
+## What is left
+A model that wrote none of the fix reopened this. Half a line that could not be erased, or that a power cut left, still stops the same `put` until it is deleted (P111). The error says so.
+Expected failure: `TestAListTakesMoreLinesAfterHalfALineThatWasNotErased`.

@@ -1,6 +1,6 @@
-# B2303: one corrupt inode kept a keeper or host down
+# B2303: a corrupt inode of one of a node's top folders keeps it down
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the admin's tools found it. One inode on ext4 was cleared while the node was stopped. If it was the index's or the lock's, the node exited 1. If it was under etcd's folder, the member never got its vote. With the same file deleted, all started.
@@ -16,3 +16,6 @@ A corrupt inode of `data`, `lock`, `data/etcd` or an entry right in that still n
 
 ## Tests
 `TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt` in `e2e`, and `corrupt_linux_test.go` in `internal/system/disk`. Etcd's part needs a mounted image, and was checked end to end only with one.
+
+## What is left
+A model that wrote none of the fix reopened this. P76 has a keeper start whatever is damaged, so it covers the folders above too. Expected failure: `TestAKeeperStartsThoughItsDataFolderIsCorrupt`.

@@ -44,4 +44,4 @@ with or without two files on paused hosts. No host was called slow for a fetch t
 ## Known issue
 `get --list` fetches at most 16 files at once. Files on silent or trickling hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file is over 1 MiB and has begun to arrive.
 If 16 such files hold their places, those after them wait, and if `--timeout` ends first they are reported as failed though they could be read. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
-With some keepers 100 ms away, such files often held up the rest on real processes too. Such a delay does that in a test on fake time, but it is not known to be the cause there.
+With some keepers 100 ms away, such files often held up the rest on real processes too. That has not been run again since each keeper is timed by itself.

@@ -1,6 +1,6 @@
 # B722: `verify --json` of a long list ends after its timeout, if its output is slow
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).
@@ -29,3 +29,7 @@ The exit status is then 4 as well. Standard error says that a pipe was waited fo
 ## Reopened
 A model that wrote none of the fix showed that at 20 ms a write, 1,000 lines ended 20 s late. The lines that follow the timeout now go in writes of 16 KiB (`TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk`).
 An output can still be slower than the 10 µs allow for. No program can foresee that: it may have had no line to write until then, and a disk can slow down at any moment.
+
+## What is left
+A model that wrote none of the fix reopened this. It need not be foreseen: the command could stop at the timeout and fail, as it does for a pipe, or write the unverified lines first. So P18 can be kept.
+The same test has the expected failure, with an output that takes 20 ms for each line.

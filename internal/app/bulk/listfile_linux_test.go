@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2282
@@ -36,4 +38,14 @@ func TestAListTakesMoreLinesAfterAWriteThatWasCutShort(t *testing.T) {
 	if check(t, err); len(read.Items) != before+1 || read.Items[before].Path != "b" || len(read.Bad) > 0 {
 		t.Errorf("the list ends with %+v, and has the bad lines %v", read.Items[before:], read.Bad)
 	}
+}
+
+// A power cut leaves such a line, and so does a full disk that copies on write.
+func TestAListTakesMoreLinesAfterHalfALineThatWasNotErased(t *testing.T) {
+	line := Result{Path: "a", CID: cidOf("a")}.Line() + "\n"
+	list, err := OpenListFile(filepath.Join(tree{"list": line + line[:20]}.write(t), "list"))
+	if err == nil {
+		list.Close()
+	}
+	knownbug.Shows(t, "B2282", err)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -56,8 +58,24 @@ func TestVerifyInJSONEndsAtItsTimeout(t *testing.T) {
 	})
 }
 
-// No keeper answers. A write for each line would take half of the timeout.
+// thinLink takes that long over each line, however many a write has.
+type thinLink time.Duration
+
+func (d thinLink) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(d) * time.Duration(strings.Count(string(p), "\n")))
+	return len(p), nil
+}
+
+// A write for each line would take half of the timeout, so there is time for them all.
 func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
+	if err := verifyWithNoKeeper(t, slowDisk(20*time.Millisecond)); err != nil {
+		t.Error(err)
+	}
+	knownbug.Shows(t, "B722", verifyWithNoKeeper(t, thinLink(20*time.Millisecond)))
+}
+
+// verifyWithNoKeeper returns an error if the command ends late.
+func verifyWithNoKeeper(t *testing.T, out io.Writer) (late error) {
 	n := newTestNetwork(t)
 	n.run(n.dir, "operator add alice")
 	synctest.Test(t, func(t *testing.T) {
@@ -69,11 +87,12 @@ func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
 		n.check(err)
 		defer c.Close()
 		began := time.Now()
-		if err := verifyWithin(t, c, timeout, slowDisk(20*time.Millisecond), io.Discard); codeOf(err) != rpc.Unavailable {
+		if err := verifyWithin(t, c, timeout, out, io.Discard); codeOf(err) != rpc.Unavailable {
 			t.Fatalf("it ended with %v", err)
 		}
 		if over := time.Since(began) - timeout; over > outputGrace {
-			t.Errorf("it ended %v after its timeout", over)
+			late = fmt.Errorf("it ended %v after its timeout", over)
 		}
 	})
+	return late
 }

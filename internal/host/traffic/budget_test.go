@@ -1,8 +1,11 @@
 package traffic
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 func TestAMonthEndsWithTheCalendars(t *testing.T) {
@@ -29,6 +32,16 @@ func TestAWrongClockErasesNoTraffic(t *testing.T) {
 			t.Errorf("after a clock that was %d days off: %v", days, m)
 		}
 	}
+}
+
+func TestTrafficUnderAWrongClockCountsOnceItIsPutRight(t *testing.T) {
+	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
+	m := Month{}.Plus(now, 100, 0).Plus(now.AddDate(0, 0, -60), 900, 0).Plus(now.Add(time.Hour), 0, 0)
+	var missed error
+	if m.Up < 1000 {
+		missed = fmt.Errorf("%d bytes of 1000 are counted", m.Up)
+	}
+	knownbug.Shows(t, "B2251", missed)
 }
 
 // Each hour the host takes all the room that it offers, and uploads in proportion to what it holds.

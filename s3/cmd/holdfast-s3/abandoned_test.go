@@ -31,6 +31,7 @@ func TestInterruptedWrites(t *testing.T) {
 	t.Run("abort beside complete", func(t *testing.T) { testAbortBesideComplete(t, a, s.Keepers()[0]) })
 	t.Run("date of a slow copy", func(t *testing.T) { testDateOfSlowCopy(t, a, s.Keepers()[0]) })
 	t.Run("upload across a restart", func(t *testing.T) { testUploadAcrossARestart(t, s) })
+	t.Run("date across a restart", func(t *testing.T) { testDateAcrossARestart(t, s) })
 	t.Run("copy of a lost object", testCopyOfLostObject)
 }
 
@@ -151,6 +152,28 @@ func testUploadAcrossARestart(t *testing.T, s *swarm.Swarm) {
 		t.Fatalf("the Complete got %d: %s", got.status, got.body)
 	}
 	knownbug.Shows(t, "B935", forgotten)
+}
+
+// testDateAcrossARestart restarts a front between a sync's listing and an upload that a proxy holds back.
+func testDateAcrossARestart(t *testing.T, s *swarm.Swarm) {
+	f := startFront(t, s.Config)
+	f.untilSure("GET /b", "")
+	check(t, f.process.Kill())
+	f = startFront(t, s.Config)
+	held := f.wire(t, "PUT /b/held", "by a proxy")
+	time.Sleep(2 * time.Second)
+	rewritten := time.Now().Truncate(time.Second)
+	time.Sleep(time.Second)
+	proxy := f.dial(t)
+	proxy.send(t, held)
+	if got := proxy.status(t); got != 200 {
+		t.Fatalf("the upload got %d", got)
+	}
+	date, err := http.ParseTime(f.untilSure("HEAD /b/held", "").header.Get("Last-Modified"))
+	if check(t, err); !date.Before(rewritten) {
+		err = fmt.Errorf("it is dated %v, so a file that was rewritten at %v seems no newer", date, rewritten)
+	}
+	knownbug.Shows(t, "B2021", err)
 }
 
 func testDateOfSlowCopy(t *testing.T, f server, keeper *swarm.Node) {
