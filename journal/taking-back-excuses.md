@@ -146,7 +146,7 @@ In both, `status` warns that repair is late.
 The test of ab7e70b1 now also demands that the trash is needed during the second wait.
 
 ## The sixth check
-A model that wrote none of them read each change from 9766875c to 7556f080 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
+A model that wrote none of them read each change from 9766875c to 3b099cef to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
 
 | change | as strict? |
 |---|---|
@@ -154,6 +154,9 @@ A model that wrote none of them read each change from 9766875c to 7556f080 to an
 | 0c41b0e3, the set of `replaceKeeper` | **No.** *Ran:* with the old set, which is what 0.1.0 signs, a file is still denied. That is B2050's expected failure again |
 | 33882395, `slowDisk` | **No.** It had been slow for each line, and the fix puts many lines in a write. *Ran:* the old case is 20 s late, and is B722's expected failure again |
 | c1a6dbf5, the date in `e2e/names_test.go` | **Not quite.** It would have passed with the time of the request. It now waits a second |
+| 4577f035, `testDates` | **No.** The clock that is set back became another sender. *Ran:* the old case now fails, and is an expected failure of B2021 |
+| 462260ae, 465e828a and 071e3021, which undo fixes | Their assertions are expected failures, and their bugs are open |
+| 3b099cef, `wasSeated` | Looser, and accepted. A seat is the group's, so any of its files shows the holder. The slot must still have been on that host's disk, and the test has both controls |
 | ced02726, `mayMakeWay` | Looser, and accepted. A new shelf shows that a host made way as new slots do, within the same grace, and the case without one is still a violation |
 | 651c9bad, B2060's test | Accepted. P139 wants `lost` once the copies' hosts are gone, so the old test asked for a wrong answer. The new one bounds it on both sides |
 | 1f62a35a, the lost part | Yes. The old test demanded B2196, and the new one still demands 400 of a lost part |
@@ -169,4 +172,4 @@ The same model checked the new limits, and the entries that had been marked as f
 |---|---|
 | The limit holds | B1671. A note that is synced before each proof would free the slot, but a host that is put back from before that note would then delete what it had proved (P30). The trash gives no room in time for P44 |
 | The limit fails | B1692 and B2072, for names |
-| Only partly fixed | B722, B2021, B2050, B2251, B2253, B2282, B2303 |
+| Only partly fixed | B722, B2008, B2021, B2050, B2251, B2253, B2282, B2303 |

@@ -264,7 +264,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | fixed |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
@@ -512,7 +512,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
-| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **limit** |
+| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **open** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
@@ -566,23 +566,23 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2005](b2005-new-bytes-kept-old-sums.md) | a Go program's new bytes kept the ETag and checksum of the old | fixed |
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
-| [B2008](b2008-not-modified-after-a-second-put.md) | a front says 304 of a key that a Go program has replaced within a second | fixed |
+| [B2008](b2008-not-modified-after-a-second-put.md) | a front can say 304 of a key that was replaced within a second, if release 0.1.0 wrote to the name in that second | **partly fixed** |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | fixed |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores waited a minute or more if all keepers restarted just after `code` or `keeper add` | fixed |
 | [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host whose shelf had no assignment lost its seat | fixed |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
-| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, an S3 upload slower than 64 KiB a second is dated late, so a sync can miss a rewrite | fixed |
+| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, a slow S3 upload is dated late if its front has just restarted, so a sync can miss a rewrite | **partly fixed** |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
 | [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgot a quota that had just been confirmed | fixed |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
-| [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | if new keepers started empty and met only new hosts while the old ones still ran, the old ones denied new files | fixed |
+| [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | keepers that 0.1.0's commands replaced can deny new files, if they still run and no old host reaches the new ones | **partly fixed** |
 | [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time | **partly fixed** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | fixed |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
 | [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's whole folder from before a change of members makes a sound catalog count as lost, if it meets a host that missed the change too | **partly fixed** |
-| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
+| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **partly fixed** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
 | [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |
 | [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
@@ -610,16 +610,16 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
 | [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
-| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a clock that was wrong for a moment erased a host's traffic of the month | fixed |
+| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a host's traffic is not counted against `--traffic` if its clock showed another month at the time | **partly fixed** |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
-| [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts on one disk each offered all of its room | fixed |
+| [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts that are started apart on one disk, with no `--space`, each offer all of its room | **partly fixed** |
 | [B2254](b2254-a-new-holder-had-its-predecessors-proof.md) | `stat` gave a slot's new holder its predecessor's proof | fixed |
 | [B2255](b2255-a-resume-pointed-at-bytes-that-were-then-freed.md) | a resume pointed at bytes that their hosts then freed | fixed |
 | [B2256](b2256-one-stalling-host-hid-a-name.md) | one host that stalled made a name unreadable, after many failed writes | fixed |
 | [B2257](b2257-a-restarting-member-was-taken-for-stopped.md) | `keeper remove` took a former member that was restarting for a stopped one | fixed |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
-| [B2282](b2282-half-a-line-blocked-the-list.md) | after a full disk, half a line kept `put --list` from running again | fixed |
+| [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |
 | [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
 | [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that once could not be read fails a list that is written through a pipe, until its line is deleted | **partly fixed** |
@@ -628,7 +628,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | **partly fixed** |
 | [B2301](b2301-one-bad-disk-stopped-a-count.md) | one read-only disk kept every host of a `--count` from starting | fixed |
 | [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
-| [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | one corrupt inode kept a keeper or host down | fixed |
+| [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | a corrupt inode of one of a node's top folders keeps it down | **partly fixed** |
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
 | [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |

@@ -1,6 +1,6 @@
-# B2008: a front says 304 of a key that a Go program has replaced within a second
+# B2008: a front can say 304 of a key that was replaced within a second, if release 0.1.0 wrote to the name in that second
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that tested names found it on real processes. `If-Modified-Since` with the first date still got 304 (P187).
@@ -17,7 +17,12 @@ A front gives 304 only for a later date. That also mends a date that goes back, 
 ## Cost
 `Name.Apply` reads what each key has, as fronts and `put --name` always did. In a large name that takes up to three nodes for a key, which are cached.
 A row grows by up to 12 bytes. Release 0.1.0 skips the new fields, and drops them from the rows that it writes again.
-So a model that tested the fix still got the 304 where 0.1.0 had written within that second. No reader can mend that: such a row is the same as that of a key which was written once, and which must get 304.
+So a model that tested the fix still got the 304 where 0.1.0 had written within that second. Such a row is the same as that of a key which was written once, and which must get 304.
 
 ## Tests
 `TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.
+
+## What is left
+We took it that no reader could mend that case. A model that wrote none of the fix reopened it: earlier versions are kept, and show the key's earlier row. To read them is only a cost. That has not been built.
+It ends once every writer runs this release, and `If-None-Match` is always right.
+Expected failure: `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper`.

@@ -24,7 +24,8 @@ We argued from this that no further fix was possible. A model that wrote none of
 - A front that restarts after a sync's listing has forgotten its reading (P9).
 - A front can ask for more. If it refuses an upload that is in doubt, the retry is signed just after a time that it knows, which shows the clock. To send the body twice is only a cost.
 
-Neither has been built. Expected failure: `TestInterruptedWrites/date_across_a_restart`.
+That has not been built. And by the least lag, a clock that is set back has its uploads dated too early for a day.
+Expected failures: `TestInterruptedWrites/date_across_a_restart`, and the last write of `TestProtocol/dates`.
 
 ## Tests
 `TestProtocol/dates` in `s3/cmd/holdfast-s3`. Its two small writes were alike but for their keys, so no program could pass. The one from a slow clock now has a sender of its own, and a third comes from a clock that is known to be slow.

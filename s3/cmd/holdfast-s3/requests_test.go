@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 const longAgo, farAhead = "Mon, 01 Jan 2001 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
@@ -160,6 +162,13 @@ func testDates(t *testing.T, a, b server) {
 	if date, _ := http.ParseTime(dateOf("/dates/lagging")); date.Before(rewritten) {
 		t.Errorf("a write from a clock that is known to be slow is dated %v", date)
 	}
+	a.want(t, 200, "GET /dates", "")
+	a.want(t, 200, "PUT /dates/set-back", "by a clock that has been set back")
+	date, tooOld := http.ParseTime(dateOf("/dates/set-back"))
+	if check(t, tooOld); date.Before(rewritten) {
+		tooOld = fmt.Errorf("a write from a clock that has been set back is dated %v", date)
+	}
+	knownbug.Shows(t, "B2021", tooOld)
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
 	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
 }
