@@ -300,3 +300,17 @@ func TestALossIsRepairedThoughAllButNHostsAreSmall(t *testing.T) {
 		knownbug.Shows(t, "B1985", err)
 	})
 }
+
+// To refuse stores where only n hosts have room would mend B1985, and fail this.
+func TestASmallHostThatJoinsNLargeOnesStopsNoStore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 4, 4)
+		s.addHost()
+		s.limitSpace(8<<20, s.hosts[s.code.N])
+		for range 20 {
+			_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+			s.must(err)
+			time.Sleep(s.deadline.Prompt())
+		}
+	})
+}
