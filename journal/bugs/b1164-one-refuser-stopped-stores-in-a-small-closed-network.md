@@ -20,3 +20,5 @@ An operator that can make hosts refuse can have them drawn last, but only where 
 
 ## Tests
 `TestAGroupIsOpenedThoughNoSpareHostMayTakeARefusersSeat` and `TestAGroupIsOpenedThoughMostInvitedHostsRefuse` in `internal/keeper`.
+
+The case with eight read-only disks, which showed the bug in about one run of four, has since been run ten times on real processes. All 40 stores were acknowledged.

@@ -24,6 +24,10 @@ A host serves 48 long reads at once, not 96, and 64 for rebuilders, not 80. No s
 ## What is left
 Strangers who also stall a request on every connection add 75 MiB, by arithmetic. Nothing was tried for keepers: `drill scale growth` at 60 million files needs more disk than was at hand.
 
+## What was tried for the rest
+With 210 connections in place of 640 the sum fits, and the expected failure passed. In one run each, 200 readers of a 4 MiB file on 24 hosts at 10 Mbit/s took 60 s, against 54.
+It was not kept. Real crowds would pay for an excess that no run has reached, and a stranger would need a third as many connections to fill a host.
+
 ## Tests
 `TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory` in `host` asserts the sum, and is expected to fail for stalled requests.
 

@@ -14,6 +14,10 @@ The bill asks the hosts what they kept, so the next offer gets a ticket or is `d
 
 To count every such ticket would deny an honest operator near its quota its next try, when a host has failed after the proofs. So up to n further tries at the same file take its part over.
 
+## What was tried for the rest
+Every try was made to count. The expected failure then passed, but `TestAFailedStoreDeniesNoneThatFitsTheQuota` failed: the honest operator's second try was `denied`, with room in its quota for the file.
+A keeper sees the same from both operators, so it was not kept.
+
 ## Cost
 Near its quota, an operator that gives up on one file and offers another waits for a seal. A shared group that is sealed early counts against its allowance of wasted groups.
 A quota is still not exact. Copies that those further tries leave are charged only at their seal ([B42](b42-spoiled-stores.md)), and a keeper knows only of its own tickets, until it restarts.

@@ -21,8 +21,12 @@ After a long upload the client asked the keeper before any proof, but went on if
 After an upload of over three seconds, of one file or a batch, no slot is proved unless the keeper has just agreed (`checkStillWanted` in `client/deliver.go`). The hosts then free the slots.
 
 ## What is left
-A failure during a shorter upload, as in the table, or between the proofs and the commit. To ask before every proof would cost each small store a round trip, and leave the second case.
-That one needs another keeper to take over the ticket, after waiting for the first one's session to end, which was not built.
+A failure during a shorter upload, as in the table, or between the proofs and the commit.
+A fix needs another keeper to take over the ticket, after waiting for the first one's session to end, which was not built.
+
+## What was tried for the rest
+The client was made to ask the keeper before every proof. The expected failure then passed. But in the set-up of the table, with nine pauses of a keeper, it left 10 of 1,478 and 6 of 1,504 files in two copies.
+Without it there were 1 of 1,651 and 2 of 1,366. We did not find out why. It also costs each small store a round trip, so it was not kept.
 
 ## Cost
 A slow batch takes one more round trip.

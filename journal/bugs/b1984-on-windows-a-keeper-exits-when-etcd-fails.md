@@ -7,7 +7,10 @@ A model that compared the documents with the promises read it in the runbook (P9
 
 ## Cause
 A failed etcd keeps its files locked, so only a new process can go on. Elsewhere the keeper replaces itself by `exec` (`cli/keeper.go`), which Windows lacks.
-A fix would run the keeper there as the child of a small supervisor. It was not built, since none of it could be run.
+
+## What was tried
+[A patch](../unmerged/b1984-attempt.patch) runs the keeper there as the child of a small supervisor. We forced it on under Linux: a keeper whose writes had failed was replaced and took a store, and it ended when its supervisor was killed.
+It is not merged, since it changes every start of a keeper on Windows, where it has never run.
 
 ## Known issue
 On Windows, run a keeper under a service manager that restarts it.

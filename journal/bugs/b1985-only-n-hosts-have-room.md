@@ -20,5 +20,10 @@ To refuse only when there are more than n would let any guest stop the stores of
 
 ## Why that argument fails
 A second model reopened this. Keepers could refuse only where over n hosts are invited, which gives a guest no say. And P28 already gives way to P54 in a swarm that is short of room.
-The argument holds only for a network of just n hosts. No refusal has been tried.
+The argument holds only for a network of just n hosts.
 Expected failure: `TestALossIsRepairedThoughAllButNHostsAreSmall` in `internal/keeper`. With no small host, the same steps left no slot lost.
+
+## The refusal that was tried
+With over n invited hosts, `Admit` refused a store once the hosts outside the n largest could not hold a shelf of one more group. The expected failure still showed the bug, in three runs of three.
+And one small invited host that joined n large ones then stopped all their stores, in three runs of three, and switching it off would start them again. That is [B1440](b1440-one-full-host-stopped-all-stores.md) over again, so it was not kept.
+`TestASmallHostThatJoinsNLargeOnesStopsNoStore` guards against it. No refusal could be complete either: n hosts may take their files first, and the small ones join afterwards.
