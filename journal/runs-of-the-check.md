@@ -926,3 +926,22 @@ In each case of `kept`, another host had the slot that was dropped. Seed 33012 a
 |---|---|
 | `quiet` 2020001, `exodus` 2020002, `keepers` 2020003, `rollback` 2020005, `rot` 2020006, `catalog-away` 2020007, `tight` 2020009, `mixed` 2020010 | kept, with no excuse |
 | `thin-reader` 2020011 | kept, with `no-room` 488 times. It has just n hosts |
+
+## With the stories
+Up to eight swarms at a time shared four cores of a busy machine. Seeds 1 to 3 ran on 9766875c, 11 and 12 on aa1a626f, and the others on da0ec6e5. [The stories](stories-in-the-check.md) were being written meanwhile, and each failure here was put down to one of them.
+
+| scenario | kept on seeds | failed |
+|---|---|---|
+| `revival` | 32002 | An earlier run of that seed was cut off by a time limit of 500 s, before its verdict |
+| `rewrites` | 2, 12, 32002 | 1: its damage was repaired too soon. 11: a date was 2.3 s late |
+| `folders` | 3, 11, 32002 | 1 and 2: it followed links wrongly |
+| `resumed-twice` | 1, 6 to 10 | 32002: a forgotten version needed its root |
+| `wider-code` | 6, 7 | 5: the regions had become unequal |
+| `revocations` | 2, 32002 | 1: it did not expect an ambiguous name to be refused |
+| `rolling-upgrade` | 6 | 5: the judge could not read the record |
+| `brief-rollback`, `member-count`, `old-folder` | 1, 2, 32002 | |
+| `emptied-hosts`, `two-catalogs` | 1, 32002 | |
+| `missing-disk` | 5 | |
+
+The eight seeds of the drill that had failed at 0.1.0 then ran once each at 9f37ccac, on those four cores. Its timers were up to 1.3 s late.
+Seven kept every promise. Seed 33012 broke `kept`, which was [the judge's fault](bugs/b1665-kept-gives-a-false-alarm.md).

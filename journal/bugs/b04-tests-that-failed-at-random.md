@@ -59,6 +59,22 @@ It now kills the holder with the fewest seats. The first failure's log was not k
 `TestEachHostGetsOneNumber` was also seen to fail once under load, and did not fail here, nor in 151 later runs.
 A copy that was frozen for 11 s in mid-call passed the catalog's limit of 10 s six times of six, which would fail the test. Once those calls were repeated, each host had one number. Whether that was the first failure is not known.
 
+## The tests that were flaky at 779d6422, and since
+| test | cause | runs at about da0ec6e5 |
+|---|---|---|
+| `drill promises`, 8 seeds of 20 | B1422, B1664 and B1665; the late repairs were put down to B1705 | [Seven of those eight pass](../runs-of-the-check.md#with-the-stories), on a busy machine |
+| The rule `kept`, in the eighth | The judge: [B1665](b1665-kept-gives-a-false-alarm.md), whose first fix was incomplete | Its record passes now |
+| The check's `revival` | The product: B869 | Its seed passes |
+| The check's choice of the acknowledged try | Two tries must reach all n hosts, one be freed, and the other be short of a slot when the run ends ([B621](b621-the-check-judged-the-wrong-try.md)). To allow that would loosen a rule about loss, so it stays. CI does not run it | Not seen |
+| `TestEachHostGetsOneNumber` | Not known for sure: see above. A conflict is tried again without limit, so by reading only a timeout or a lost session fails a call | 960 of 960, with 16 at once on one core |
+| `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` | See above | 48 of 48, with six at once beside those |
+| `TestAWaitBeginsAgainForALateTallyThoughTheSwarmHasGrownSince` | Its hosts could stop before their tally named every witness. b2ecd16f gave that time. Without that line the keeper never became sure in 3 runs of 150. No other failure was seen | 1,400 of 1,400 with it, and 320 of 320 at 87f042eb |
+| `TestReadProbes`, changed in e517e259 | A read of random length. A second model found the change as strict: the host hangs sooner, and the same finding is demanded | 96 of 96 |
+| `TestAFileThatWasStruckOutIsListedAgainFromTheTrash`, changed in b1dcb7b3 | A random draw of hosts. That is as strict too: each draw has one right answer, and the check that it may pass over is made again later | Not repeated |
+| `go test -race` by hand | Go: [B56](b56-the-race-detector-crashes.md) | |
+
+No test skips silently in CI: `.ci/run` lists each with its reason, and a test forbids any other way to skip.
+
 ## Known issue
 The tests that use real etcd or real processes can still time out on a machine that is starved of processor time, above all under the race detector. Run CI on an
 otherwise idle machine. Most tests on fake time draw their keys at random, so one that fails in under one run of twenty may not have been found.
