@@ -1,4 +1,4 @@
-# B2251: a host's traffic is not counted against `--traffic` if its clock showed another month at the time
+# B2251: if a host's clock strays into the next month and returns, that month's traffic is counted too high
 
 Status: partly fixed. Effect: requests.
 
@@ -7,9 +7,10 @@ Status: partly fixed. Effect: requests.
 **Cause.** `Month.Plus` began a new count whenever the clock showed any other month.
 
 **Fix.** The host also keeps the month that its clock has left, and takes that up if the clock returns to it. A clock that goes back ends no month.
-Traffic counts towards the month that the clock shows, so what moves while it is wrong is missed.
+A first fix dropped what had moved while the clock was wrong, as a second model found. That is now added.
 
 **Test.** `TestAWrongClockErasesNoTraffic`.
 
 ## What is left
-A model that wrote none of the fix reopened this. The traffic that is missed makes `host status` wrong (P74, P96). Expected failure: `TestTrafficUnderAWrongClockCountsOnceItIsPutRight`.
+A clock that strays into the next month and returns makes that month's count begin too high (P74, P96), so the host takes fewer shelves than it could.
+Expected failure: `TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero`.

@@ -12,6 +12,7 @@ type Month struct {
 }
 
 // leftMonth is the month that the clock showed before. The clock may be wrong now, and return to it.
+// Up and Down are then added to the count.
 type leftMonth struct {
 	Since time.Time `cbor:"1,keyasint"`
 	Up    int64     `cbor:"2,keyasint"`
@@ -20,18 +21,25 @@ type leftMonth struct {
 
 // Plus adds some traffic, to a new month if now is in another.
 func (m Month) Plus(now time.Time, up, down int64) Month {
-	switch start, left := startOfMonth(now), (leftMonth{m.Since, m.Up, m.Down}); {
-	case m.Since.IsZero():
+	if start := startOfMonth(now); m.Since.IsZero() {
 		m = Month{Since: now.UTC().Truncate(time.Second)}
-	case start.Equal(startOfMonth(m.Left.Since)):
-		m = Month{m.Left.Since, m.Left.Up, m.Left.Down, left}
-	case start.Before(startOfMonth(m.Since)): // No month has ended, so the count goes on.
-		m.Since, m.Left = start, left
-	case start.After(m.Since):
-		m = Month{Since: start, Left: left}
+	} else if !start.Equal(startOfMonth(m.Since)) {
+		m = m.turnTo(start)
 	}
 	m.Up, m.Down = m.Up+up, m.Down+down
 	return m
+}
+
+// turnTo begins the count anew only if a month can have ended.
+func (m Month) turnTo(start time.Time) Month {
+	next := Month{Since: start}
+	if start.Equal(startOfMonth(m.Left.Since)) {
+		next = Month{Since: m.Left.Since, Up: m.Left.Up + m.Up, Down: m.Left.Down + m.Down}
+	} else if start.Before(m.Since) {
+		next.Up, next.Down = m.Up, m.Down
+	}
+	next.Left = leftMonth{m.Since, m.Up - next.Up, m.Down - next.Down}
+	return next
 }
 
 func startOfMonth(t time.Time) time.Time {

@@ -24,24 +24,24 @@ func TestAMonthEndsWithTheCalendars(t *testing.T) {
 func TestAWrongClockErasesNoTraffic(t *testing.T) {
 	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
 	for _, days := range []int{-20, -60, 30, 60, -20_000} {
-		m := Month{}.Plus(now.AddDate(0, -1, 0), 500, 500).Plus(now, 100, 200).Plus(now.AddDate(0, 0, days), 0, 0)
+		m := Month{}.Plus(now.AddDate(0, -1, 0), 500, 500).Plus(now, 100, 200).Plus(now.AddDate(0, 0, days), 10, 20)
 		if days < 0 && m.Up < 100 {
 			t.Errorf("a clock that is %d days off counts %v", days, m)
 		}
-		if m = m.Plus(now, 1, 2); m.Up != 101 || m.Down != 202 || m.Since != startOfMonth(now) {
+		if m = m.Plus(now, 1, 2); m.Up != 111 || m.Down != 222 || m.Since != startOfMonth(now) {
 			t.Errorf("after a clock that was %d days off: %v", days, m)
 		}
 	}
 }
 
-func TestTrafficUnderAWrongClockCountsOnceItIsPutRight(t *testing.T) {
+func TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero(t *testing.T) {
 	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
-	m := Month{}.Plus(now, 100, 0).Plus(now.AddDate(0, 0, -60), 900, 0).Plus(now.Add(time.Hour), 0, 0)
-	var missed error
-	if m.Up < 1000 {
-		missed = fmt.Errorf("%d bytes of 1000 are counted", m.Up)
+	next := now.AddDate(0, 1, 0)
+	var excess error
+	if m := (Month{}).Plus(now, 100, 0).Plus(next, 0, 0).Plus(now, 900, 0).Plus(next, 0, 0); m.Up > 0 {
+		excess = fmt.Errorf("it begins with %d bytes", m.Up)
 	}
-	knownbug.Shows(t, "B2251", missed)
+	knownbug.Shows(t, "B2251", excess)
 }
 
 // Each hour the host takes all the room that it offers, and uploads in proportion to what it holds.
