@@ -73,28 +73,6 @@ func TestOneOfAFoldersHostsComesBackWithItsDisk(t *testing.T) {
 	awaitStarts(2)
 }
 
-// B2253
-func TestAFoldersHostsOfferTheirDisksRoomOnce(t *testing.T) {
-	t.Parallel()
-	root, port := t.TempDir(), freePorts(9)
-	admin, dir := filepath.Join(root, "network"), filepath.Join(root, "hosts")
-	want(t, done, "init", "--dir", admin, loopback(port))
-	startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "6")
-	before(t, time.Now().Add(waitLimit), func() error {
-		var hosts, offered int64
-		for _, r := range lines[volunteer.Report](t, run(t, "host", "status", "--json", "--dir", dir)) {
-			if r.Running != nil && r.Running.Free > 0 {
-				hosts, offered = hosts+1, offered+r.Running.Free
-			}
-		}
-		free, err := disk.Dir(root).Free()
-		if hosts < 6 || offered > 2*free || offered < free/2 { // Other tests use the disk too.
-			return fmt.Errorf("%d hosts offer %d bytes of %d: %v", hosts, offered, free, err)
-		}
-		return nil
-	})
-}
-
 func TestHostsThatAreStartedApartOfferTheirDisksRoomOnce(t *testing.T) {
 	t.Parallel()
 	root, port := t.TempDir(), freePorts(9)

@@ -610,7 +610,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
 | [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
-| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a host's traffic is not counted against `--traffic` if its clock showed another month at the time | **partly fixed** |
+| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | if a host's clock strays into the next month and returns, that month's traffic is counted too high | **partly fixed** |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
 | [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts that are started apart on one disk, with no `--space`, each offer all of its room | **partly fixed** |
 | [B2254](b2254-a-new-holder-had-its-predecessors-proof.md) | `stat` gave a slot's new holder its predecessor's proof | fixed |

@@ -6,11 +6,12 @@ Status: partly fixed. Effect: repair.
 
 **Cause.** Each host reported the disk's free bytes as its own, and keepers added them up.
 
-**Fix.** `--count` tells each host how many of them lie on its disk, and the host offers that share.
+**Fix.** `--count` tells each host how many of them lie on its disk, and the host offers stores nothing of what the others keep for repairs.
+A first fix had each offer an equal share of the free bytes. A second model found that twelve hosts on an empty disk then refused a shelf that fitted it.
 Keepers could instead have grouped hosts by a disk's ID, at the cost of a field in every host's gossip, which a host could falsify.
 A host that is started apart is to the others like any program that fills their disk: the volunteers' guide says to give it `--space`.
 
-**Test.** `TestAFoldersHostsOfferTheirDisksRoomOnce`.
+**Test.** `TestAStoreOnASharedDiskLeavesTheOthersTheirRoomForRepairs`.
 
 ## What is left
 A model that wrote none of the fix reopened this. Hosts that are started apart still each offer the whole disk by default, and advice in a guide is no fix.

@@ -27,12 +27,14 @@ const (
 )
 
 // Free returns how many more bytes of slots the store would take. The trash
-// counts as free once it has had its first day, unless it is needed. Of a disk that it shares, it counts only its share.
+// counts as free once it has had its first day, unless it is needed. On a shared disk it leaves out
+// what the others keep for repairs, taking them to be like itself, but any of them may use that for its own.
 func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
-	onDisk = min(onDisk, maxSlack+(onDisk-maxSlack)/s.space.sharers)
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
+	keptByOthers := (s.space.sharers - 1) * min(s.space.kept, s.space.used)
+	onDisk = max(onDisk-keptByOthers, min(onDisk, maxSlack+s.space.kept))
 	trash := s.space.trash.totals()
 	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
 }
