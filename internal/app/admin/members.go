@@ -128,16 +128,23 @@ func (r *record) noteFormer(last, next identity.Set) {
 
 // keepMembersOf takes over the former members of a set that is being overruled. Where this folder knows no majority of those,
 // or of its members, the rest stay as plain keepers: they may have the catalog's last writes, and a removed keeper is not heard.
+// One that this folder has removed stays out even so, as its key may be stolen. The set must not be in the record yet.
 func (n *Network) keepMembersOf(theirs identity.Set) {
 	isKnown := func(i uint) bool {
 		return slices.ContainsFunc(n.record.Keepers, func(k keeper) bool { return k.ID == theirs.Keepers[i] })
+	}
+	wasKeeper := func(i uint) bool {
+		return slices.ContainsFunc(n.record.Sets, func(signed identity.SignedSet) bool {
+			set, _ := signed.Open(n.self.Network())
+			return slices.Contains(set.Keepers, theirs.Keepers[i])
+		})
 	}
 	keep := func(members []uint, count int) {
 		unknown := slices.DeleteFunc(slices.Clone(members), isKnown)
 		if len(members)-len(unknown) > count/2 {
 			return
 		}
-		for _, i := range unknown {
+		for _, i := range slices.DeleteFunc(unknown, wasKeeper) {
 			before := n.record.Keepers
 			if n.appendKeeper(rpc.Peer{ID: theirs.Keepers[i], Addr: theirs.Addrs[i]}); n.record.validate() != nil {
 				n.record.Keepers = before // It has the address of one of this folder's keepers.

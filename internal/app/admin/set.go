@@ -165,8 +165,8 @@ func (n *Network) Overrule(ctx context.Context) error {
 	n.record.Closed = n.record.Closed || newest.Set().Closed
 	n.record.revoke(newest.Set().RevokedInvitations...)
 	last := max(n.record.Overruled, n.SetNumber())
-	n.record.Sets = append(n.record.Sets, newest.SignedSet()) // to know its codes and its keepers' keys again
 	n.keepMembersOf(newest.Set())
+	n.record.Sets = append(n.record.Sets, newest.SignedSet()) // to know its codes and its keepers' keys again
 	n.signAfter(last)
 	ours, theirs := n.currentSet(), newest.Set()
 	return n.rewrite(n.record.withPending(func(p *pending) {

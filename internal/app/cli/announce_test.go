@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -45,4 +46,24 @@ func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
 		broken = errors.New("two of the three members are not awaited")
 	}
 	knownbug.Shows(t, "B2300", broken)
+}
+
+// B2307.
+func TestOverrulingBringsBackNoKeeperThatTheFolderRemoved(t *testing.T) {
+	n := newTestNetwork(t)
+	for _, line := range []string{"add 127.0.0.1:1", "add 127.0.0.1:4", "add 127.0.0.1:7", "add 127.0.0.1:10", "members 3"} {
+		n.run(n.dir, "keeper "+line)
+	}
+	older := n.copy()
+	for _, addr := range []string{"127.0.0.1:13", "127.0.0.1:14", "127.0.0.1:15"} {
+		n.run(n.dir, "keeper add "+addr)
+	}
+	removed := n.trust.Set().Keepers[1:3]
+	offline, err := admin.Open(older)
+	n.check(err)
+	n.check(errors.Join(offline.RemoveKeeper(2), offline.RemoveKeeper(1)))
+	n.run(older, "keeper announce --overrule")
+	if got := n.trust.Set().Keepers; len(got) != 3 || slices.Contains(got, removed[0]) || slices.Contains(got, removed[1]) {
+		t.Errorf("the keepers are %v, though %v were removed", got, removed)
+	}
 }
