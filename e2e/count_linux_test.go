@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -16,11 +17,10 @@ import (
 )
 
 // startThreeHosts runs a folder of hosts in a network whose keeper is down.
-func startThreeHosts(t *testing.T, dir string) *lockedText {
+func startThreeHosts(t *testing.T, dir string) (*exec.Cmd, *lockedText) {
 	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(6)
 	want(t, done, "init", "--dir", admin, loopback(port))
-	_, log := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "3")
-	return log
+	return startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "3")
 }
 
 func awaitNthRunning(t *testing.T, dir string, i int) {
@@ -50,7 +50,7 @@ func TestOneBadDiskStopsNoOtherHostOfACount(t *testing.T) {
 func TestAKilledHostOfACountIsStartedAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	log := startThreeHosts(t, dir)
+	_, log := startThreeHosts(t, dir)
 	awaitNthRunning(t, dir, 0)
 	log.await(t, "host started")
 	pid, err := strconv.Atoi(regexp.MustCompile(`pid=(\d+)`).FindStringSubmatch(log.String())[1])
@@ -76,4 +76,46 @@ func TestStatusAndLeaveGoOnPastADeletedHostOfACount(t *testing.T) {
 	if !volunteer.Folder(config.NthDir(dir, 2)).Leaving() {
 		t.Error("the last host is not leaving")
 	}
+}
+
+// B2302.
+func TestTheHostsOfACountAreStartedAgainThoughAllWereKilled(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, log := startThreeHosts(t, dir)
+	for i := range 3 {
+		awaitNthRunning(t, dir, i)
+	}
+	log.await(t, config.NthDir(dir, 2))
+	for _, match := range regexp.MustCompile(`pid=(\d+)`).FindAllStringSubmatch(log.String(), -1) {
+		pid, err := strconv.Atoi(match[1])
+		check(t, err)
+		check(t, unix.Kill(pid, unix.SIGKILL))
+	}
+	log.await(t, "node exited")
+	for i := range 3 {
+		awaitNthRunning(t, dir, i)
+	}
+}
+
+// B2308.
+func TestAHostThatLeftACountIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	parent, _ := startThreeHosts(t, dir)
+	for i := range 3 {
+		awaitNthRunning(t, dir, i)
+	}
+	left, stayed := config.NthDir(dir, 0), config.NthDir(dir, 1)
+	want(t, done, "host", "leave", "--no-wait", "--dir", left)
+	want(t, done, "host", "leave", "--no-wait", "--dir", stayed)
+	want(t, done, "host", "leave", "--cancel", "--dir", stayed)
+	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(left), os.RemoveAll(stayed)))
+	startLogged(t, "host", "--dir", dir)
+	awaitNthRunning(t, dir, 1)
+	awaitNthRunning(t, dir, 2)
+	if _, err := os.Stat(left); err == nil {
+		t.Fatal("the host that left has a new folder")
+	}
+	want(t, done, "host", "leave", "--no-wait", "--dir", dir)
 }

@@ -38,22 +38,28 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 	}
 	processes := fleet.New(log)
 	defer processes.Stop()
-	hosts, dirs := make([]*childHost, settings.Count), make([]string, settings.Count)
-	for i := range dirs {
-		dirs[i] = config.NthDir(dir, i)
-	}
-	for i := range hosts {
+	var hosts []*childHost
+	dirs := remainingDirs(dir, settings)
+	for i := range settings.Count {
 		nth, err := settings.Nth(i)
 		if err != nil {
 			return err
 		}
-		hosts[i] = &childHost{dir: dirs[i], siblings: dirs, settings: nth, secret: secret, fleet: processes, log: log}
-		if err := hosts[i].start(); err != nil {
-			log.Error("this host waits for its disk", "dir", dirs[i], "error", err)
+		h := &childHost{dir: config.NthDir(dir, i), siblings: dirs, settings: nth, secret: secret, fleet: processes, log: log}
+		if !slices.Contains(dirs, h.dir) {
+			log.Info("this host has left; for a new one in its place, delete the note and start again", "note", leftNote(h.dir))
+			continue
+		}
+		hosts = append(hosts, h)
+		if err := h.start(); err != nil {
+			log.Error("this host waits for its disk", "dir", h.dir, "error", err)
 		}
 	}
+	if len(hosts) == 0 {
+		return errAllLeft(dir)
+	}
 	for pause.For(ctx, folderCheckInterval) {
-		if !slices.ContainsFunc(hosts, func(h *childHost) bool { return h.err() == nil }) {
+		if !slices.ContainsFunc(hosts, (*childHost).goesOn) {
 			return fmt.Errorf("no host is left: %w", hosts[len(hosts)-1].err())
 		}
 		for _, h := range hosts {
@@ -87,12 +93,21 @@ func (h *childHost) err() error {
 	return h.process.Err()
 }
 
+// goesOn reports whether the host runs, or was only killed and will be started again.
+func (h *childHost) goesOn() bool {
+	return h.err() == nil || h.startErr == nil && h.process.Killed() && hasKey(h.dir)
+}
+
+func hasKey(dir string) bool {
+	_, err := os.Stat(config.KeyFile(dir))
+	return err == nil
+}
+
 func (h *childHost) startDue() bool {
 	if time.Since(h.triedAt) < restartInterval || h.process != nil && !h.process.Failed() {
 		return false
 	}
-	_, err := os.Stat(config.KeyFile(h.dir))
-	return h.process == nil || err == nil // One that has run must come back as the same host.
+	return h.process == nil || hasKey(h.dir) // One that has run must come back as the same host.
 }
 
 // sharers counts the hosts whose data lies on the same disk as this one's.

@@ -90,8 +90,11 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 		for _, folder := range folders {
 			if err := decide(folder); err != nil {
 				failures = append(failures, adviseOnWrite(err))
-			} else {
-				decided = append(decided, folder)
+				continue
+			}
+			decided = append(decided, folder)
+			if err := noteLeaving(string(folder), !*stay); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
 			}
 		}
 		if len(decided) == 0 {
@@ -175,8 +178,11 @@ func hostFolders(dir string) (folders []volunteer.Folder, err error) {
 	case settings.Count == 0:
 		return []volunteer.Folder{volunteer.Folder(dir)}, nil
 	}
-	for i := range settings.Count {
-		folders = append(folders, volunteer.Folder(config.NthDir(dir, i)))
+	for _, nth := range remainingDirs(dir, settings) {
+		folders = append(folders, volunteer.Folder(nth))
+	}
+	if len(folders) == 0 {
+		return nil, errAllLeft(dir)
 	}
 	return folders, nil
 }

@@ -107,6 +107,9 @@ func (p *Process) Failed() bool {
 	}
 }
 
+// Killed reports whether a signal has ended the process.
+func (p *Process) Killed() bool { return p.Failed() && !p.cmd.ProcessState.Exited() }
+
 // Err returns nil while the process runs, and afterwards its last words.
 func (p *Process) Err() error {
 	select {

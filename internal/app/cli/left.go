@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowood/holdfast/internal/config"
+)
+
+// leftNote returns the file which says that a host of a --count was told to leave. It lies beside the host's folder,
+// so that the owner can delete that, and get no new host in its place.
+func leftNote(dir string) string { return dir + ".left" }
+
+// noteLeaving writes or removes a host's note, if it is one of a --count.
+func noteLeaving(dir string, leaving bool) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	} else if parent, _ := config.LoadHost(filepath.Dir(dir)); parent.Count == 0 {
+		return nil
+	} else if leaving {
+		return config.WriteFile(leftNote(dir), nil)
+	} else if err := os.Remove(leftNote(dir)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// remainingDirs returns the folders of a --count, but for those whose hosts have left and been deleted.
+func remainingDirs(dir string, settings config.Host) (dirs []string) {
+	for i := range settings.Count {
+		nth := config.NthDir(dir, i)
+		if _, err := os.Stat(leftNote(nth)); err != nil || !isDeleted(nth, settings) {
+			dirs = append(dirs, nth)
+		}
+	}
+	return dirs
+}
+
+// isDeleted is false for a host whose disk fails or is not mounted, since that may still have shelves.
+func isDeleted(dir string, settings config.Host) bool {
+	_, err := os.Stat(config.KeyFile(dir))
+	return errors.Is(err, fs.ErrNotExist) && checkMounted(dir, mountsOf(settings.Network)) == nil
+}
+
+func errAllLeft(dir string) error {
+	return usagef("every host in %s has left: for new ones, delete %s", dir, leftNote(filepath.Join(dir, "*")))
+}
