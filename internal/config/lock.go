@@ -16,12 +16,12 @@ import (
 // Release 0f04413 locks a file named "lock" before it runs a node or signs a set. Here that is a folder,
 // with the locked file inside, so that 0f04413 fails to start where this program has been. It would drop all that it
 // does not know from what it writes again: it would sign a closed network open, and seal groups without their parts.
-func lockFolder(dir string) string { return filepath.Join(dir, "lock") }
+func lockFolder(dir string) string { return disk.SoundPath(filepath.Join(dir, "lock")) }
 
 // LockFile returns the file that [Lock] keeps open. A folder has it once a node has run there.
 func LockFile(dir string) string {
 	if info, err := os.Stat(lockFolder(dir)); err == nil && info.IsDir() {
-		return disk.SoundPath(filepath.Join(lockFolder(dir), "held"))
+		return filepath.Join(lockFolder(dir), "held")
 	}
 	return lockFolder(dir)
 }

@@ -50,8 +50,10 @@ func (d disk) current() string     { return filepath.Join(d.dir, "current") }  /
 func (d disk) staged() string      { return filepath.Join(d.dir, "staged") }   // what will replace it
 func (d disk) replaced() string    { return filepath.Join(d.dir, "replaced") } // what is being replaced
 func (d disk) damaged() string     { return filepath.Join(d.dir, "damaged") }  // kept for a person to look at
-func (d disk) keyFile() string     { return filepath.Join(d.dir, "keeper.pem") }
-func (d disk) networkFile() string { return filepath.Join(d.dir, "network.pem") }
+func (d disk) keyFile() string     { return d.soundPath("keeper.pem") }
+func (d disk) networkFile() string { return d.soundPath("network.pem") }
+
+func (d disk) soundPath(name string) string { return sysdisk.SoundPath(filepath.Join(d.dir, name)) }
 
 // prepare writes out our keys, since etcd reads them only from files.
 func (d disk) prepare(self *identity.Self) error {
