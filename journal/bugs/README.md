@@ -632,3 +632,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
 | [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
+| [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
+| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that had left a `--count` joined again under a new key | fixed |

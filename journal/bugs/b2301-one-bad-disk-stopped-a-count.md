@@ -9,7 +9,7 @@ A model that tested the admin's tools found it. One of seven hosts had a disk of
 A host was not started unless its log could be written, and any failure to start but a missing disk ended the command.
 
 ## Fix
-A host whose log cannot be opened logs with its parent. One that cannot be started is tried again, and the others run. The command still fails when none runs.
+A host whose log cannot be opened logs with its parent. One that cannot be started is tried again, and the others run. The command still fails when none runs, unless one was only killed.
 
 ## Tests
 `TestOneBadDiskStopsNoOtherHostOfACount` in `e2e`.
