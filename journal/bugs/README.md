@@ -462,7 +462,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
-| [B1522](b1522-unchanged-files-were-charged-again.md) | just after one of their hosts has stopped, `put --name` sends and charges unchanged large files again | **partly fixed** |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` can send and charge unchanged files again, or time out on them | **partly fixed** |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
@@ -617,6 +617,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2255](b2255-a-resume-pointed-at-bytes-that-were-then-freed.md) | a resume pointed at bytes that their hosts then freed | fixed |
 | [B2256](b2256-one-stalling-host-hid-a-name.md) | one host that stalled made a name unreadable, after many failed writes | fixed |
 | [B2257](b2257-a-restarting-member-was-taken-for-stopped.md) | `keeper remove` took a former member that was restarting for a stopped one | fixed |
+| [B2258](b2258-a-slow-put-undid-a-multipart-objects-bytes.md) | a slow `put --name` undid a later one, if the key had come from a multipart upload | fixed |
+| [B2259](b2259-unchanged-files-failed-a-put.md) | unchanged files made `put --name` fail near its quota, or at a keeper's restart | fixed |
+| [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files, so under `--rate` and `--timeout` it may never reach the new ones | **open** |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
 | [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |

@@ -1,4 +1,4 @@
-# B1522: just after one of their hosts has stopped, `put --name` sends and charges unchanged large files again
+# B1522: while one of their hosts is down, `put --name` can send and charge unchanged files again, or time out on them
 
 Status: partly fixed. Effect: requests.
 
@@ -25,3 +25,7 @@ Such a `put` takes about a grace longer, which is five minutes by default. It sa
 A file of over 128 KiB is put off only once the keepers have noticed the host's silence, which takes a few beats. To prove each one first was tried, and was worse ([B2200](b2200-unchanged-files-held-up-new-ones.md)).
 A pipe cannot be put off ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name does not wait. All of these are sent again, and nothing is lost.
 The last case of the first test is expected to fail.
+
+A later model found two more cases on real processes, which 0.1.0 has too. Neither has a test.
+- A multipart object that is sent again after the wait loses its `Content-Type` and metadata, since its sum is no longer the joined one.
+- With one host paused, the proof of a pack waits for that host, and the pack's files fill the window. `--timeout 100s` ended with no file done.

@@ -9,7 +9,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +30,13 @@ const firstVersionBytes, leastVersionBytes = 1 << 20, 256 << 10
 // versionQuota is kept free for a version and the nodes that it writes again, so that a file which has been paid for can be named.
 const versionQuota = 256 << 10
 
-// rowQuota is kept free besides, for each row.
-func rowQuota(key string) int64 { return 2 * int64(128+len(key)) }
+// rowQuota is kept free besides, for each file that needs a row.
+func (f *uploaded) rowQuota() int64 {
+	if f.listed {
+		return 0
+	}
+	return 2 * int64(128+len(f.object.Key))
+}
 
 var errStale = fmt.Errorf("%w, and another writer may have stored it since", client.ErrChanged)
 
@@ -43,13 +47,13 @@ type publisher struct {
 	folder string
 	before *client.Snapshot // nil if the name is new
 
-	confirmed   func() (*client.Snapshot, error) // calls [client.Name.Confirm], once
-	confirmedAt uint64                           // the version that it returned
+	confirm   func() error     // calls [client.Name.Confirm], once
+	confirmed *client.Snapshot // what that returned
 
 	uploaded chan *uploaded
 	failure  atomic.Pointer[error] // set once a version has failed
 	version  uint64
-	unnamed  atomic.Int64 // the [rowQuota] of the files that wait for a version
+	unnamed  atomic.Int64 // the [uploaded.rowQuota] of the files that wait for a version
 }
 
 // uploaded is a file that waits for a version.
@@ -57,9 +61,9 @@ type uploaded struct {
 	upload
 	result Result
 	object client.Object
-	old    client.ContentID // the sum of what its key had at the start, if anything
-	read   time.Time        // just before its bytes were. A sync sends a file that has changed since its date in the name.
-	listed bool             // the name had just these bytes under its key
+	old    client.Content // what its key had at the start, if anything
+	read   time.Time      // just before its bytes were. A sync sends a file that has changed since its date in the name.
+	listed bool           // the name had just these bytes under its key
 }
 
 func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err: err} }
@@ -79,12 +83,9 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	} else if before.Version() == 0 {
 		before = nil
 	}
-	p.confirmed = sync.OnceValues(func() (*client.Snapshot, error) {
-		version, err := name.Confirm(ctx)
-		if err == nil {
-			p.confirmedAt = version.Version()
-		}
-		return version, err
+	p.confirm = once(func() (err error) {
+		p.confirmed, err = name.Confirm(ctx)
+		return err
 	})
 	if s.publisher, p.before = p, before; before != nil {
 		p.version = before.Version()
@@ -103,7 +104,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		p.apply(ctx, files)
 		room = nextRoom(ctx, room, bytes, time.Since(began))
 		each(files, withinDescriptors(widest), func(f *uploaded) {
-			p.unnamed.Add(-rowQuota(f.object.Key))
+			p.unnamed.Add(-f.rowQuota())
 			s.finish(ctx, f.upload, f.result, f.object.Content.Sum(), f.object.Content.Pieces()...)
 		})
 	}
@@ -114,7 +115,10 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	if before != nil && p.version == before.Version() && p.failure.Load() == nil && ctx.Err() == nil && !before.HasCommitNote(ctx) {
 		return name.Apply(ctx)
 	}
-	return max(p.version, p.confirmedAt), nil
+	if p.confirmed != nil && p.confirm() == nil {
+		return max(p.version, p.confirmed.Version()), nil
+	}
+	return p.version, nil
 }
 
 // nextRoom returns the bytes to pack for a version, after one that had some room and took so long over some bytes.
@@ -160,26 +164,25 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
 	if err != nil {
 		return err
 	}
-	p.unnamed.Add(rowQuota(f.result.Path))
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
 	if old.Key != "" {
-		if f.old = old.Content.Sum(); isOld {
+		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
 			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
 		}
 	}
+	p.unnamed.Add(f.rowQuota())
 	return nil
 }
 
 // isConfirmed reports whether the name still had an object once no abandoned write could replace it.
 func (p *publisher) isConfirmed(ctx context.Context, old client.Object) bool {
-	version, err := p.confirmed()
-	if err != nil {
+	if p.confirm() != nil {
 		return false
 	}
-	now, err := version.Stat(client.WithoutRetries(ctx), old.Key)
+	now, err := p.confirmed.Stat(client.WithoutRetries(ctx), old.Key)
 	return err == nil && now.Content.Sum() == old.Content.Sum()
 }
 
@@ -263,7 +266,7 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
 		return current.Attributes, nil
-	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old || f.mayBeAsItWas()) {
+	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayBeAsItWas()) {
 		return client.Attributes{}, errStale
 	}
 	return client.Attributes{Modified: f.read}, nil
@@ -276,7 +279,7 @@ func (f *uploaded) mayBeAsItWas() bool {
 		return true
 	}
 	defer file.Close()
-	_, same := holds(context.Background(), file, f.old)
+	_, same := holds(context.Background(), file, f.old.Sum(), f.old.Pieces()...)
 	return same
 }
 

@@ -7,9 +7,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // errUnderRepair puts off a file until the others are done. It is never reported.
@@ -40,11 +42,16 @@ func (p *proofs) lacksSlots(ctx context.Context, stored client.Stored) bool {
 
 // isWhole reports whether all slots of a pack or a piece have just been proved.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
-	verdict, _ := p.verdicts.LoadOrStore(stored, sync.OnceValue(func() error {
+	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error {
 		if p.lacksSlots(ctx, stored) {
 			return errUnderRepair
 		}
-		return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
+		for _, waits := ctx.Deadline(); ; {
+			err := slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
+			if !waits || !errors.Is(err, client.ErrNoKeeper) || !pause.For(ctx, time.Second) {
+				return err
+			}
+		}
 	}))
 	err := verdict.(func() error)()
 	switch {
@@ -118,4 +125,18 @@ func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old cl
 // readsBack does what [client.WithReadBack] does for a store.
 func (p *proofs) readsBack(ctx context.Context, content client.Content) bool {
 	return p.client.CopyContent(client.WithoutRetries(ctx), content, io.Discard, 0, content.Size()) == nil
+}
+
+// once is [sync.OnceValue], but its callers wait on a channel, which lets fake time go on.
+func once[T any](f func() T) func() T {
+	var value T
+	first := make(chan bool, 1)
+	first <- true
+	return func() T {
+		if <-first {
+			value = f()
+			close(first)
+		}
+		return value
+	}
 }
