@@ -146,17 +146,19 @@ In both, `status` warns that repair is late.
 The test of ab7e70b1 now also demands that the trash is needed during the second wait.
 
 ## The sixth check
-A model that wrote none of them read each change from 9766875c to 3b099cef to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
+A model that wrote none of them read each change from 9766875c to 01c04746 to an existing test, the drill, `check`, `.ci` and the Makefile. Those that are not named here are at least as strict.
 
 | change | as strict? |
 |---|---|
-| ac099d5c, `mustKeepTryingLiars` | **No.** One liar and one lost file excused every move, even with honest hosts to spare, where 779d6422 excused none. It now needs too few fit hosts. *Ran:* seed 160 and the seven that B2250 names pass. One such file still excuses the moves of others |
+| ac099d5c, `mustKeepTryingLiars` | **No.** One liar and one lost file excused every move, even with honest hosts to spare, where 779d6422 excused none. It now needs too few fit hosts. *Ran:* seeds 160 and 420 and the seven that B2250 names pass. One such file still excuses the moves of others |
 | 0c41b0e3, the set of `replaceKeeper` | **No.** *Ran:* with the old set, which is what 0.1.0 signs, a file is still denied. That is B2050's expected failure again |
 | 33882395, `slowDisk` | **No.** It had been slow for each line, and the fix puts many lines in a write. *Ran:* the old case is 20 s late, and is B722's expected failure again |
 | c1a6dbf5, the date in `e2e/names_test.go` | **Not quite.** It would have passed with the time of the request. It now waits a second |
 | 4577f035, `testDates` | **No.** The clock that is set back became another sender. *Ran:* the old case now fails, and is an expected failure of B2021 |
 | 462260ae, 465e828a and 071e3021, which undo fixes | Their assertions are expected failures, and their bugs are open |
 | 3b099cef, `wasSeated` | Looser, and accepted. A seat is the group's, so any of its files shows the holder. The slot must still have been on that host's disk, and the test has both controls |
+| e84d0613 deleted the test of a count's shared disk | **Not quite.** Its equal shares were wrong, but it alone showed that `--count` tells its hosts of each other. A new test shows that. None follows the number from there to the shelves |
+| 931d0764, B2251's test | Yes. Its expected failure is an assertion, and the fix's own fault has a new one |
 | ced02726, `mayMakeWay` | Looser, and accepted. A new shelf shows that a host made way as new slots do, within the same grace, and the case without one is still a violation |
 | 651c9bad, B2060's test | Accepted. P139 wants `lost` once the copies' hosts are gone, so the old test asked for a wrong answer. The new one bounds it on both sides |
 | 1f62a35a, the lost part | Yes. The old test demanded B2196, and the new one still demands 400 of a lost part |
