@@ -620,6 +620,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2258](b2258-a-slow-put-undid-a-multipart-objects-bytes.md) | a slow `put --name` undid a later one, if the key had come from a multipart upload | fixed |
 | [B2259](b2259-unchanged-files-failed-a-put.md) | unchanged files made `put --name` fail near its quota, or at a keeper's restart | fixed |
 | [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files, so under `--rate` and `--timeout` it may never reach the new ones | **open** |
+| [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | while the only member restarted every half minute, a dead host was repaired late | fixed |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
 | [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |

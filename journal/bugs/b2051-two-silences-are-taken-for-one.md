@@ -13,6 +13,7 @@ A silence is handed on only by a keeper that took the host over when it was sile
 
 ## What is left
 A return within the second break of one silence is still missed. So is one within a running keeper's break of under 75 s, as in 0.1.0.
+From the second break on, a keeper whose clock is up to 75 s ahead of the last one's also shortens the grace by that much.
 A dead host looks the same to those keepers, and a late repair is worse than a needless one. Only other hosts could witness the return. To give the seats back afterwards would take them from another honest host.
 
 ## Cost

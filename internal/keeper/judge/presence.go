@@ -137,9 +137,10 @@ func (h *Host) Excuse(now Time) { h.excused, h.carried = now.Fair, 0 }
 
 // ResumeSilence carries on from a [Host.ConfirmedSilence] that was saved some time ago. A change of keeper is a break
 // like any other: after a long one the grace begins again, since the host could have come and gone unseen.
+// A short one counts as silence, or keepers that change every few seconds would see too little of it.
 func (h *Host) ResumeSilence(saved, ago time.Duration) {
-	if 0 <= ago && ago <= h.deadline.Unobserved() {
-		h.carried = saved
+	if saved > 0 && 0 <= ago && ago <= h.deadline.Unobserved() {
+		h.carried = saved + ago
 	}
 }
 
