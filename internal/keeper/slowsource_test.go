@@ -2,11 +2,13 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -26,6 +28,25 @@ func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) { loseA
 // B2131: rebuilds began while the last hosts to go still seemed to be sources.
 func TestRebuildsThatAreLeftWithASlowSourceTakeTurns(t *testing.T) {
 	loseAllButASlowSource(t, 1500*time.Millisecond)
+}
+
+// The slow source is the only host that states its link, so it passes for a typical one.
+func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 3 << 19, 90 * time.Second
+		s := startSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
+		f := s.put(2 * slot)
+		holders := s.awaitWhole(f)
+		s.limitLink(holders[0], 3*slot/int64(deadline.Seconds()))
+		time.Sleep(2 * s.deadline.Grace())
+		stop(holders[2:]...)
+		time.Sleep(deadline)
+		var late error
+		if slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+			late = errors.New("the file is not whole after a deadline")
+		}
+		knownbug.Shows(t, "B2131", late)
+	})
 }
 
 // loseAllButASlowSource stops n−k holders, half of them a little later than the others.
