@@ -170,3 +170,21 @@ In none did the product lose a file, give a wrong byte or acknowledge a store wr
 | 50803 | `trash` | A liar that a store had replaced before its acknowledgement freed that upload | checker |
 
 The judge now passes the last three. Each of those changes widens an excuse a little, and a second model read them. The 22 include those three seeds.
+
+## Seeds 170001 to 173000
+The first half ran at 9766875c, and the second at a09b12a3, with judges that are narrower than the release's. 36 failed. Fifteen were false alarms, and pass since [B2250](bugs/b2250-the-judge-wanted-keepers-to-stop-trying-liars.md).
+The other 21 are 0.7%, where the aim was three seeds. Repair stopped in none. Seed 172630 also ran out of real time on a starved machine, and passed by itself.
+
+| seed | broke | cause | what was wrong |
+|---|---|---|---|
+| 171900 | `names` | [B2255](bugs/b2255-a-resume-pointed-at-bytes-that-were-then-freed.md): a key of a resumed name became unreadable | product, fixed |
+| 172541 | `names` | [B2256](bugs/b2256-one-stalling-host-hid-a-name.md): reads of a name timed out for good | product, fixed |
+| 170844, 170969, 172455 | `not-robbed` | [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md): a stolen key ended a rebuild, which then took the seat. The third is from its verdict alone | product, open |
+| 172270 | `one-copy` | A crowd stored a file seconds after most hosts had come back, and it went into two groups. Like [B1920](bugs/b1920-a-fault-at-the-commit-leaves-a-second-copy.md), but the step that missed the first copy was not found | product, open |
+| 171967 | `readable` | The lone keeper went back, and its disk failed 83 s after the file's hosts returned, before they had their seats. Only the client that may not ask hosts failed. Like [B25](bugs/b25-read-failed-with-k-good-hosts.md) | product, open |
+| 170469 | `settled` | After a lost catalog, a wrongly encoded file was never written off, and liars sat on its rebuilds. Most likely [B581](bugs/b581-a-failed-store-after-a-lost-catalog.md) | product, open |
+| 170014, 170341, 171023, 171927, 172277, 172833, 172930 | `remembered` or `names` | [B55](bugs/b55-the-admins-word.md): all keepers went back with every host that ran. The other hosts were down, or lied | product, a limit |
+| 170298, 172979 | `one-copy` | A crowd stored a file while a copy of the keepers ran beside them, as in [B21](bugs/b21-second-catalog.md) | product, a limit |
+| 170141, 172611 | `repaired`, `not-robbed` | Such a copy had moved seats, and the catalog then went back or was lost. A seat went to an earlier holder that still had its slot. From the traces alone | product, not mended |
+| 170067 | `progress` | Six hosts of ten, at 3 of 8, left while the catalog was full, so its witnesses could not be replaced. Then a copy of the keepers ran. Stores waited both times: [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md) | product, a limit |
+| 171320 | `kept` | A liar that a store had replaced freed its upload, after the drill had erased the replacement's | checker, not changed |

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** fresh seeds of the simulator: 7 of the first 440 from 170001 broke `settled` with "shelves were still moving". All had the fault `league-no-spare`.
+**Found by** fresh seeds of the simulator: 14 of the 1,500 from 170001 broke `settled` with "shelves were still moving". Those that were read had the fault `league-no-spare`.
 
 **Cause.** The judge, and not the product. Keepers rightly try a missing slot for ever, and a liar may sit on each try for 15 minutes, so some move is always under way.
 At 779d6422 `settled` was not judged at all in a network that was short of honest hosts. [B2020](b2020-the-judges-excused-too-much.md) narrowed that to a slot with no honest host to go to, and missed three forms of it:
