@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // startThreeHosts runs a folder of hosts in a network whose keeper is down.
@@ -103,13 +104,16 @@ func TestTheHostsOfACountAreStartedAgainThoughAllWereKilled(t *testing.T) {
 func TestAHostThatLeftACountIsNotMadeAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	parent, _ := startThreeHosts(t, dir)
+	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(6)
+	want(t, done, "init", "--dir", admin, "--deadline", "30s", loopback(port))
+	start(t, "keeper", filepath.Join(admin, "keeper-1"))
+	parent, _ := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "3")
 	for i := range 3 {
 		awaitNthRunning(t, dir, i)
 	}
 	left, stayed := config.NthDir(dir, 0), config.NthDir(dir, 1)
-	want(t, done, "host", "leave", "--no-wait", "--dir", left)
-	want(t, done, "host", "leave", "--no-wait", "--dir", stayed)
+	want(t, done, "host", "leave", "--timeout", waitLimit.String(), "--dir", left)
+	want(t, done, "host", "leave", "--timeout", waitLimit.String(), "--dir", stayed)
 	want(t, done, "host", "leave", "--cancel", "--dir", stayed)
 	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(left), os.RemoveAll(stayed)))
 	startLogged(t, "host", "--dir", dir)
@@ -132,4 +136,26 @@ func TestTheHostsOfACountAreToldThatTheyShareADisk(t *testing.T) {
 	if check(t, err); !bytes.Contains(variables, []byte("HOLDFAST_DISK_SHARERS=3\x00")) {
 		t.Error("the first host takes the disk for its own")
 	}
+}
+
+// B2308
+func TestAHostThatHasYetToLeaveACountIsMissed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	parent, _ := startThreeHosts(t, dir)
+	for i := range 3 {
+		awaitNthRunning(t, dir, i)
+	}
+	leaving := config.NthDir(dir, 0)
+	want(t, done, "host", "leave", "--no-wait", "--dir", leaving)
+	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(leaving)))
+	want(t, failed, "host", "leave", "--no-wait", "--dir", dir) // Its disk may only be unmounted.
+
+	startLogged(t, "host", "--dir", dir)
+	awaitNthRunning(t, dir, 2)
+	var madeAgain error
+	if _, err := os.Stat(leaving); err == nil {
+		madeAgain = errors.New("a host that left with --no-wait has a new folder")
+	}
+	knownbug.Shows(t, "B2308", madeAgain)
 }

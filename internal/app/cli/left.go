@@ -9,18 +9,18 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 )
 
-// leftNote returns the file which says that a host of a --count was told to leave. It lies beside the host's folder,
+// leftNote returns the file which says that a host of a --count has handed over all its shelves. It lies beside the host's folder,
 // so that the owner can delete that, and get no new host in its place.
 func leftNote(dir string) string { return dir + ".left" }
 
-// noteLeaving writes or removes a host's note, if it is one of a --count.
-func noteLeaving(dir string, leaving bool) error {
+// noteLeft writes or removes a host's note, if it is one of a --count.
+func noteLeft(dir string, left bool) error {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	} else if parent, _ := config.LoadHost(filepath.Dir(dir)); parent.Count == 0 {
 		return nil
-	} else if leaving {
+	} else if left {
 		return config.WriteFile(leftNote(dir), nil)
 	} else if err := os.Remove(leftNote(dir)); !errors.Is(err, fs.ErrNotExist) {
 		return err

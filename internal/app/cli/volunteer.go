@@ -93,8 +93,10 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 				continue
 			}
 			decided = append(decided, folder)
-			if err := noteLeaving(string(folder), !*stay); err != nil {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
+			if !*stay {
+				continue
+			} else if err := noteLeft(string(folder), false); err != nil {
+				failures = append(failures, err)
 			}
 		}
 		if len(decided) == 0 {
@@ -137,6 +139,9 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Dura
 		case err != nil:
 			return err
 		case report.Safe:
+			if err := noteLeft(string(folder), true); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
+			}
 			return printResult(cmd, report, "%s\n", report.Progress())
 		case report.Stuck():
 			return errors.New(report.Progress())
