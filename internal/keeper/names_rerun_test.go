@@ -68,18 +68,26 @@ func TestUnchangedSmallFilesAreNotDownloaded(t *testing.T) {
 
 // B2259
 func TestAPutOfUnchangedFilesOutlastsAKeepersRestart(t *testing.T) {
+	testPutDuringRestart(t, 5*time.Minute, 20*time.Minute)
+	testPutDuringRestart(t, 20*time.Second, 0)
+}
+
+func testPutDuringRestart(t *testing.T, down, timeout time.Duration) {
 	dir := t.TempDir()
-	simtest.Run(t, func(t *testing.T) {
+	simtest.RunNamed(t, down.String(), func(t *testing.T) {
 		s := newSwarm(t)
 		s.putFolder(dir, smallFiles(1))
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
+		if timeout == 0 {
+			ctx = t.Context()
+		}
 		var restarted sync.WaitGroup
 		defer restarted.Wait()
 		restart := sync.OnceFunc(func() {
 			restarted.Go(func() {
 				s.keeper.stop()
-				time.Sleep(5 * time.Minute)
+				time.Sleep(down)
 				s.start(s.keeper)
 			})
 		})

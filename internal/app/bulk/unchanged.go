@@ -17,6 +17,9 @@ import (
 // errUnderRepair puts off a file until the others are done. It is never reported.
 var errUnderRepair = errors.New("the name has it, but some of its slots have yet to be rebuilt")
 
+// keeperWait is how long a proof waits for a keeper if there is no deadline. A store waits as long.
+const keeperWait = 30 * time.Second
+
 // proofs has the stored files of a name proved, once each, so that unchanged files need not be sent again.
 type proofs struct {
 	client   *client.Client
@@ -46,9 +49,10 @@ func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client
 		if p.lacksSlots(ctx, stored) {
 			return errUnderRepair
 		}
-		for _, waits := ctx.Deadline(); ; {
+		_, bounded := ctx.Deadline()
+		for began := time.Now(); ; {
 			err := slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
-			if !waits || !errors.Is(err, client.ErrNoKeeper) || !pause.For(ctx, time.Second) {
+			if !bounded && time.Since(began) > keeperWait || !errors.Is(err, client.ErrNoKeeper) || !pause.For(ctx, time.Second) {
 				return err
 			}
 		}
