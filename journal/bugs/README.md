@@ -590,7 +590,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | **partly fixed** |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
-| [B2133](b2133-another-keepers-clock-dated-proofs.md) | one keeper's wrong clock falsified the last proofs that the others gave | fixed |
+| [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock is wrong, `stat` can date proofs in the future | **partly fixed** |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
 | [B2161](b2161-a-lagging-link-failed-plain-stores.md) | while a keeper's link lagged, one busy client's stores failed | fixed |
 | [B2162](b2162-a-revoked-host-waited-to-leave.md) | `host leave` waited six hours on a revoked host | fixed |
@@ -620,7 +620,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2258](b2258-a-slow-put-undid-a-multipart-objects-bytes.md) | a slow `put --name` undid a later one, if the key had come from a multipart upload | fixed |
 | [B2259](b2259-unchanged-files-failed-a-put.md) | unchanged files made `put --name` fail near its quota, or at a keeper's restart | fixed |
 | [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files, so under `--rate` and `--timeout` it may never reach the new ones | **open** |
-| [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | while the only member restarted every half minute, a dead host was repaired late | fixed |
+| [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | a host that has lost its power is not repaired while its keeper changes every half minute | **partly fixed** |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
 | [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |
@@ -637,4 +637,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
-| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that had left a `--count` joined again under a new key | fixed |
+| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait`, and whose folder is deleted, joins again under a new key | **partly fixed** |

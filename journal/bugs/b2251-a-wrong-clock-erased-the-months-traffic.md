@@ -14,3 +14,5 @@ A first fix dropped what had moved while the clock was wrong, as a second model 
 ## What is left
 A clock that strays into the next month and returns makes that month's count begin too high (P74, P96), so the host takes fewer shelves than it could.
 Expected failure: `TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero`.
+
+A later model showed that two different wrong months in a row still erase the count, since only one is remembered. That has no test.

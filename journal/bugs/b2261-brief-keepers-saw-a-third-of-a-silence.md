@@ -1,6 +1,6 @@
-# B2261: while the only member restarted every half minute, a dead host was repaired late
+# B2261: a host that has lost its power is not repaired while its keeper changes every half minute
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 **Found by** seed 123 of the simulator, once other changes had shifted its schedule. The repair took 30 minutes 24 seconds (P4). Four schedules took 28 to 43 minutes, and 18 to 29 at 9766875c.
 
@@ -12,3 +12,9 @@ The four schedules then took 7 to 16 minutes.
 **Cost.** The break is measured by the wall clock. From the second change of keeper in one outage, a keeper whose clock is ahead by under 75 s shortens the grace by as much: see [B2051](b2051-two-silences-are-taken-for-one.md).
 
 **Test.** Seed 123, which CI runs.
+
+## What is left
+A second model tried it on real processes. At a deadline of 120 s a killed host was repaired in 29 s, against 92 s in 0.1.0. But a silence counts only once a ping has failed, which takes up to 30 s if the host sends no resets. 0.1.0 has that too.
+Expected failure: `TestBriefKeepersGiveUpOnAHostThatSendsNoResets`.
+
+It also showed the cost: with two restarts, and a clock that gained 55 s at the second, a host that was back after 294 s lost its seat. The fix stays, since a late repair is worse than a needless one.

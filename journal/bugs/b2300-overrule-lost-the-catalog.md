@@ -16,6 +16,7 @@ The cost is a `keeper remove` for each that is not wanted, or is gone for good. 
 We did not build a refusal while there is no quorum, since it would leave no way out when the other members are gone.
 
 **What is left:** a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has. Overrule those only while all members run, and `status` has no warning.
+A later model found a third case, which has no test. If a mistaken overrule has made a removed keeper the lone member, overruling from the right copy loses the catalog, since [B2307](b2307-overrule-brought-back-a-removed-keeper.md)'s fix keeps removed keys out. Files stay readable.
 
 ## Tests
 `TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. Expected failure: `TestOverrulingKeepsTheMembersOfASetWithoutAddresses`.

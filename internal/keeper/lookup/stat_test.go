@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -147,5 +148,16 @@ func TestAnotherKeepersWrongClockChangesNoLastProof(t *testing.T) {
 				t.Errorf("with a clock that is wrong by %v, a proof at %v and none are given as %v", wrongBy, proved, got)
 			}
 		}
+	})
+}
+
+func TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture(t *testing.T) {
+	rec := &group.Record{ID: group.NewID()} // The real clock is years ahead of fake time.
+	simtest.Run(t, func(t *testing.T) {
+		var future error
+		if since := serviceOn(keepertest.Empty(t)).provedSince(&view.Host{}, rec); since.After(time.Now()) {
+			future = fmt.Errorf("it was proved after %v", since)
+		}
+		knownbug.Shows(t, "B2133", future)
 	})
 }
