@@ -175,3 +175,7 @@ The same model checked the new limits, and the entries that had been marked as f
 | The limit holds | B1671. A note that is synced before each proof would free the slot, but a host that is put back from before that note would then delete what it had proved (P30). The trash gives no room in time for P44 |
 | The limit fails | B1692 and B2072, for names |
 | Only partly fixed | B722, B2008, B2021, B2050, B2251, B2253, B2282, B2303 |
+
+## The seventh check
+A model that changed no test or judge read 727b1cde, and the changes to tests from 01c04746 to cf26fe91 and the commit after it. All are as strict as before, but for cf26fe91, which corrects a test that had a host forgotten before its handover.
+It noted that the expected failures of B2261 and B2308 would miss some fixes of their bugs, and that B2131's takes an error of `stat` for its bug. That one showed in 590 runs of 590.

@@ -12,6 +12,7 @@ The new set left out the members that the folder did not know. They thus counted
 ## Fix
 Where the folder knows no majority of the overruled set's members, or of its former members, the rest stay as plain keepers. The usual change of members then carries the catalog over.
 The cost is a `keeper remove` for each that is not wanted, or is gone for good. The command says so.
+So a recovery from the loss of all keepers and the admin's folder now has that step too, and the script that showed an overrule forgetting a code needs it added.
 
 We did not build a refusal while there is no quorum, since it would leave no way out when the other members are gone.
 

@@ -36,7 +36,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		defer cancel()
 		unheard, text := network.Announce(ctx), describeKeepers(network)
 		for _, kept := range network.Invitation().Keepers[known:] {
-			text += "The keeper at " + kept.Addr + " stays, since it may have the catalog's last writes. Once stores work, `holdfast keeper remove` can take it out.\n"
+			text += "The keeper at " + kept.Addr + " stays, since it may have the catalog's last writes. Once stores work, `holdfast keeper remove` can take it out. If it is gone for good, do that now: stores wait for it.\n"
 		}
 		if network.MembersChanged() {
 			text += reseating // Even if nobody has confirmed: keepers may have taken the set, and a second run signs none.
