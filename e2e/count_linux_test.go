@@ -104,16 +104,18 @@ func TestTheHostsOfACountAreStartedAgainThoughAllWereKilled(t *testing.T) {
 func TestAHostThatLeftACountIsNotMadeAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(6)
-	want(t, done, "init", "--dir", admin, "--deadline", "30s", loopback(port))
+	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(9)
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
 	start(t, "keeper", filepath.Join(admin, "keeper-1"))
-	parent, _ := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "3")
+	parent, _ := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "6")
+	operator{t, filepath.Join(admin, "reader.toml")}.awaitStoring(1, 6)
+	want(t, done, "end-wait", "--dir", admin, "--timeout", waitLimit.String()) // No host is safe to leave before that.
 	for i := range 3 {
 		awaitNthRunning(t, dir, i)
 	}
 	left, stayed := config.NthDir(dir, 0), config.NthDir(dir, 1)
 	want(t, done, "host", "leave", "--timeout", waitLimit.String(), "--dir", left)
-	want(t, done, "host", "leave", "--timeout", waitLimit.String(), "--dir", stayed)
+	want(t, done, "host", "leave", "--no-wait", "--dir", stayed)
 	want(t, done, "host", "leave", "--cancel", "--dir", stayed)
 	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(left), os.RemoveAll(stayed)))
 	startLogged(t, "host", "--dir", dir)
