@@ -44,9 +44,19 @@ func TestOnlyAKeepersSignatureOpens(t *testing.T) {
 	}
 }
 
+// Lists of one length are ordered by their keys, and that order decides which of them add nothing.
 func TestRevocation(t *testing.T) {
+	t.Run("of a key that sorts first", func(t *testing.T) { testRevocation(t, 0x00, 2) })
+	t.Run("of a key that sorts last", func(t *testing.T) { testRevocation(t, 0xff, 3) })
+}
+
+// testRevocation revokes a keeper whose ID has that first byte. Of three lists that overlap, it wants so many kept.
+func testRevocation(t *testing.T, first byte, kept int) {
 	admin := NewNetwork()
 	keeper, trust := admin.Issue(Keeper, Grant{}), NewTrust(admin.Network())
+	for keeper.ID()[0] != first {
+		keeper = admin.Issue(Keeper, Grant{})
+	}
 	signed := Sign(keeper, order{})
 	if _, err := signed.Open(trust); err != nil { // and so its certificate is remembered
 		t.Fatal(err)
@@ -63,7 +73,7 @@ func TestRevocation(t *testing.T) {
 		{[]ID{keeper.ID()}, false, 1},
 		{[]ID{{1}}, true, 2},
 		{[]ID{{1}, {2}}, true, 2},
-		{[]ID{{2}, keeper.ID()}, true, 3},
+		{[]ID{{2}, keeper.ID()}, kept == 3, kept},
 		{[]ID{{1}, {2}, keeper.ID(), admin.ID()}, true, 1},
 		{[]ID{{1}, {2}}, false, 1},
 	} {
