@@ -25,6 +25,20 @@ func startThreeHosts(t *testing.T, dir string) (*exec.Cmd, *lockedText) {
 	return startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "3")
 }
 
+// startHostsThatCanLeave runs a folder of six hosts, and their keeper.
+func startHostsThatCanLeave(t *testing.T, dir string) *exec.Cmd {
+	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(9)
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
+	start(t, "keeper", filepath.Join(admin, "keeper-1"))
+	parent, _ := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "6")
+	operator{t, filepath.Join(admin, "reader.toml")}.awaitStoring(1, 6)
+	want(t, done, "end-wait", "--dir", admin, "--timeout", waitLimit.String()) // No host is safe to leave before that.
+	for i := range 3 {
+		awaitNthRunning(t, dir, i)
+	}
+	return parent
+}
+
 func awaitNthRunning(t *testing.T, dir string, i int) {
 	t.Helper()
 	before(t, time.Now().Add(waitLimit), func() error {
@@ -104,15 +118,7 @@ func TestTheHostsOfACountAreStartedAgainThoughAllWereKilled(t *testing.T) {
 func TestAHostThatLeftACountIsNotMadeAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	admin, port := filepath.Join(t.TempDir(), "network"), freePorts(9)
-	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
-	start(t, "keeper", filepath.Join(admin, "keeper-1"))
-	parent, _ := startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "6")
-	operator{t, filepath.Join(admin, "reader.toml")}.awaitStoring(1, 6)
-	want(t, done, "end-wait", "--dir", admin, "--timeout", waitLimit.String()) // No host is safe to leave before that.
-	for i := range 3 {
-		awaitNthRunning(t, dir, i)
-	}
+	parent := startHostsThatCanLeave(t, dir)
 	left, stayed := config.NthDir(dir, 0), config.NthDir(dir, 1)
 	want(t, done, "host", "leave", "--timeout", waitLimit.String(), "--dir", left)
 	want(t, done, "host", "leave", "--no-wait", "--dir", stayed)
@@ -152,11 +158,27 @@ func TestAHostThatHasYetToLeaveACountIsMissed(t *testing.T) {
 	want(t, done, "host", "leave", "--no-wait", "--dir", leaving)
 	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(leaving)))
 	want(t, failed, "host", "leave", "--no-wait", "--dir", dir) // Its disk may only be unmounted.
+}
 
+// The host becomes safe to switch off, but its owner runs no command that would say so.
+func TestAHostThatLeftACountUnwatchedIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	parent, left := startHostsThatCanLeave(t, dir), config.NthDir(dir, 0)
+	want(t, done, "host", "leave", "--no-wait", "--dir", left)
+	before(t, time.Now().Add(waitLimit), func() error {
+		report, err := volunteer.Folder(left).Report(t.Context())
+		if err == nil && !report.Safe {
+			return errors.New(report.Progress())
+		}
+		return err
+	})
+	time.Sleep(5 * time.Second) // The host, or its parent, gets time to notice.
+	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(left)))
 	startLogged(t, "host", "--dir", dir)
 	awaitNthRunning(t, dir, 2)
 	var madeAgain error
-	if _, err := os.Stat(leaving); err == nil {
+	if _, err := os.Stat(left); err == nil {
 		madeAgain = errors.New("a host that left with --no-wait has a new folder")
 	}
 	knownbug.Shows(t, "B2308", madeAgain)

@@ -1,4 +1,4 @@
-# B2308: a host that left a `--count` with `--no-wait`, and whose folder is deleted, joins again under a new key
+# B2308: a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe
 
 Status: partly fixed. Effect: requests.
 
@@ -9,13 +9,17 @@ A model that tested the fix of [B2302](b2302-a-count-left-a-killed-host-down.md)
 The only record of the leaving was in the deleted folder, and any missing folder was made anew.
 
 ## Fix
-Once `host leave` has seen that the host is safe to switch off, it puts a note beside the folder, such as `host-2.left`, and `--cancel` removes it. A host that has a note and no key is passed over, also by `host status` and `host leave`, unless its disk is known to be unmounted.
+Once `host leave` or `host status` has seen that the host is safe to switch off, it puts a note beside the folder, such as `host-2.left`, and `--cancel` removes it. A host that has a note and no key is passed over, also by `host status` and `host leave`, unless its disk is known to be unmounted.
 A folder with no note is still made anew, since that is how a failed disk is replaced. Release 0.1.0 wrote no notes.
 
 The note was first written when the leaving began. A second model then had `host leave` exit 0 without a host that still had a shelf, on a linked disk that was not mounted.
 
+At first only `host leave` wrote it, so a script that watched `host status`, as `--no-wait` advises, got none. The cost is that `host status` writes one empty file, or warns that it cannot.
+
 ## What is left
-With `--no-wait` no note is written. Run `host leave` again before deleting the folder.
+No note is written if neither command runs once the host is safe. Run one before deleting the folder, since nothing else says that its shelves have moved.
+A host does not learn that by itself. The `--count` would have to keep asking the keepers for each host that is leaving, which was not built.
 
 ## Tests
-`TestAHostThatLeftACountIsNotMadeAgain` in `e2e`. The end of `TestAHostThatHasYetToLeaveACountIsMissed` is expected to fail.
+`TestAHostThatLeftACountIsNotMadeAgain` and `TestAHostThatHasYetToLeaveACountIsMissed` in `e2e`, and `TestAHostThatStatusCallsSafeHasLeftItsCount` in `cli`.
+Expected failure: `TestAHostThatLeftACountUnwatchedIsNotMadeAgain`. The one that it replaces had no keeper, so its host was never safe, and no sound fix would have passed it.

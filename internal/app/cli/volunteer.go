@@ -35,7 +35,7 @@ you should act on. The host need not be running. It fails if the host has not jo
 		gap := ""
 		var failures []error
 		for _, folder := range folders {
-			report, err := folder.Report(cmd.Context())
+			report, err := reportOn(cmd, folder)
 			if err != nil {
 				failures = append(failures, err)
 				continue
@@ -50,6 +50,17 @@ you should act on. The host need not be running. It fails if the host has not jo
 		return errors.Join(failures...)
 	}
 	return cmd
+}
+
+// reportOn is [volunteer.Folder.Report]. The owner may delete a host that it calls safe, so that is noted first.
+func reportOn(cmd *cobra.Command, folder volunteer.Folder) (volunteer.Report, error) {
+	report, err := folder.Report(cmd.Context())
+	if report.Safe && folder.Leaving() { // A --cancel may have come while the keepers were asked.
+		if err := noteLeft(string(folder), true); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
+		}
+	}
+	return report, err
 }
 
 func newHostLeave() *cobra.Command {
@@ -88,7 +99,10 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 		var failures []error // One host's missing or read-only disk holds up no other host.
 		var decided []volunteer.Folder
 		for _, folder := range folders {
-			if err := decide(folder); err != nil {
+			if isBare(string(folder)) {
+				failures = append(failures, fmt.Errorf("%s holds no host. If its disk is not mounted, mount it and run this again", folder))
+				continue
+			} else if err := decide(folder); err != nil {
 				failures = append(failures, adviseOnWrite(err))
 				continue
 			}
@@ -115,6 +129,12 @@ there has been no progress for --timeout, and the host then goes on leaving.`,
 	return cmd
 }
 
+// isBare reports whether a folder has neither a host's settings nor its key, like a mount point without its disk.
+func isBare(dir string) bool {
+	_, err := config.LoadHost(dir)
+	return errors.Is(err, fs.ErrNotExist) && !hasKey(dir)
+}
+
 // adviseOnWrite says what to do about a write to a host's folder that has failed.
 func adviseOnWrite(err error) error {
 	switch {
@@ -132,16 +152,13 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Dura
 	var told []string
 	var watch volunteer.Watch
 	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
-		report, err := folder.Report(cmd.Context())
+		report, err := reportOn(cmd, folder)
 		switch {
 		case cmd.Context().Err() != nil:
 			return errors.New("interrupted. The host is still leaving: run this again to wait for it")
 		case err != nil:
 			return err
 		case report.Safe:
-			if err := noteLeft(string(folder), true); err != nil {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
-			}
 			return printResult(cmd, report, "%s\n", report.Progress())
 		case report.Stuck():
 			return errors.New(report.Progress())
