@@ -35,6 +35,23 @@ func TestAKeeperStartsThoughItsDataFolderIsCorrupt(t *testing.T) {
 	knownbug.Shows(t, "B2303", down)
 }
 
+// A sound keeper has its session within a few seconds.
+func TestAMemberServesThoughAFolderOfEtcdsIsCorrupt(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"data/etcd", "data/etcd/current"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			admin, _, log := startWithCorrupt(t, name)
+			log.await(t, "keeper listening")
+			down := lacksSession(t, admin)
+			for end := time.Now().Add(15 * time.Second); down != nil && time.Now().Before(end); time.Sleep(time.Second) {
+				down = lacksSession(t, admin)
+			}
+			knownbug.Shows(t, "B2303", down)
+		})
+	}
+}
+
 func startWithCorrupt(t *testing.T, name string) (admin string, process *exec.Cmd, log *lockedText) {
 	admin = filepath.Join(t.TempDir(), "network")
 	want(t, done, "init", "--dir", admin, loopback(freePorts(3)))
@@ -62,10 +79,12 @@ func TestAMemberWhoseDataIsDeletedExits(t *testing.T) {
 
 func awaitSession(t *testing.T, admin string) {
 	t.Helper()
-	before(t, time.Now().Add(waitLimit), func() error {
-		if got := run(t, "status", "--json", "--config", filepath.Join(admin, "operator.toml")).stdout.String(); !strings.Contains(got, `"keepers":1`) {
-			return errors.New(got)
-		}
-		return nil
-	})
+	before(t, time.Now().Add(waitLimit), func() error { return lacksSession(t, admin) })
+}
+
+func lacksSession(t *testing.T, admin string) error {
+	if got := run(t, "status", "--json", "--config", filepath.Join(admin, "operator.toml")).stdout.String(); !strings.Contains(got, `"keepers":1`) {
+		return errors.New("the keeper has no session: " + got)
+	}
+	return nil
 }

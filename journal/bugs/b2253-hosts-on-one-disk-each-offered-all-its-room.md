@@ -17,4 +17,5 @@ A host that is started apart is to the others like any program that fills their 
 A model that wrote none of the fix reopened this. Hosts that are started apart still each offer the whole disk by default, and advice in a guide is no fix.
 Expected failure: `TestHostsThatAreStartedApartOfferTheirDisksRoomOnce` in `e2e`.
 
-A later model raised `--count` on full disks. The new hosts hold nothing, so they leave the others nothing, and stores spent the room for repairs. That case has no test.
+A later model raised `--count` on full disks. The new hosts hold nothing, so they leave the others nothing, and stores spent the room for repairs. A new host cannot tell that disk from a small, empty one, on which it must offer what is free. It would have to learn what each of the others keeps.
+Expected failure: `TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs` in `shelf`. It has one store, so a fix that tells stores of each other must be wired into it.

@@ -18,4 +18,6 @@ A corrupt inode of `data`, `data/etcd` or a folder right in that, such as `curre
 `TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt` in `e2e`, and `corrupt_linux_test.go` in `internal/system/disk`. Etcd's part needs a mounted image, and was checked end to end only with one.
 
 ## What is left
-A model that wrote none of the fix reopened this. P76 has a keeper start whatever is damaged, so it covers the folders above too. With `data/etcd/current` cleared, a member runs but is not ready after 45 s. Those folders hold a member's vote, so we did not give them new names. Expected failure: `TestAKeeperStartsThoughItsDataFolderIsCorrupt`.
+A model that wrote none of the fix reopened this. P76 has a keeper start whatever is damaged, so it covers the folders above too. With `data/etcd/current` cleared, a member runs but is not ready after 45 s. Those folders hold a member's vote, so we did not give them new names. By reading, the rule for other files is unsafe here: a member renames `current` whenever it replaces its data, so with `current-2` away for that moment, a mended `current` would come back with an old vote.
+
+Expected failures: `TestAKeeperStartsThoughItsDataFolderIsCorrupt`, and `TestAMemberServesThoughAFolderOfEtcdsIsCorrupt` for `data/etcd` and `data/etcd/current`.

@@ -1,8 +1,10 @@
 package shelf
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -30,4 +32,18 @@ func TestAStoreOnASharedDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
 			t.Errorf("%s: it offers %d bytes, want %d", name, got, c.free)
 		}
 	}
+}
+
+// The other six hosts have filled the disk, up to what the seven keep for repairs.
+func TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
+	const kept = 100_000
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{Sharers: 7}, kept)
+	r.store.KeepForRepairs(kept)
+	fsys.SetCapacity(fsys.Used() + maxSlack + 7*kept)
+	var spent error
+	if forStores := r.store.Free() - kept; forStores > 0 {
+		spent = fmt.Errorf("it offers stores %d bytes of the room for repairs", forStores)
+	}
+	knownbug.Shows(t, "B2253", spent)
 }

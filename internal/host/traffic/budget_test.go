@@ -34,6 +34,25 @@ func TestAWrongClockErasesNoTraffic(t *testing.T) {
 	}
 }
 
+// B2251
+func TestASlowClockThatRunsBackIntoTheMonthErasesNoTraffic(t *testing.T) {
+	turn := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	slow := Month{}.Plus(turn.AddDate(0, 0, -20), 100, 0).Plus(turn.AddDate(0, 0, 10), 900, 0).Plus(turn.Add(-time.Minute), 10, 0)
+	if m := slow.Plus(turn.Add(4*time.Minute), 1, 0); m.Up != 911 {
+		t.Errorf("%d bytes of 911 are counted", m.Up)
+	}
+}
+
+func TestTwoWrongMonthsInARowEraseNoTraffic(t *testing.T) {
+	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
+	var erased error
+	if m := (Month{}).Plus(now, 100, 0).Plus(now.AddDate(0, -6, 0), 0, 0).Plus(now.AddDate(0, -3, 0), 0, 0).Plus(now, 0, 0); m.Up < 100 {
+		erased = fmt.Errorf("%d bytes of 100 are counted", m.Up)
+	}
+	knownbug.Shows(t, "B2251", erased)
+}
+
+// The host is off when the month begins.
 func TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero(t *testing.T) {
 	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
 	next := now.AddDate(0, 1, 0)
