@@ -41,8 +41,10 @@ A check must lie with the client, a host or another keeper.
 
 What would end it is a rule that one invitation and the guests *together* get at most n−k seats. That refuses networks that P243 and P254 say must take stores, so it needs other promises.
 
+A third model looked for a check that needs no new field, and found one: a client could apply the limit whenever the group's own vouchers show three invitations. The thief chooses the group, and would show it one or two, so it was not built.
+
 ## Tests
 `TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. Its case with the vouchers can be mended, and the one without cannot.
 
 ## What users see
-It takes both a keeper's key and a private invitation, so keep invitations off the keepers' machines. If both are stolen, remove the keeper and revoke the invitation.
+With a keeper's key alone, a thief can leave a new file resting on one invitation, and it is lost only if that invitation's hosts then go. With a private invitation too, the thief can destroy the file itself, so keep invitations off the keepers' machines. Remove a keeper whose key is stolen, and revoke a stolen invitation.

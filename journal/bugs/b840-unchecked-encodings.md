@@ -30,5 +30,8 @@ The expected failure passed. The check compares roots, so by reading it also cov
 It was not kept. Every honest store would move seven times the bytes, and a host would upload six times each new slot, which is more than P237 allows it in a month.
 Fewer readers will not do: n−k hosts may lie, so it takes n−k+1 to be sure of an honest one. So a fix exists, and this is no limit. The wrong answer goes only to the client that sent the wrong bytes.
 
+Another model considered having the first k hosts hash their own blocks, which are bytes of the file, for a keeper to join into the content ID. It was not built.
+BLAKE3 can be split only at multiples of 1 KiB, and symbols are multiples of 64 bytes, so a last stripe's chunks can lie across hosts, as do those of every stripe at d = 16. It would need a new layout of slots, and one lying host would defeat it.
+
 ## Tests
 `TestBytesThatAreNotTheirFileAreRefused` in `internal/keeper` is expected to fail.
