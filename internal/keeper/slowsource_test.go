@@ -2,13 +2,11 @@ package keeper_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -30,7 +28,7 @@ func TestRebuildsThatAreLeftWithASlowSourceTakeTurns(t *testing.T) {
 	loseAllButASlowSource(t, 1500*time.Millisecond)
 }
 
-// The slow source is the only host that states its link, so it passes for a typical one.
+// B2131: the slow source was the only host that stated its link, so it passed for a typical one.
 func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const slot, deadline = 3 << 19, 90 * time.Second
@@ -41,11 +39,9 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		time.Sleep(2 * s.deadline.Grace())
 		stop(holders[2:]...)
 		time.Sleep(deadline)
-		var late error
 		if slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
-			late = errors.New("the file is not whole after a deadline")
+			t.Error("the file is not whole after a deadline")
 		}
-		knownbug.Shows(t, "B2131", late)
 	})
 }
 
