@@ -121,6 +121,7 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 		case rpc.CodeOf(err) == rpc.Conflict && mv.inPlace():
 			return p, fmt.Errorf("%w: %v", errPlaceTaken, err)
 		case refused || err != nil && !s.View().Host(mv.to.Num).Reachable():
+			mv.Dropped = true
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(began) > mv.Limit:
 			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)

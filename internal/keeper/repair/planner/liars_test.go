@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -235,17 +234,22 @@ func TestAPartialFilesHoleMovesFromAHolderThatCannotWrite(t *testing.T) {
 	w.wantOneMoveTo(t, 25)
 }
 
-func TestAHolderThatRestartedOnceFillsAPartialFileWithinTheDeadline(t *testing.T) {
+// B2305: it was left alone for four hours, and meanwhile no host of the group could leave.
+func TestAHolderThatDropsAPartialFileIsSoonTriedAgainAndThenEverLessOften(t *testing.T) {
 	w := newWorld(25, 1)
 	w.hosts[1].Member, w.hosts[1].Reachable = true, true
 	w.groups[group.ID{}].Partial = []int64{0}
 	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
-	mv := w.wantOneMoveTo(t, 1)
-	w.wait(mv.Limit)
-	w.End(w.now, mv, Abandoned)
-	var broken error
-	if took, _ := w.timeToHeal(1, lie{ending: Abandoned}); took > time.Duration(w.deadline) {
-		broken = fmt.Errorf("the hole was open for %v", took)
+	var waits []time.Duration
+	for endedAt := w.now; len(waits) < 12; w.wait(w.deadline.Move()) {
+		for _, mv := range w.dispatch() {
+			waits, mv.Dropped = append(waits, w.now.Sub(endedAt)), true
+			w.wait(mv.Limit)
+			w.End(w.now, mv, Abandoned)
+			endedAt = w.now
+		}
 	}
-	knownbug.Shows(t, "B2305", broken)
+	if waits[1] > w.deadline.Grace() || waits[11] != w.deadline.LowRiskRetry() {
+		t.Errorf("the holder was asked after %v", waits)
+	}
 }

@@ -64,6 +64,8 @@ type Move struct {
 	Limit time.Duration
 	// Surplus means that the move must be called off, to leave a slow source to another.
 	Surplus atomic.Bool
+	// Dropped means that the host took the order, and then fell silent or no longer knew it, as in a restart.
+	Dropped bool
 
 	fixedLimit bool          // progress does not extend Limit
 	portions   int           // of the shelf, that its host has claimed so far
@@ -313,7 +315,7 @@ func (p *Planner) backOffHost(now time.Time, mv *Move, h *history) {
 	}
 	if mv.lowRisk && mv.late(now) { // A host that never finishes must not be asked again and again.
 		wait := p.deadline.LowRiskRetry()
-		if mv.Reason == seats.Departing { // Its owner is waiting, and the fault may soon pass.
+		if mv.Reason == seats.Departing || mv.Dropped { // A leaving host may be waiting, and the fault may soon pass.
 			wait = min(wait, p.deadline.Move()<<min(h.lateFailures, 16))
 		}
 		h.retryTriedAt, h.lateFailures = later(h.retryTriedAt, now.Add(wait)), h.lateFailures+1
