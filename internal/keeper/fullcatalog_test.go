@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -30,4 +31,38 @@ func TestALostCatalogThatIsFullStillSaysWhereAFileIs(t *testing.T) {
 			s.must(s.client.Get(ctx, s.f.cid, io.Discard))
 		})
 	}
+}
+
+// B2460.
+func TestALostCatalogWithNoQuorumStillSaysWhereAFileIs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.must(s.readWithNoCatalogOrQuorum(s.holders))
+	})
+}
+
+// No host has told the keeper that its catalog is behind while it could still write that down.
+func TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		knownbug.Shows(t, "B2460", s.readWithNoCatalogOrQuorum(s.hosts))
+	})
+}
+
+// readWithNoCatalogOrQuorum has some hosts away while the keeper loses its catalog, and then its quorum.
+func (s stored) readWithNoCatalogOrQuorum(away []*node) error {
+	stop(away...)
+	stop(s.keeper)
+	s.erase(s.keeper)
+	s.start(s.keeper)
+	time.Sleep(s.deadline.Grace())
+	s.keeper.etcd.SetRunning(false)
+	for _, h := range away {
+		s.start(h)
+	}
+	time.Sleep(2 * time.Duration(s.deadline))
+
+	ctx, cancel := context.WithTimeout(s.Context(), time.Duration(s.deadline))
+	defer cancel()
+	return s.client.Get(ctx, s.f.cid, io.Discard)
 }

@@ -23,10 +23,12 @@ const (
 	slotsOfHost = 4
 )
 
-// askHosts returns where hosts say that they have some files, if the catalog has forgotten shelves and has no room to learn of them.
+// askHosts returns where hosts say that they have some files, if the catalog has forgotten shelves and takes no writes.
 // A look-up costs a call to each host whose shelves are not on record, so only one at a time does this.
 func (s *Service) askHosts(ctx context.Context, v *view.View, cids []slot.ContentID) map[slot.ContentID][]api.Location {
-	if len(cids) == 0 || !errors.Is(s.Catalog.WriteError(), catalog.ErrFull) {
+	if len(cids) == 0 {
+		return nil
+	} else if err := s.Catalog.WriteError(); err == nil || !errors.Is(err, catalog.ErrFull) && !v.Generation.WentBack {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout()/2)
