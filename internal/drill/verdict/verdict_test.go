@@ -528,6 +528,9 @@ var cases = []struct {
 	{"a dropped slot skips the trash", "trash", func(s *story) { s.handOver().Sweeps[len(s.Sweeps)-1].Trashed = nil }},
 	{"so may an upload to a liar that the store replaced", "", func(s *story) { s.freesReplacedUpload().fault("d", 1, forGood, dishonest) }},
 	{"but not one to an honest host", "trash", func(s *story) { s.freesReplacedUpload() }},
+	{"the liar's may, though a rollback has taken its replacement's", "", func(s *story) { s.freesUploadAfterErasure().loseCatalog(25) }},
+	{"but not if the catalog has lost nothing", "kept trash", func(s *story) { s.freesUploadAfterErasure() }},
+	{"nor if the liar has been given the seat", "kept trash", func(s *story) { s.freesUploadAfterErasure().loseCatalog(25).seats(28, "d", "b", "c") }},
 	{"the trash is emptied after a week", "", func(s *story) { s.handOver().empty(week + 1) }},
 	{"or sooner", "trash", func(s *story) { s.handOver().empty(week - 1) }},
 	{"or never", "trash", func(s *story) { s.handOver().settle(30 * (week + day + 2)) }},
@@ -1122,6 +1125,14 @@ func (s *story) freesReplacedUpload() *story {
 	s.gain("d", 0, 8)
 	s.lose("d", 0, 30)
 	s.Sweeps[len(s.Sweeps)-1].Trashed = nil
+	return s
+}
+
+// freesUploadAfterErasure is [story.freesReplacedUpload] for a liar, and a has gone back to a backup at 25 s.
+func (s *story) freesUploadAfterErasure() *story {
+	s.fault("d", 1, forGood, dishonest)
+	s.freesReplacedUpload().spoil("a", 25, record.Forgets)
+	s.gain("e", 0, 40)
 	return s
 }
 
