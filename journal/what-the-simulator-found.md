@@ -188,3 +188,14 @@ The other 21 are 0.7%, where the aim was three seeds. Repair stopped in none. Se
 | 170141, 172611 | `repaired`, `not-robbed` | Such a copy had moved seats, and the catalog then went back or was lost. A seat went to an earlier holder that still had its slot. From the traces alone | product, not mended |
 | 170067 | `progress` | Six hosts of ten, at 3 of 8, left while the catalog was full, so its witnesses could not be replaced. Then a copy of the keepers ran. Stores waited both times: [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md) | product, a limit |
 | 171320 | `kept` | A liar that a store had replaced freed its upload, after the drill had erased the replacement's | checker, not changed |
+
+Seven of these were run again at 817f5396, and traced further. A copy of the keepers had been blamed for the late repairs of 170141 and 172611, and that was wrong.
+
+| seed | broke | cause |
+|---|---|---|
+| 171967 | `no-quorum` | [B2460](bugs/b2460-a-lost-catalog-with-no-quorum.md), and not B25. It now passes |
+| 170141, 172611 | `repaired` | [B2461](bugs/b2461-the-judge-takes-two-losses-for-one.md): the judge took two losses for one |
+| 172611 | `not-robbed` | [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md): a shelf came back from the trash, and outranked its successor |
+| 171320 | `kept`, `trash` | [B2463](bugs/b2463-the-judge-blamed-a-replaced-liars-upload.md), in the judge. It now passes |
+| 172455 | `not-robbed` | B1425, by its verdict: the seat went to a shelf that a thief had ordered |
+| 170469, 172270 | nothing | No fix was meant for them, so the order of events has probably changed, and their causes remain |

@@ -52,6 +52,31 @@ func TestALabelOfAnInventedHistoryTakesNoSeatAtARestart(t *testing.T) {
 	})
 }
 
+// A copy of the keepers has seated the successor, in a generation that is numbered below the first holder's.
+func TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		first, successor, id := holders[0], s.hostsBut(holders...)[0], s.shelfOf(f, 0)
+		stop(s.keeper)
+		shown := s.describe(first, id)
+		own, _ := shown.Label.Peek()
+		label := own
+		label.Host, label.Order, label.Mark.Generation = successor.self.ID(), label.Order+1, label.Mark.Generation-1
+		_, err := askAsKeeper(s, api.OpenShelf, successor, identity.Sign(s.network.Keeper(), label))
+		s.must(err)
+		_, err = askAsKeeper(s, api.CopySlots, successor, api.CopyOrder{Shelf: id, Places: shown.Places, From: first.peer()})
+		s.must(err)
+		_, err = askAsKeeper(s, api.DropShelf, first, identity.Sign(s.network.Keeper(), api.Drop{Label: own, Successor: new(successor.peer())}))
+		s.must(err)
+		s.awaitTrash(1, first)
+		s.loseCatalog()
+		time.Sleep(time.Duration(s.deadline))
+		knownbug.Shows(t, "B2462", s.keepsSeat(f, successor, s.deadline.Grace()))
+	})
+}
+
 // B2012: the order of a second copy of the keepers had taken the place of the shelf's assignment.
 func TestAVacantSeatGoesBackToAShelfThatHasLostItsAssignment(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

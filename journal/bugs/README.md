@@ -588,7 +588,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
 | [B2103](b2103-emptied-hosts-of-the-last-release-vouched.md) | a witness that ran release 0.1.0 still vouched for the catalog after it had lost its disk | fixed |
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
-| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | **partly fixed** |
+| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
 | [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock is wrong, `stat` can date proofs in the future | **partly fixed** |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
@@ -634,8 +634,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
 | [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | a corrupt inode of one of a node's top folders keeps it down | **partly fixed** |
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
-| [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving | **partly fixed** |
+| [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that keeps other hosts from leaving, if its holder never finishes it | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
 | [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe | **partly fixed** |
+| [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
+| [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |
+| [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder | **open** |
+| [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blamed the swarm for a replaced liar's upload, after a rollback | fixed |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |

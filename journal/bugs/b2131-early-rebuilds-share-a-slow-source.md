@@ -1,6 +1,6 @@
 # B2131: rebuilds that began before a group was down to a slow source all shared it, and were late
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 A model that ran the test of [B1421](b1421-a-slow-last-source-stopped-repair.md) saw it fail in three runs of 171 (P4). With half of the hosts stopped a beat and a half after the others, it failed in three of three.
@@ -18,11 +18,19 @@ Up to half of each of those rebuilds is wasted.
 ## Tests
 `TestRebuildsThatAreLeftWithASlowSourceTakeTurns` in `internal/keeper`.
 
-## What is left
-A model that tested the fix found that it does nothing if the slow source is the only host that states its link. With 2 of 6, a deadline of 90 s and a source at `--up 500kbit`, a file of 3 MB healed after 106 s or more, in five runs of five. Release 0.1.0 is late too.
+## A second cause
+A model that tested the fix found that it did nothing if the slow source was the only host that stated its link. The planner's typical link was that of the holders that answer, and of the two that were left, the slow one set it.
+`bottleneckOf` wants a source that is slower than typical, and found none.
 
-We traced one run. `placement.Link` goes only by the links that are stated, so the planner's typical link was the slow host's, 62,500 bytes a second. `bottleneckOf` wants a source that is slower than that, and found none.
-Two first moves shared the link, and after 51 s four extra moves joined them. The file healed after 110 s.
+A loss now lowers that figure no further than to the link of a typical machine that answers (`rebuildLink` in `keeper/view`). While all holders answer it is as before, so hosts that hold nothing still cannot raise it.
+We did not count every host that states nothing at `AssumedLink`. That would miss two slow survivors, and would change networks that have lost nothing.
 
-A fix could count hosts that state nothing at `AssumedLink`. We have not built it: that figure sets every turn of a repair, and there was no time to test it.
-Expected failure: `TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink`.
+On real processes, with 2 of 6, six free hosts, a deadline of 90 s and a source at `--up 500kbit`, a file of 3 MB healed after these times. Each is one run.
+
+| | before | now |
+|---|---|---|
+| four holders killed | 148 s | 77 s |
+| and the keeper restarted 25 s later | no slot was back after 202 s | 84 s |
+
+It costs two more medians in each count of the hosts. The tests are `TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper`,
+and `TestALossLowersTheLinkOfRebuildsOnlyAsFarAsTheMachinesLeftAreSlower` in `view`.

@@ -18,8 +18,20 @@ With hard disks, which are full sooner, all three are in time.
 Keepers admit by the links that can help now. In a young network all can, since each host has its share of the shelves. Later, quick newcomers have too few shelves to use their links.
 
 ## What was tried
-No fix was built. By arithmetic, to admit up to 74% of the deadline, and not 85%, would cover three doublings. That would also shrink every network that has aged or has equal links, and [refuse the stores of the storm drills](../admitting-stores.md).
-A fix would have keepers age their own hosts' links, as `plan` does for made-up ones.
+By arithmetic, to admit up to 74% of the deadline, and not 85%, would cover three doublings. That would also shrink every network that has aged or has equal links, and [refuse the stores of the storm drills](../admitting-stores.md).
+
+In [the attempt](../unmerged/b2221-attempt.patch), keepers age their own hosts' links, as `plan` does for made-up ones, and count no more than would then be usable. These are the shares of all links that count, in young networks:
+
+| hosts, and the shelves of a typical one | doublings | as it is | with the attempt |
+|---|---|---|---|
+| 40,000 and 600 | 3 | 0.86 | 0.73 |
+| the same | 0 or 1 | 1 | 0.86 |
+| 1,000 and 600 | 0 | 1 | 0.78 |
+| 48 and 48 | 0 | 1 | 0.60 |
+
+It was not kept. A small network would lose two fifths of its capacity at an upgrade, though its hosts may never be replaced.
+And a forecast for future hosts must guess their links. Ours took those of all members, so keys that hold nothing could raise the capacity by a fifth, or take it to zero. That fails `TestKeysMoveNoFigureOfTheHonestHosts`.
+To weigh the links by shelves might mend that, and was not tried.
 
 ## Tests
 `TestWhatAYoungSwarmAdmitsIsStillForecastToHealInTimeOnceItHasAged` in `app/plan` has the expected failure.

@@ -1,4 +1,4 @@
-# B2305: a killed `put` can leave a hole that waits for hours, and keeps other hosts from leaving
+# B2305: a killed `put` can leave a hole that keeps other hosts from leaving, if its holder never finishes it
 
 Status: partly fixed. Effect: repair.
 
@@ -12,9 +12,16 @@ No shelf is handed over until its group is whole. No seat moved for a partial fi
 ## Fix
 A host says in its ping that it cannot write, and its shelf may then move. No other host can make it say so. That case never ended before.
 
-**What is left** is the pause after one late failure: four hours at the default deadline, within the six that `host leave` waits. `status` does not explain it once the file has been stored again.
-We built no fix for it. A doubling pause, as in B690, is what `TestAHolderThatNeverFinishesAPartialFileIsLeftAloneForHours` forbids, and the planner cannot tell a restart from a lie.
-To leave partial files out of `seats.Whole` would let the hosts leave, but would weaken that guard for any acknowledged file that is listed as partial (see B12).
+A holder that falls silent, or no longer knows its order, is asked again after a pause that begins at 90 s and doubles, as in B690. The four hours are now for one that keeps the order and never finishes.
+On real processes with a deadline of 60 s, the hole was filled 4 s after the slow host's restart. Before, it was still open after 120 s. Each is one run.
+
+## Cost
+A liar that drops each order late is asked eight times more before its pause reaches four hours.
+
+## What is left
+A holder that answers pings and never finishes keeps the hole, so the group's other hosts cannot leave.
+To leave partial files out of `seats.Whole` would let them, but would weaken that guard for any acknowledged file that is listed as partial (see B12).
 
 ## Tests
-`TestAPartialFilesHoleMovesFromAHolderThatCannotWrite` in `planner`. Expected failure: `TestAHolderThatRestartedOnceFillsAPartialFileWithinTheDeadline`.
+`TestAPartialFilesHoleMovesFromAHolderThatCannotWrite` and `TestAHolderThatDropsAPartialFileIsSoonTriedAgainAndThenEverLessOften` in `planner`.
+Expected failure: `TestAPartialFilesHoleMovesFromAHolderThatNeverFinishes`.

@@ -1,9 +1,11 @@
 package verdict
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -29,4 +31,30 @@ func TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved(t *testing.T) {
 			t.Errorf("with %s in the seat by a stat of %s, these are broken: %v", holder, c.statOf, v.Broken())
 		}
 	}
+}
+
+// The slot is lost for 8 s with a, and later for 22 s with d. Only the first story has a report from between the two.
+func TestTwoLossesOfASlotAreNotTakenForOne(t *testing.T) {
+	late := func(reports ...float64) error {
+		s := newStory()
+		s.fault("a", 20, forGood, down)
+		s.seats(26, "a", "b", "c")
+		s.gain("d", 0, 28)
+		s.fault("d", 40, forGood, down)
+		for _, at := range reports {
+			s.seats(at, "d", "b", "c")
+		}
+		s.gain("e", 0, 62)
+		v, err := Judge(&s.Record, 0)
+		if err != nil {
+			t.Fatal(err)
+		} else if slices.Contains(v.Broken(), "repaired") {
+			return errors.New("the judge found a late repair")
+		}
+		return nil
+	}
+	if err := late(35, 60); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "B2461", late(60))
 }

@@ -1,0 +1,18 @@
+# B2461: the drill's judge can take two losses of a slot for one late repair
+
+Status: open. Effect: tests.
+
+## How it showed
+Seeds 172611 and 170141 of the simulator broke `repaired`. A model traced them, and each loss had been repaired within its deadline.
+
+## Cause
+`wantSeated` dates a loss by what `stat` has reported.
+- In 172611 a slot was lost at minute 16 and rebuilt at 21. Its new host was mostly down from minute 30, and was replaced at 47. The record has no report of that file from between the two losses, so the second has the date of the first.
+- In 170141 a slot moved from a mostly-down host at minute 41. Half of the hosts went at 58, its successor among them, and at 64 the seat went back to the first host, as a last resort. The judge dates that from minute 22, when that host first went down.
+
+## Why it is open
+The second is on purpose: [the excuse for it was taken back](../taking-back-excuses.md), and cases of `TestVerdicts` hold the judge to that.
+To excuse the first, the judge would have to believe that a slot on a disk had its seat, with no report that says so. It would then miss a rebuilt slot that no keeper knows of. A fix must have the drill record more reports.
+
+## Tests
+Expected failure: `TestTwoLossesOfASlotAreNotTakenForOne` in `drill/verdict`.

@@ -1,0 +1,21 @@
+# B2462: if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder
+
+Status: open. Effect: repair.
+
+## How it showed
+Found by the simulator: seed 172611 broke `not-robbed` (P33). No slot was lost.
+
+## Cause
+A copy of the keepers gave a seat to a new host, and the true keepers took that move over. The first holder handed over its shelf, and put it in the trash. The catalog was then lost.
+Recovery brings a shelf with no packing list back from the trash, since only its proofs show its files, and does so under its old assignment (`bringBack` in `keeper/recovery`).
+Assignments rank by generation, and those of two catalogs that ran at once are in no order of time. So the old one won.
+
+## Why it is open
+No fix was built. To bring the shelf back with no assignment would also take the assignments from a whole group that a stolen key has sent to the trash, which recovery seats by them.
+The host would have to tell a keeper that the shelf has been handed over, and keep that through a restart. That changes its format.
+
+## Tests
+Expected failure: `TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor` in `internal/keeper`. With both assignments in one generation, the successor keeps its seat.
+
+## Known issue
+The host keeps its shelf until it has challenged the one that has the seat. Never start a backup of the keepers beside them ([B21](b21-second-catalog.md)).
