@@ -46,7 +46,11 @@ func RunAlone(t *testing.T, f func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
 		network := simnet.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 		networks.Store(t, network)
-		t.Cleanup(func() { networks.Delete(t) })
+		t.Cleanup(func() {
+			// Time stops when the test ends. A dial that is on its way, as for a read that lost its race, needs a round trip to fail.
+			time.Sleep(4 * delay)
+			networks.Delete(t)
+		})
 		rpctest.UseSockets(t, Sockets(t, Loopback))
 		f(t)
 	})
