@@ -14,13 +14,9 @@ import (
 
 // caller returns a function that opens a connection to a gateway, sends something, and gives the status of the reply, or zero.
 func caller(t *testing.T, g *Gateway) func(request string) <-chan int {
-	listener := make(pipes, 10_000)
-	t.Cleanup(func() { time.Sleep(2 * drainTime) }) // until it has stopped
-	go g.Serve(t.Context(), listener)
+	listener := servePipes(t, g)
 	return func(request string) <-chan int {
-		conn, served := net.Pipe()
-		t.Cleanup(func() { conn.Close() })
-		listener <- served
+		conn := listener.dial(t)
 		status := make(chan int, 1)
 		go io.WriteString(conn, request)
 		go func() {
@@ -92,20 +88,13 @@ func TestConnectionsThatStallOutsideATransferMakeWay(t *testing.T) {
 
 func TestASlowTransferDoesNotMakeWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, listener := &shelf{}, make(pipes, 10_000)
-		t.Cleanup(func() { time.Sleep(2 * drainTime) }) // until it has stopped
-		go New(s, Config{Open: true}).Serve(t.Context(), listener)
-		dial := func() net.Conn {
-			conn, served := net.Pipe()
-			t.Cleanup(func() { conn.Close() })
-			listener <- served
-			return conn
-		}
-		download, upload := dial(), dial()
+		s := &shelf{}
+		listener := servePipes(t, New(s, Config{Open: true}))
+		download, upload := listener.dial(t), listener.dial(t)
 		fmt.Fprintf(download, "GET /ipfs/%v HTTP/1.1\r\nHost: x\r\n\r\n", s.add([]byte("small enough for the server's buffer")))
 		io.WriteString(upload, "POST /files HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n")
 		for range 2000 {
-			dial()
+			listener.dial(t)
 		}
 		time.Sleep(30 * time.Second)
 		io.WriteString(upload, "x")

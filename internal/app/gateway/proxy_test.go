@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"io"
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,11 +20,8 @@ func TestADownloadMayPauseWhileThereAreTurnsToSpare(t *testing.T) {
 	const size = 100_000
 	for pause, whole := range map[time.Duration]bool{50 * time.Minute: true, 70 * time.Minute: false} {
 		synctest.Test(t, func(t *testing.T) {
-			s, listener := &shelf{}, make(pipes)
-			go New(s, Config{}).Serve(t.Context(), listener)
-			conn, served := net.Pipe()
-			defer conn.Close()
-			listener <- served
+			s := &shelf{}
+			conn := servePipes(t, New(s, Config{})).dial(t)
 			fmt.Fprintf(conn, "GET /ipfs/%v HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n", s.add(make([]byte, size)))
 			time.Sleep(pause)
 			if got, _ := io.Copy(io.Discard, conn); got > size != whole {
