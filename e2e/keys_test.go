@@ -65,8 +65,8 @@ func checkKeys(s *types.Struct, isClosed bool) error {
 
 // encodedStructs returns every struct that the product can pass to an encoder, by name.
 func encodedStructs(t *testing.T) map[string]*types.Struct {
-	const module = "github.com/ferrowood/holdfast/"
-	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, module+"client/...", module+"internal/...")
+	// A pattern of import paths could match in any module, so go would download the go.mod of each.
+	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "../client/...", "../internal/...")
 	if err != nil || packages.PrintErrors(loaded) > 0 {
 		t.Fatal("load the packages: ", err)
 	}
