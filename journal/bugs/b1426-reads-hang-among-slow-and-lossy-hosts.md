@@ -29,6 +29,18 @@ Two later runs had four cores of a machine with a load of over 100:
   From 550 to 1,300 reads were open then, and almost none ended in the seven seconds after the hosts woke. We could not tell a queue in the client from want of processor.
   That run also broke `repaired` (by 0.3 s), `counted` and `overload` once each, which we did not trace. The last was a store whose connection to the gateway closed with no answer.
 
+## The first run, staged again
+On real processes, with 30 hosts, the default code and a deadline of 120 s, we overwrote the shelves of 16 hosts. Three others had `--up 2mbit`, and lost some of their packets each way. Six files of up to 3 MB were read through the gateway for 130 s.
+
+| packets lost | reads | failed | longest | slots of each file at the end | seats that the three lost |
+|---|---|---|---|---|---|
+| 5% | 373 | 0 | 8 s | 24 | 0 |
+| 20% | 306 | 0 | 109 s | 8 to 15 | 0 |
+| 20% | 303 | 0 | 132 s | 9 or 10 | 0 |
+
+So the long reads show, and repair is late too. But such a link hardly carries a slot: of 20 plain TCP transfers of 375 kB with 20% lost, 15 took from 5 to 73 s, and five had not ended after 130 s.
+A file that is down to k slots cannot be read without those hosts. We built no fix, since a limit on a read's time would have failed reads that all ended with the right bytes.
+
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.
 
