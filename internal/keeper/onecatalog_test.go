@@ -438,25 +438,20 @@ func TestOneKeeperOfSeveralCannotDenyAFile(t *testing.T) {
 	})
 }
 
+// B2050.
 func TestNewKeepersUnderASetOfRelease010HaveNoFileDenied(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
-		first := s.replaceKeeperAsRelease010(s.hosts...)
-		s.addHosts(s.code.N)
-		time.Sleep(time.Duration(s.deadline))
-		var denied error
-		if s.anyStatus().Storing {
-			denied = first.denial(s.put(1000))
-		}
-		knownbug.Shows(t, "B2050", denied)
-	})
+	testNewKeepersThatMeetOnlyNewHosts(t, (*swarm).replaceKeeperAsRelease010)
 }
 
 // B2050. The new keeper's set names the one that it replaces. Nobody runs end-wait.
 func TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied(t *testing.T) {
+	testNewKeepersThatMeetOnlyNewHosts(t, (*swarm).replaceKeeper)
+}
+
+func testNewKeepersThatMeetOnlyNewHosts(t *testing.T, replace func(*swarm, ...*node) *swarm) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		first := s.replaceKeeper(s.hosts...)
+		first := replace(s.swarm, s.hosts...)
 		s.addHosts(s.code.N)
 		time.Sleep(time.Duration(s.deadline))
 		if s.anyStatus().Storing {

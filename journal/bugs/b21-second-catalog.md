@@ -66,4 +66,5 @@ Make sure that a keeper is stopped before you replace it or start its backup.
 The guard against this has a price: after a lost catalog, stores are refused while over half of the witnesses are away, until they return or you run `end-wait`.
 
 ## The argument, checked
-A model that wrote none of it tried to break it, by reading. It holds where the admin runs `end-wait`. It fails for new keepers that meet only new hosts, since they could wait for that word too. That case is open, as [B2050](b2050-new-keepers-that-meet-only-new-hosts.md).
+A model that wrote none of it tried to break it, by reading. It holds where the admin runs `end-wait`. It fails for new keepers that meet only new hosts, since they could wait for that word too. They now do, if the members have changed ([B2050](b2050-new-keepers-that-meet-only-new-hosts.md)).
+An empty copy of the same members cannot, or no new network would store before `end-wait`, as P28 says that it does.

@@ -125,3 +125,27 @@ func TestAChangeOfMembersLeavesSettingsThatRelease010Reads(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// B2050.
+func TestAnEmptyCatalogFearsARivalUnlessTheMembersAreKnownNeverToHaveChanged(t *testing.T) {
+	for name, change := range map[string]func(*Network){
+		"no change": nil,
+		"a change":  func(n *Network) { must(0, n.SetMembers(3)) },
+		"a change by release 0.1.0": func(n *Network) {
+			set := n.currentSet()
+			set.Number, set.Members, n.record.Members = 2, 3, 3
+			n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
+		},
+	} {
+		n := must(Init(t.TempDir(), config.DefaultSettings, []string{"a", "b", "c", "d", "e"}, 1))
+		if change != nil {
+			change(n)
+		}
+		for _, plain := range []int{4, 3} {
+			must(0, n.RemoveKeeper(plain))
+			if set := n.currentSet(); set.LeavesQuorum(identity.Set{}) != (change != nil) {
+				t.Errorf("after %s, the set is %+v", name, set)
+			}
+		}
+	}
+}

@@ -73,6 +73,7 @@ func (n *Network) signAfter(number uint64) {
 	set.Number = number + 1
 	n.record.noteFormer(n.currentSet(), set)
 	set.Addrs, set.Former = n.record.describeFormer()
+	set.SameMembers = number > 0 && len(set.Former) == 0 && !n.currentSet().MayHaveHadOtherMembers()
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
 

@@ -31,6 +31,9 @@ type Set struct {
 	// Addrs are those of the first Keepers, as far as any is or was a member.
 	Addrs  []string        `cbor:"9,keyasint,omitempty"`
 	Former []FormerMembers `cbor:"10,keyasint,omitempty"`
+	// SameMembers means that a later set, and all before it, have the first set's members. An empty Former
+	// does not show that, since release 0.1.0 recorded no change.
+	SameMembers bool `cbor:"11,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
 }
@@ -46,12 +49,18 @@ type FormerMembers struct {
 // They cannot if most of them are still keepers, since new members first wait until so many have stopped.
 // An empty catalog has the zero set. It was carried over from nobody, so those that were waited for may be only copies of their folders.
 func (s Set) LeavesQuorum(since Set) bool {
+	if since.Number == 0 {
+		return s.MayHaveHadOtherMembers()
+	}
 	changes := slices.DeleteFunc(slices.Clone(s.Former), func(f FormerMembers) bool { return f.Until <= since.Number })
 	if len(changes) == 0 { // Release 0.1.0 recorded none.
-		return since.Number != 0 && !slices.Equal(since.Keepers[:since.Members], s.Keepers[:s.Members])
+		return !slices.Equal(since.Keepers[:since.Members], s.Keepers[:s.Members])
 	}
-	return since.Number == 0 || slices.ContainsFunc(changes, func(f FormerMembers) bool { return len(f.Left) <= f.Count/2 })
+	return slices.ContainsFunc(changes, func(f FormerMembers) bool { return len(f.Left) <= f.Count/2 })
 }
+
+// MayHaveHadOtherMembers is false only if the network's members are known never to have changed.
+func (s Set) MayHaveHadOtherMembers() bool { return s.Number > 1 && !s.SameMembers }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.
 func (s Set) LeastK() int {

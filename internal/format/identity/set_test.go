@@ -93,17 +93,22 @@ func TestOnlyFormerMembersThatAreNotWaitedForCanKeepAQuorum(t *testing.T) {
 		former  []FormerMembers
 		want    bool
 	}{
-		"a plain keeper is added":          {first, []ID{{1}, {2}, {3}, {4}}, nil, false},
-		"one member is replaced":           {first, others, []FormerMembers{{3, 3, []uint{0, 1}}}, false},
-		"two are":                          {first, others, []FormerMembers{{3, 3, []uint{0}}, {4, 3, []uint{0, 1}}}, true},
-		"release 0.1.0 replaces some":      {first, others, nil, true},
-		"all were replaced earlier":        {first, first.Keepers, []FormerMembers{{2, 1, nil}}, false},
-		"and the catalog is empty":         {Set{}, first.Keepers, []FormerMembers{{2, 1, nil}}, true},
-		"an empty one stands in for one":   {Set{}, first.Keepers, []FormerMembers{{2, 1, []uint{0}}}, true},
-		"a new network has had a new code": {Set{}, first.Keepers, nil, false},
+		"a plain keeper is added":         {first, []ID{{1}, {2}, {3}, {4}}, nil, false},
+		"one member is replaced":          {first, others, []FormerMembers{{3, 3, []uint{0, 1}}}, false},
+		"two are":                         {first, others, []FormerMembers{{3, 3, []uint{0}}, {4, 3, []uint{0, 1}}}, true},
+		"release 0.1.0 replaces some":     {first, others, nil, true},
+		"all were replaced earlier":       {first, first.Keepers, []FormerMembers{{2, 1, nil}}, false},
+		"and the catalog is empty":        {Set{}, first.Keepers, []FormerMembers{{2, 1, nil}}, true},
+		"an empty one stands in for one":  {Set{}, first.Keepers, []FormerMembers{{2, 1, []uint{0}}}, true},
+		"release 0.1.0 may have replaced": {Set{}, first.Keepers, nil, true},
 	} {
 		if got := (Set{Number: 5, Keepers: c.keepers, Members: 3, Former: c.former}).LeavesQuorum(c.since); got != c.want {
 			t.Errorf("%s: %v", name, got)
+		}
+	}
+	for _, set := range []Set{{Number: 1}, {Number: 5, SameMembers: true}} {
+		if set.LeavesQuorum(Set{}) {
+			t.Errorf("a new network fears a rival under set %d", set.Number)
 		}
 	}
 }
