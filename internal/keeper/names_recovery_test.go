@@ -327,6 +327,32 @@ func TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint(t *testing.T) {
 	testAThiefsVersions(t, false)
 }
 
+// B902. The name would get no checkpoint.
+func TestAKeeperThatHasJustRestartedLeavesNoNameOutOfARevocation(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		version := s.write(s.name("n"), contents{"a": ""})
+		stop(s.keeper)
+		stop(s.hosts[s.code.K:]...)
+		s.start(s.keeper)
+		time.Sleep(s.deadline.HeardLately())
+		admin := rpctest.Client(t, s.network.Admin)
+		headsOf := func(key identity.ID) ([]identity.Checkpoint, error) {
+			return api.ListHeads.Do(t.Context(), admin, s.keeper.peer(), []identity.ID{key})
+		}
+		if heads, err := headsOf(s.operator.ID()); !errors.Is(err, api.ErrNamesUnsure) {
+			t.Fatalf("while most hosts are away: %v, %v", heads, err)
+		} else if _, err := headsOf(s.network.Operator().ID()); err != nil {
+			t.Errorf("a key with no names must wait too: %v", err)
+		}
+		s.startEach(s.hosts[s.code.K:])
+		s.await("the name's head", func() bool {
+			heads, _ := headsOf(s.operator.ID())
+			return len(heads) == 1 && heads[0].Number == version
+		})
+	})
+}
+
 // B2010
 func TestARevocationAfterARestoreVoidsNoVersion(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

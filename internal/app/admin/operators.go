@@ -70,7 +70,7 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	if err := checkNoKeepers(ids, n.currentSet()); err != nil {
 		return err
 	}
-	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
+	err := n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
 		// Another copy of the folder may have added a keeper.
 		newest, answered := n.awaitSet(ctx)
 		if !answered {
@@ -83,9 +83,12 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 				return err
 			}
 		}
-		if err := n.extendRevocations(ctx, keepers, ids, nil); err != nil {
-			return err
-		}
+		return n.extendRevocations(ctx, keepers, ids, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return n.retryOrder(ctx, "the keys are revoked, but readers cannot tell yet which versions of their names came before that", func(keepers *api.Keepers) error {
 		return n.signCheckpoints(ctx, keepers, ids)
 	})
 }

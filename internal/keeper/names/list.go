@@ -46,7 +46,8 @@ func (s *Service) listNames(ctx context.Context, from rpc.Caller, owner identity
 	return states, ctx.Err()
 }
 
-// listHeads leaves out a head that may not be the latest, or readers would refuse the true versions after it.
+// listHeads gives no head that may not be the latest, or readers would refuse the true versions after it.
+// It fails while waiting may settle that, and leaves out a name that needs a resume.
 func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity.ID) (heads []identity.Checkpoint, _ error) {
 	if !s.CatchUp(ctx) {
 		return nil, s.Unavailable()
@@ -55,7 +56,9 @@ func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity
 		for _, label := range s.Catalog.Labels(owner) {
 			name := slot.Name{Owner: owner, Label: label}
 			state, _, err := s.stateOf(ctx, name)
-			if head := state.Head; err == nil && head.Number > 0 && len(heads) < identity.MaxCheckpoints {
+			if rpc.CodeOf(err) == rpc.Unavailable {
+				return nil, err
+			} else if head := state.Head; err == nil && head.Number > 0 && len(heads) < identity.MaxCheckpoints {
 				heads = append(heads, identity.Checkpoint{Name: name.ID(), Number: head.Number, Root: head.Root})
 			}
 		}
