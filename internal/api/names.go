@@ -105,5 +105,5 @@ var (
 		Message: "there may be other names: the keepers' catalog was lost, and hosts are still away. Try again once they are back, or the admin has run `holdfast end-wait`"}
 	// ErrNamesUnsure matches the refusal of a keeper that has a quorum, but cannot tell yet whether its catalog is old.
 	ErrNamesUnsure = &rpc.Error{Code: rpc.Unavailable, Cause: "names_unsure",
-		Message: "the keepers cannot be sure of any name's latest version yet; try again later, or see `holdfast status`. A new network needs `holdfast end-wait` once"}
+		Message: "the keepers cannot be sure of any name's latest version yet; try again later. `holdfast status` says whether they wait for hosts, or for the admin's `holdfast end-wait`"}
 )

@@ -38,6 +38,23 @@ func TestAReplacedKeeperGivesNoOldVersionForTheLatest(t *testing.T) {
 	})
 }
 
+// B1692. It has run throughout, and sees just what it would if n-k hosts had died.
+func TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startClosedSwarmOf(t, 6, 8)
+		version := s.write(s.name("n"), contents{"a": "1"})
+		first := s.replaceKeeper(s.hosts[:4]...)
+		s.addHosts(4)
+		s.endWait()
+		s.awaitGoodHosts()
+		s.resume(version)
+		latest := s.write(s.name("n"), contents{"b": "2"})
+		if got, err := first.name("n").Snapshot(client.WithoutRetries(t.Context())); err == nil && got.Version() < latest {
+			t.Errorf("version %d is acknowledged, and the old keeper gives %d as the latest", latest, got.Version())
+		}
+	})
+}
+
 func TestOnlyOneOfTwoCatalogsCreatesAKey(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, first := replaceKeeperOfName(t)

@@ -22,14 +22,19 @@ So stop the second part, and write a version. Then stop the first part, start th
 Let the guests say nothing of the write, as they may: a closed network promises not to depend on them.
 The keeper now sees just what it would after a plain restart with n−k hosts gone, so it would give the old version as the latest. It can be right or available there, and the right answer wins.
 
-## Why it is no limit
+## The narrower rule
 A second model found that sound, by reading, but it needs a restart. The bug showed with none, and after one 779d6422 refuses names too.
 A catalog that starts from disks with half of its witnesses takes plain files, but no version, and cannot change its witnesses. So keepers that have run throughout still have the latest heads.
 They could serve names, and withhold only `not_found`. The casting vote gave them both, and it was a denied file that undid it.
-What would remain is a copy that runs 0.1.0, or that the admin has told to go on, as in [B21](b21-second-catalog.md). That narrower rule has not been tried.
+What would remain is a copy that runs 0.1.0, or that the admin has told to go on, as in [B21](b21-second-catalog.md).
+
+We built that: a keeper that a quorum had answered in the present generation gave heads while half of the witnesses answered. The tests of this bug and of [B2072](b2072-emptied-hosts-stop-names.md) then passed.
+But a keeper that was cut off with half, and replaced, gave version 1 as the latest after a later one was acknowledged, and two writers each created the same key. Each showed in three runs of three on fake time.
+That is [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) again, so it was not kept. Such a keeper sees just what this bug's does, unless guests tell it more.
+Only new keepers that refuse names for good without a majority, whatever the admin says, would make the rule safe. A network could then not outlive half of its hosts.
 
 ## Tests
-`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure.
+`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure. `TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest` has the history that a fix must not get wrong.
 
 ## Known issue
 If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.

@@ -16,7 +16,7 @@ An empty host also took back the answer that it had given a moment before, with 
 
 ## Fix
 An answer now counts for its full four beats. So hosts that are back within that time, as in the runs above, are given a tally, and names go on.
-If they take longer, `status` sets `awaits_admin` and says why, and `end-wait` no longer calls them away.
+If they take longer, `status` sets `awaits_admin` and says why, and `end-wait` no longer calls them away. The error of `ls` points to `status`, and no longer speaks of a new network.
 
 ## What is left
 While the three were away, a backup of the keeper may have run with them and with new hosts. It must take stores, since it sees just what a keeper does that restarts after three hosts have gone.
@@ -24,7 +24,7 @@ Once the three are emptied, no host that the first keeper knows has a trace of t
 [B1907](b1907-emptied-witnesses-still-vouched.md) had such a file denied on real processes. The right answer wins.
 
 We called the rest a limit for that reason. A second model found, by reading, that it holds only for `not_found`. With half of the witnesses that backup takes no version, so the first keeper's heads are still the latest.
-Names could go on by the rule that [B1692](b1692-guests-do-not-keep-names-going.md#why-it-is-no-limit) describes.
+But it does take versions after `end-wait --yes`. [A rule that lets names go on](b1692-guests-do-not-keep-names-going.md#the-narrower-rule) was built, gave an old version as the latest, and was not kept.
 
 ## Tests
 `TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper`. `TestStatusAsksForTheAdminIfHalfOfTheHostsReturnLateAndEmpty` has the expected failure.
