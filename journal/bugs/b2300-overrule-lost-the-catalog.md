@@ -12,12 +12,14 @@ The new set left out the members that the folder did not know. They thus counted
 ## Fix
 Where the folder knows no majority of the overruled set's members, or of its former members, the rest stay as plain keepers. The usual change of members then carries the catalog over.
 The cost is a `keeper remove` for each that is not wanted, or is gone for good. The command says so.
-So a recovery from the loss of all keepers and the admin's folder now has that step too, and the script that showed an overrule forgetting a code needs it added.
+So a recovery from the loss of all keepers and the admin's folder now has that step too, and the script that showed [B1401](b1401-overrule-forgot-a-code.md) breaks in its set-up without it.
+A copy with two `keeper remove`s after the overrule holds: all 16 files were listed and verified. The overrule and the removals exit 4, as no keeper can confirm them yet, and `keeper announce` then succeeds.
 
 We did not build a refusal while there is no quorum, since it would leave no way out when the other members are gone.
 
 **What is left:** a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has. Overrule those only while all members run, and `status` has no warning.
-A later model found a third case, which has no test. If a mistaken overrule has made a removed keeper the lone member, overruling from the right copy loses the catalog, since [B2307](b2307-overrule-brought-back-a-removed-keeper.md)'s fix keeps removed keys out. Files stay readable.
+A later model found a third case. If a mistaken overrule has made a removed keeper the lone member, overruling from the right copy loses the catalog, since [B2307](b2307-overrule-brought-back-a-removed-keeper.md)'s fix keeps removed keys out. Files stay readable.
 
 ## Tests
-`TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. Expected failure: `TestOverrulingKeepsTheMembersOfASetWithoutAddresses`.
+`TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. `TestAnOldFolderRecoversFilesOfALaterCodeOnceTheDeadMembersAreRemoved` in `e2e` has the whole recovery.
+Expected failures: `TestOverrulingKeepsTheMembersOfASetWithoutAddresses` and `TestUndoingAMistakenOverruleKeepsTheCatalog`.

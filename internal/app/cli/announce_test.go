@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
 // B2300.
@@ -44,6 +48,30 @@ func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
 	var broken error
 	if n.run(n.dir, "keeper announce --overrule"); n.trust.Set().LeavesQuorum(released) {
 		broken = errors.New("two of the three members are not awaited")
+	}
+	knownbug.Shows(t, "B2300", broken)
+}
+
+// The older copy makes a removed keeper the lone member, which then has the only catalog.
+func TestUndoingAMistakenOverruleKeepsTheCatalog(t *testing.T) {
+	n, listener := newTestNetwork(t), rpctest.Listen(t)
+	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
+	older := n.copy()
+	byName := strings.Replace(listener.Addr().String(), "127.0.0.1", "localhost", 1) // Its port may be one of the two after the first keeper's.
+	for _, addr := range []string{"127.0.0.1:1", "127.0.0.1:4", "127.0.0.1:7", byName} {
+		_, err := n.AddKeeper(addr)
+		n.check(err)
+	}
+	plain, err := config.LoadKey(n.KeeperDir(4))
+	n.check(err)
+	n.serveSets(rpctest.StartOn(t, plain, listener, rpc.ServerOptions{}).Server)
+	n.run(n.dir, "keeper members 3")
+	n.run(n.dir, "keeper remove keeper-1")
+	n.run(older, "keeper announce --overrule")
+	mistaken := n.trust.Set()
+	var broken error
+	if n.run(n.dir, "keeper announce --overrule"); n.trust.Set().LeavesQuorum(mistaken) {
+		broken = errors.New("the lone member is not awaited")
 	}
 	knownbug.Shows(t, "B2300", broken)
 }

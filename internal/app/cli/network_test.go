@@ -36,14 +36,18 @@ func newTestNetwork(t *testing.T) testNetwork {
 	n.keeper, n.trust = rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server, self.Trust()
 	_, err = n.trust.Adopt(n.Invitation().Set)
 	n.check(err)
-	api.Hello.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+	n.serveSets(n.keeper)
+	return n
+}
+
+func (n testNetwork) serveSets(keeper *rpc.Server) {
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
 		return api.Welcome{Set: n.trust.SignedSet()}, nil
 	})
-	api.AnnounceSet.Handle(n.keeper, func(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
+	api.AnnounceSet.Handle(keeper, func(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
 		_, err := n.trust.Adopt(set)
 		return rpc.None{}, err
 	})
-	return n
 }
 
 func (n testNetwork) check(err error) {
