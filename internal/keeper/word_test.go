@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -317,18 +318,47 @@ func TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAre
 	}
 }
 
+// leaveFailedStore returns once the one slot that a failed store has left can be purged.
+func (s *swarm) leaveFailedStore() slot.Entry {
+	op := s.byHand(s.operator)
+	entry, slots := s.encode(random(1000))
+	offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+	op.send(offer, slots, 0)
+	op.commit(offer) // which fails, but has the one slot proved
+	op.abandon(offer)
+	if time.Sleep(2 * time.Duration(s.deadline)); !s.isPurgeable(entry.CID) {
+		s.Fatal("it cannot be purged even before the loss")
+	}
+	return entry
+}
+
+func TestWhatWasPurgedDoesNotComeBackForGoodAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		entry, admin := s.leaveFailedStore(), rpctest.Client(t, s.network.Admin)
+		plan, err := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil)
+		s.must(err)
+		for _, item := range plan.Items {
+			_, err = api.OrderPurge.Do(t.Context(), admin, s.keeper.peer(), identity.Sign(s.network.Admin, item))
+			s.must(err)
+		}
+		isWarnedOf := func() bool { return strings.Contains(strings.Join(s.anyStatus().Warnings, "\n"), "no packing list") }
+		if time.Sleep(s.deadline.Grace()); isWarnedOf() {
+			t.Fatal("the purge has left the slot")
+		}
+		s.loseCatalogWithout()
+		var back error
+		if time.Sleep(2 * time.Duration(s.deadline)); isWarnedOf() && !s.isPurgeable(entry.CID) {
+			back = errors.New("status warns of the purged slot, and a purge spares it")
+		}
+		knownbug.Shows(t, "B581", back)
+	})
+}
+
 func TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		op := s.byHand(s.operator)
-		entry, slots := s.encode(random(1000))
-		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
-		op.send(offer, slots, 0)
-		op.commit(offer) // which fails, but has the one slot proved
-		op.abandon(offer)
-		if time.Sleep(2 * time.Duration(s.deadline)); !s.isPurgeable(entry.CID) {
-			t.Fatal("it cannot be purged even before the loss")
-		}
+		entry := s.leaveFailedStore()
 		s.loseCatalogWithout()
 		var kept error
 		if time.Sleep(2 * time.Duration(s.deadline)); !s.isPurgeable(entry.CID) {

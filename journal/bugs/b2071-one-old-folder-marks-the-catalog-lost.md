@@ -24,7 +24,9 @@ A keeper that has missed a second change learns of it by asking the members, and
 ## What is left
 A host that has missed the change cannot tell that the keeper is old, and takes its mark. The true catalog then counts as lost. A model that tested the fix saw that in six runs of six.
 To ignore a mark from before the last change, while the witnesses vouch for the catalog, was tried. It passed the test below. But where the old keeper had been given new hosts and `end-wait`, its file was then denied in two runs of three.
-To give hosts no mark until enough witnesses have answered is untried. Copy `keeper.toml` again before you start such a folder.
+To send hosts no mark or tally with a heartbeat until enough witnesses have answered was tried too. It passed the test, but once the stale host had a shelf, the catalog was still lost in three runs of five.
+By reading, labels and seals carry marks as well. To hold those back would stop repair whenever the witnesses are short, so it was not kept.
+Copy `keeper.toml` again before you start such a folder.
 
 ## Tests
 `TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e`, and `TestAKeeperDoesNotUseTheCatalogOfOtherMembers` in `catalog/quorum`.

@@ -7,6 +7,8 @@ Found by a model that tested the operator's tools, on real processes. A `put` wa
 and was given `end-wait`. From then on `status` warned of a file in no packing list, `purge` showed nothing, `host leave` failed on that host, and `operator revoke` refused a removed keeper's key.
 That breaks P44, P48 and P78. No data is lost. Without the loss of the catalog, `purge` frees the slot.
 
+A slot that was purged shortly before the loss is caught too. Unsealed trash comes back after a loss ([B380](b380-trash-of-a-group-that-a-backup-lists.md)), and is then spared like any other. That was seen on fake time.
+
 ## Cause
 `purge` spares every slot from lost history whose file has no whole copy, since it once took the last slots of an acknowledged file ([B12](b12-purge-of-an-acknowledged-file.md)). That has no end.
 
@@ -31,7 +33,7 @@ The runbook said that `purge` frees such a slot. It now gives the steps below. O
 None.
 
 ## Tests
-Expected failure: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
+Expected failures: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog` and `TestWhatWasPurgedDoesNotComeBackForGoodAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
 
 ## Attacked
 The runbook's steps were followed by a model that did not write them, on real processes. The host also had one of the last k slots of an acknowledged file, whose other hosts were off. `host leave` named both shelves, and the steps said to move all that it names.
@@ -39,5 +41,5 @@ That ended the second file's warning too, `get` called it `not_found`, and the h
 The runbook now says to move only the shelves of the file that the operators were asked about, and out of the host's folder. With only that shelf moved, the other file kept its warning, and was read once its host was back.
 
 ## Known issue
-If an interrupted `put` has left a slot on a host, and the catalog is lost or restored before a `purge`, that slot can no longer be purged: it looks like the last slot of an acknowledged file. `status` warns of it,
+If an interrupted `put` has left a slot on a host, and the catalog is lost or restored before a `purge`, or while the slot is still in the trash, that slot can no longer be purged: it looks like the last slot of an acknowledged file. `status` warns of it,
 its host cannot finish `host leave`, and a removed keeper's key may not be revocable. Store the file again. If nobody has it, the host's owner can move that shelf's file out of the folder, as the runbook says.
