@@ -101,12 +101,12 @@ func (s *seeds) refresh() {
 	})
 }
 
-// FollowHosts has the client keep up its list of the hosts to turn to if every keeper is gone, in the background, until
+// FollowHosts has the client keep up its lists of the keepers, and of the hosts to turn to if all those are gone, in the background, until
 // it is closed. Stores and fetches do that anyway, so this is for a program that may stand idle for days. Call it once.
 func (c *Client) FollowHosts() {
 	go func() {
 		for c.seeds.refresh(); pause.For(c.life, time.Second); {
-			c.seeds.refresh()
+			_, _ = c.welcome(c.life) // It asks only for a list that is due. If no keeper answers, both stand.
 		}
 	}()
 }

@@ -117,5 +117,6 @@ func (cmd command) run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	c.FollowHosts()
 	return front.Serve(ctx, c, keys, cmd.listen, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }
