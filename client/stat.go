@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -61,7 +62,9 @@ func (c *Client) keepersReport(ctx context.Context, cid ContentID) (FileReport, 
 // askForReport is [ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the hosts,
 // so that stands only if this client cannot read it either. The slots keep the states that the keeper gave them.
 func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, FileReport], req Req) (FileReport, error) {
+	asked := time.Now()
 	report, err := ask(ctx, c, call, req)
+	report.UseOurClock(asked)
 	report.Genuine, report.Parts = nil, nil // Only this client can say.
 	if err != nil || report.State != api.FileUnavailable || !c.canRead(ctx, report) {
 		return report, err

@@ -37,6 +37,26 @@ type FileReport struct {
 	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
 	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
 	Parts []PartReport `json:"parts,omitempty" cbor:"51,keyasint,omitempty"`
+	// NowMS is the keeper's Unix time, by which the proofs are dated. One of protocol 2 does not tell it.
+	NowMS int64 `json:"-" cbor:"12,keyasint,omitempty"`
+}
+
+// UseOurClock corrects the dates in a report that has just come.
+func (r *FileReport) UseOurClock(asked time.Time) {
+	lag := ClockLag(r.NowMS, asked)
+	for i := range r.Slots {
+		for _, date := range []*time.Time{&r.Slots[i].LastProof, &r.Slots[i].ProvedAfter} {
+			if r.NowMS != 0 && date.Unix() > 0 {
+				*date = date.Add(lag)
+			}
+		}
+	}
+	r.NowMS = 0
+}
+
+// ClockLag returns the least by which a clock is behind ours, or ahead if negative, given its time in a reply that has just come.
+func ClockLag(toldMS int64, asked time.Time) time.Duration {
+	return time.Duration(min(max(toldMS, asked.UnixMilli()), time.Now().UnixMilli())-toldMS) * time.Millisecond
 }
 
 // PartReport is the health of one part of a large file.

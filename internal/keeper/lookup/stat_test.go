@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -151,13 +152,49 @@ func TestAnotherKeepersWrongClockChangesNoLastProof(t *testing.T) {
 	})
 }
 
-func TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture(t *testing.T) {
-	rec := &group.Record{ID: group.NewID()} // The real clock is years ahead of fake time.
-	simtest.Run(t, func(t *testing.T) {
-		var future error
-		if since := serviceOn(keepertest.Empty(t)).provedSince(&view.Host{}, rec); since.After(time.Now()) {
-			future = fmt.Errorf("it was proved after %v", since)
+// statOfFastGroup reports on a new group whose keeper's clock was ahead. Its first slot may have a known proof.
+func statOfFastGroup(t *testing.T, ahead, wait time.Duration, withProof bool) []api.SlotReport {
+	k := newRig(t)
+	k.FillSeats()
+	k.EndScan()
+	stored, _ := k.Catalog.Group(k.Rec.ID)
+	rec, v, proved := *stored, *k.View(), time.Now()
+	binary.BigEndian.PutUint32(rec.ID[len(rec.ID)-4:], uint32(proved.Add(ahead).Unix()))
+	if withProof {
+		other := rpctest.Start(t, k.Network.Keeper())
+		lastProofsCall.Handle(other.Server, func(context.Context, rpc.Caller, api.TicketID) ([]int64, error) {
+			return []int64{proved.UnixMilli()}, nil
+		})
+		v.Keepers = []catalog.Keeper{{Peer: other.Peer}}
+	}
+	time.Sleep(wait)
+	slots, _ := k.slotsOf(t.Context(), &v, copyOf{&rec, keepertest.OneFile[0]})
+	return slots
+}
+
+// provedBy returns an error if a slot is said to have been proved after some time.
+func provedBy(slots []api.SlotReport, last time.Time) error {
+	for _, s := range slots {
+		if s.ProvedSince().After(last) {
+			return fmt.Errorf("slot %d is said to have been proved %v after its last proof", s.Index, s.ProvedSince().Sub(last))
 		}
-		knownbug.Shows(t, "B2133", future)
+	}
+	return nil
+}
+
+// B2133
+func TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture(t *testing.T) {
+	simtest.RunNamed(t, "at once", func(t *testing.T) {
+		check(t, provedBy(statOfFastGroup(t, time.Hour, 0, false), time.Now()))
+	})
+	const wait = 2 * time.Minute
+	simtest.RunNamed(t, "once that date has passed", func(t *testing.T) {
+		slots := statOfFastGroup(t, wait/2, wait, true)
+		if check(t, provedBy(slots, time.Now().Add(-wait))); slots[0].LastProof.IsZero() {
+			t.Error("the proof that is known is left out")
+		}
+	})
+	simtest.RunNamed(t, "and no proof is known", func(t *testing.T) {
+		knownbug.Shows(t, "B2133", provedBy(statOfFastGroup(t, wait/2, wait, false), time.Now().Add(-wait)))
 	})
 }

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// B2133
+func TestStatDatesProofsByTheClientsClock(t *testing.T) {
+	for _, wrongBy := range []time.Duration{time.Hour, -time.Hour, 0} {
+		simtest.RunNamed(t, wrongBy.String(), func(t *testing.T) {
+			s := newSwarm(t, 1, testN)
+			proved := time.Now().Add(-time.Minute)
+			api.Stat.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) {
+				told := proved.Add(wrongBy)
+				report := api.FileReport{Slots: []api.SlotReport{{LastProof: told}, {ProvedAfter: told}}}
+				if wrongBy != 0 { // Otherwise the keeper is of protocol 2.
+					report.NowMS = time.Now().Add(wrongBy).UnixMilli()
+				}
+				return report, nil
+			})
+			report, err := s.client(patient).QuickStat(t.Context(), ContentID{1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, slot := range report.Slots {
+				if slot.ProvedSince().Sub(proved).Abs() > time.Second || slot.LastProof.IsZero() == slot.ProvedAfter.IsZero() {
+					t.Errorf("a proof at %v is given as %+v", proved, slot)
+				}
+			}
+		})
+	}
+}
