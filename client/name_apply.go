@@ -41,6 +41,7 @@ type Change struct {
 	If func(current *Object) error
 	// From, unless it is empty, makes the change a copy within the name: Content gives way to what that key has
 	// just before the change. If it has nothing, the error is [NotFound].
+	// If that changes the bytes, Checksum is dropped unless that key has it too.
 	From string
 	// Describe, unless it is nil, returns the attributes to write in place of the object's. It is
 	// called as If is, but before it, and is also given what the key From has, or nil.

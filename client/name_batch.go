@@ -192,6 +192,9 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 		if !slices.Equal(source.Content.Pieces(), c.Content.Pieces()) {
 			err = o.base.client.proveBorrowed(ctx, []Change{{Object: *source}})
 		}
+		if source.Content.Sum() != c.Content.Sum() && attributes.Checksum != source.Checksum {
+			attributes.Checksum = "" // It may be of what the source had earlier.
+		}
 		c.Content, attributes.MD5 = source.Content, [16]byte{}
 	}
 	if err == nil && c.Describe != nil {
