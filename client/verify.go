@@ -93,7 +93,7 @@ func (c *Client) Verify(ctx context.Context, files []Stored, depth Depth) iter.S
 
 // verifyBatch tries each file's locations in turn, until one is whole.
 func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) []Verdict {
-	if ctx.Err() != nil {
+	if catchUp(ctx, c.throttle.wire); ctx.Err() != nil { // Earlier proofs count towards the rate.
 		verdicts := make([]Verdict, len(files))
 		for i, f := range files {
 			verdicts[i] = Verdict{CID: f.CID, Root: f.Root, Err: ErrUnverified}

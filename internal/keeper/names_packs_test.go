@@ -89,10 +89,12 @@ func TestUnchangedFilesAreSentAgainOnceHalfOfTheTimeoutIsOver(t *testing.T) {
 	})
 }
 
-func (s *swarm) stopOneHostOf(stored client.Stored) {
+func (s *swarm) stopOneHostOf(stored client.Stored) { s.hostOfFirstSlot(stored).stop() }
+
+func (s *swarm) hostOfFirstSlot(stored client.Stored) *node {
 	report, err := s.client.QuickStat(s.Context(), stored.CID)
 	s.must(err)
-	s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == report.Slots[0].Host })].stop()
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == report.Slots[0].Host })]
 }
 
 func (s *swarm) holderOfKey(key string) client.Stored {

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -56,13 +60,84 @@ func TestUnchangedSmallFilesAreNotDownloaded(t *testing.T) {
 	dir := t.TempDir()
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		s.putFolder(dir, smallFiles(30))
-		c := s.clientOf(s.operator)
-		_, err := s.putName(t.Context(), c, dir)
-		if s.must(err); c.Received() > 1_000_000 {
-			err = fmt.Errorf("%d bytes were received", c.Received())
+		s.writeFiles(dir, smallFiles(30))
+		_, err := s.putName(t.Context(), s.client, dir)
+		s.must(err)
+		putAgain := func(c *client.Client) error {
+			before := c.Received()
+			_, err := s.putName(t.Context(), c, dir)
+			if s.must(err); c.Received()-before > 1_000_000 {
+				return fmt.Errorf("%d bytes were received", c.Received()-before)
+			}
+			return nil
 		}
-		knownbug.Shows(t, "B2260", err)
+		s.must(putAgain(s.client))
+		knownbug.Shows(t, "B2260", putAgain(s.clientOf(s.operator))) // Its config is a new copy.
+	})
+}
+
+// B2260
+func TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), smallFiles(100)
+		s.putFolder(dir, files)
+		for name := range files { // The disk's clock is years ahead of fake time.
+			s.must(os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Now().Add(-time.Hour)))
+		}
+		s.writeFiles(dir, contents{"z": "new"})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, _ = s.putName(ctx, s.clientWith(s.operator, nil, client.WithRate(100_000)), dir) // It has no time for them all.
+		_, err := s.snapshotOf("n").Stat(t.Context(), "z")
+		s.must(err)
+	})
+}
+
+// B2260
+func TestTheProofsOfUnchangedFilesCountTowardsTheRate(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const rate = 10_000
+		s := newSwarm(t)
+		s.write(s.name("n"), smallFiles(1))
+		holder := []client.Stored{s.holderOfKey("0")}
+		c, began := s.clientWith(s.operator, nil, client.WithRate(rate)), time.Now()
+		for range 20 {
+			s.must(slices.Collect(c.Verify(t.Context(), holder, client.ProofsOnly))[0].Err)
+		}
+		if took := time.Since(began); float64(c.Received()) > 1.2*rate*took.Seconds() {
+			t.Errorf("%d bytes came in %v", c.Received(), took)
+		}
+	})
+}
+
+// B1522
+func TestAPackOnASilentHostDoesNotUseUpTheTimeout(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.addHosts(1)
+		s.putFolder(dir, smallFiles(3))
+		pack := s.holderOfKey("0")
+		silent := s.hostOfFirstSlot(pack)
+		silent.stop()
+		defer s.listen(silent).Close() // It takes connections, and says nothing.
+		putOff := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			began, took := time.Now(), time.Minute
+			job := &bulk.Store{Sink: s.client, Report: func(bulk.Result) error { return nil }, AwaitsRepair: func(int) { took = time.Since(began); cancel() }}
+			if _, _ = job.Publish(ctx, s.client, s.name("n"), "", []string{dir}); took > 10*time.Second {
+				return fmt.Errorf("its files were put off only after %v", took)
+			}
+			return nil
+		}
+		knownbug.Shows(t, "B1522", putOff())
+		s.await("the keeper to notice", func() bool {
+			report, _ := s.client.QuickStat(t.Context(), pack.CID)
+			return report.State == "repairing"
+		})
+		s.must(putOff())
 	})
 }
 

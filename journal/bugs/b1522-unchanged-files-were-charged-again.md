@@ -26,6 +26,7 @@ A file of over 128 KiB is put off only once the keepers have noticed the host's 
 A pipe cannot be put off ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name does not wait. All of these are sent again, and nothing is lost.
 The last case of the first test is expected to fail.
 
-A later model found two more cases on real processes, which 0.1.0 has too. Neither has a test.
-- A multipart object that is sent again after the wait loses its `Content-Type` and metadata, since its sum is no longer the joined one.
-- With one host paused, the proof of a pack waits for that host, and the pack's files fill the window. `--timeout 100s` ended with no file done.
+A later model found two more cases on real processes, which 0.1.0 has too.
+- A multipart object that was sent again after the wait lost its `Content-Type` and metadata, since its sum was no longer the joined one. It keeps them now, for one more read of the file (`TestAJoinedObjectThatIsSentAgainKeepsItsAttributes`).
+- With one host paused, the proof of a pack waited for that host, and the pack's files filled the window. `--timeout 100s` ended with no file done. The keepers' report was compared with the pack's root, which no listing has.
+  Now a pack too is put off once the keepers have noticed. A proof that began earlier still waits, which is the expected failure in `TestAPackOnASilentHostDoesNotUseUpTheTimeout`.

@@ -1,14 +1,19 @@
-# B2260: `put --name` downloads unchanged small files, so under `--rate` and `--timeout` it may never reach the new ones
+# B2260: `put --name` downloads unchanged small files that were stored from another machine, or with a config whose folder is read-only
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
-**Found by** a model that tested recent fixes. With 1,500 unchanged files of 60 kB, `--rate 10mbit --timeout 25s` added nothing in three runs (P111). 0.1.0 finished in 8 s.
+**Found by** a model that tested recent fixes. With 1,500 unchanged files of 60 kB, `--rate 10mbit --timeout 25s` added nothing in three runs (P111). 0.1.0 finished in 8 s, by breaking the rate.
 
-**Cause.** Each pack is verified with a sample, which is about all of it, and those bytes count towards the rate.
-From reading, a listing also has no root for a pack, so a verifier that has not saved it must read the pack to learn it.
+**Cause.** A listing has no root for a pack, so each pack was read in full to learn it, and those bytes count towards the rate. New files waited behind that.
 
-**Attempt.** Leaving out the sample changed nothing in the test. Writing each pack's root into the listing as well has not been tried.
+**Fix.**
+- The root comes from those that the client keeps beside its config, as for `stat`, and a pack is then only proved. `--remove` still reads it.
+- Proofs wait for the rate. Without that, the first change took 40 MB in 2.6 s at `--rate 10mbit`.
+- With `--timeout`, small files that seem unchanged by their size and date go last.
 
-**What to do.** Give a longer `--timeout`.
+**Cost.** Without `--remove`, a second `put` no longer shows that a pack's hosts serve readers.
 
-**Test.** `TestUnchangedSmallFilesAreNotDownloaded` is expected to fail.
+**What is left.** A config with no saved root reads each pack once, or in every run if it cannot save. The new files are stored all the same, but the command can time out on the others.
+Writing the root into the listing has not been tried. It would add 35 bytes to each row, and the estimates of quota and of nodes' sizes would have to follow.
+
+**Tests.** In `internal/keeper`: `TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes`, `TestTheProofsOfUnchangedFilesCountTowardsTheRate` and `TestUnchangedSmallFilesAreNotDownloaded`, whose last step is expected to fail.

@@ -15,3 +15,5 @@ A first version gave every line the field, which broke a script test that matche
 
 ## Tests
 `TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored` in `internal/app/bulk`.
+Expected failures there: `TestAListThatIsWrittenThroughAPipeClearsAFoldersFailure`, and `TestAFolderThatTurnsOutToBeEmptyClearsItsFailure`, as for `lost+found`.
+An empty folder would need a line of its own, and 0.1.0 refuses a line that has neither an ID nor an error. That has not been tried.

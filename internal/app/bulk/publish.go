@@ -64,6 +64,7 @@ type uploaded struct {
 	old    client.Content // what its key had at the start, if anything
 	read   time.Time      // just before its bytes were. A sync sends a file that has changed since its date in the name.
 	listed bool           // the name had just these bytes under its key
+	resent bool           // old is joined from pieces, and its bytes have been stored again as one
 }
 
 func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err: err} }
@@ -139,8 +140,15 @@ func (p *publisher) keyOf(u upload) string {
 	return path.Join(p.folder, filepath.ToSlash(local))
 }
 
+// errNotUrgent puts off a small file that seems unchanged, so that its proof does not use up a timeout before new files are stored. It is never reported.
+var errNotUrgent = errors.New("the name seems to have it")
+
+func (u upload) seemsSmallAndUnchanged(old client.Object) bool {
+	return u.size() <= client.MaxPacked && u.size() == old.Content.Size() && u.info.ModTime().Before(old.Modified)
+}
+
 // send stores a large file, or reads a small one.
-func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
+func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff bool) error {
 	f.result.Path = p.keyOf(f.upload)
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
@@ -156,6 +164,8 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
 		var err error
 		if old, err = p.before.Stat(ctx, f.result.Path); err != nil && client.CodeOf(err) != client.NotFound {
 			return err
+		} else if err == nil && mayPutOff && !s.Remove && f.seemsSmallAndUnchanged(old) {
+			return errNotUrgent
 		}
 	}
 	f.read = time.Now()
@@ -171,6 +181,8 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded) error {
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
 			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
+		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
+			f.resent = f.mayBeAsItWas(ctx) && !f.hasChanged()
 		}
 	}
 	p.unnamed.Add(f.rowQuota())
@@ -266,20 +278,22 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
 		return current.Attributes, nil
-	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayBeAsItWas()) {
+	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayBeAsItWas(context.Background())) {
 		return client.Attributes{}, errStale
+	} else if current != nil && f.resent && current.Content.Sum() == f.old.Sum() {
+		return client.Attributes{Modified: f.read, ContentType: current.ContentType, Meta: current.Meta}, nil
 	}
 	return client.Attributes{Modified: f.read}, nil
 }
 
 // mayBeAsItWas reports whether the file has its old bytes again, or is gone. A store of those leaves no trace in the name.
-func (f *uploaded) mayBeAsItWas() bool {
+func (f *uploaded) mayBeAsItWas(ctx context.Context) bool {
 	file, err := f.open()
 	if err != nil {
 		return true
 	}
 	defer file.Close()
-	_, same := holds(context.Background(), file, f.old.Sum(), f.old.Pieces()...)
+	_, same := holds(ctx, file, f.old.Sum(), f.old.Pieces()...)
 	return same
 }
 

@@ -98,7 +98,7 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 }
 
 // storeAll stores and reports files. If hurried, it waits as if ctx had no deadline, and
-// returns the files that were refused instead of reporting them. It always returns those that gave [errUnderRepair].
+// returns the files that were refused or gave [errNotUrgent] instead of reporting them. It always returns those that gave [errUnderRepair].
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow(ctx, &s.Progress)
 	if c, ok := s.Sink.(*client.Client); ok {
@@ -119,12 +119,12 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 					}
 				}
 				if s.publisher != nil {
-					return s.publisher.send(trying, s, &file)
+					return s.publisher.send(trying, s, &file, mayPutOff)
 				}
 				return s.put(trying, &u, result)
 			})
 		}
-		if result.Err == errUnderRepair || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
+		if result.Err == errUnderRepair || result.Err == errNotUrgent || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
 			return false
 		}
 		if s.publisher != nil && result.Err == nil {

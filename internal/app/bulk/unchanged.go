@@ -43,10 +43,24 @@ func (p *proofs) lacksSlots(ctx context.Context, stored client.Stored) bool {
 	return err == nil && report.Root == stored.Root && report.State == api.FileRepairing
 }
 
+// lookUp is [proofs.lacksSlots], and also fills in the root of a pack that is only to be proved. No listing has that root, and a
+// verifier that lacks it reads the whole pack. [client.Client.Stat] reads it only if this config has never stored or read it.
+func (p *proofs) lookUp(ctx context.Context, stored client.Stored, depth client.Depth) (_ client.Stored, lacksSlots bool) {
+	if stored.Root != (client.Root{}) || depth != client.ProofsOnly {
+		return stored, p.lacksSlots(ctx, stored)
+	}
+	report, _ := p.client.Stat(ctx, stored.CID) // After an error it has no state, and the proof says why.
+	if report.State == api.FileWhole {
+		stored.Root = report.Root
+	}
+	return stored, report.State == api.FileRepairing
+}
+
 // isWhole reports whether all slots of a pack or a piece have just been proved.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
 	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error {
-		if p.lacksSlots(ctx, stored) {
+		stored, lacksSlots := p.lookUp(ctx, stored, depth)
+		if lacksSlots {
 			return errUnderRepair
 		}
 		_, bounded := ctx.Deadline()
@@ -98,7 +112,11 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	} else if whole := content.Stored(); whole != (client.Stored{}) || content.Size() == 0 {
 		return content, whole == old.Stored(), nil
 	}
-	if isOld, err = p.isWhole(ctx, old.Pieces()[0].In, client.ProofsAndSample); u.isStream() {
+	depth := client.ProofsOnly
+	if s.Remove {
+		depth = client.ProofsAndSample
+	}
+	if isOld, err = p.isWhole(ctx, old.Pieces()[0].In, depth); u.isStream() {
 		err = nil // It cannot be read again, so it must be stored now.
 	}
 	return content, isOld, err

@@ -63,3 +63,21 @@ func TestAListThatIsWrittenThroughAPipeClearsAFoldersFailure(t *testing.T) {
 	}
 	knownbug.Shows(t, "B2285", err)
 }
+
+func TestAFolderThatTurnsOutToBeEmptyClearsItsFailure(t *testing.T) {
+	t.Chdir(tree{"a/1": "1"}.write(t))
+	check(t, os.Mkdir("a/lost+found", 0o700))
+	ctx := failsOnce{t.Context(), make(chan error, 2)}
+	ctx.looks <- nil
+	ctx.looks <- os.ErrPermission
+	close(ctx.looks)
+	var printed bytes.Buffer
+	for range 2 {
+		(&Store{Sink: &memory{}, AfterFailures: true, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{"a"})
+	}
+	list, err := ReadList(&printed)
+	if check(t, err); len(list.Unstored) > 0 {
+		err = fmt.Errorf("the list still lacks %q", list.Unstored)
+	}
+	knownbug.Shows(t, "B2285", err)
+}
