@@ -590,7 +590,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds that began before a group was down to a slow source all shared it, and were late | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
-| [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock is wrong, `stat` can date proofs in the future | **partly fixed** |
+| [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` can give too late a bound for a proof that the keepers have forgotten | **partly fixed** |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
 | [B2161](b2161-a-lagging-link-failed-plain-stores.md) | while a keeper's link lagged, one busy client's stores failed | fixed |
 | [B2162](b2162-a-revoked-host-waited-to-leave.md) | `host leave` waited six hours on a revoked host | fixed |
@@ -619,7 +619,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2257](b2257-a-restarting-member-was-taken-for-stopped.md) | `keeper remove` took a former member that was restarting for a stopped one | fixed |
 | [B2258](b2258-a-slow-put-undid-a-multipart-objects-bytes.md) | a slow `put --name` undid a later one, if the key had come from a multipart upload | fixed |
 | [B2259](b2259-unchanged-files-failed-a-put.md) | unchanged files made `put --name` fail near its quota, or at a keeper's restart | fixed |
-| [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files, so under `--rate` and `--timeout` it may never reach the new ones | **open** |
+| [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files that were stored from another machine, or with a config whose folder is read-only | **partly fixed** |
 | [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | a host that has lost its power is not repaired while its keeper changes every half minute | **partly fixed** |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
@@ -638,6 +638,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
 | [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe | **partly fixed** |
+| [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name said 200 with every host down | fixed |
+| [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | an idle front or gateway did not learn of added keepers | fixed |
 | [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
 | [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |

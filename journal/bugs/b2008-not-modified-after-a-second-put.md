@@ -23,6 +23,12 @@ So a model that tested the fix still got the 304 where 0.1.0 had written within 
 `TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.
 
 ## What is left
-We took it that no reader could mend that case. A model that wrote none of the fix reopened it: earlier versions are kept, and show the key's earlier row. To read them is only a cost. That has not been built.
+We took it that no reader could mend that case. A model that wrote none of the fix reopened it: earlier versions are kept, and show the key's earlier row. To read them is only a cost.
+
+[An attempt](../unmerged/b2008-attempt.patch) reads back until it finds another row of the key. On real processes, in a bucket of 1,000 versions by 0.1.0, the key that was replaced got 200.
+But the 304 of a key that was written once took 11.3 s and 20 MB instead of 9 ms, and 5.7 s when repeated. Versions have no dates, and the key may have been deleted just before, so nothing says where to stop.
+At that pace, some thousands of versions outlast a client's timeout, and each answer would need every old version to be readable. It was not kept.
+To stop early leaves the wrong 304, or else gives 200 for unchanged keys, which breaks P187 for more readers.
+
 It ends once every writer runs this release, and `If-None-Match` is always right.
 Expected failure: `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper`.

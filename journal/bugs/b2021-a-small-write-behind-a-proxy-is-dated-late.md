@@ -24,8 +24,19 @@ We argued from this that no further fix was possible. A model that wrote none of
 - A front that restarts after a sync's listing has forgotten its reading (P9).
 - A front can ask for more. If it refuses an upload that is in doubt, the retry is signed just after a time that it knows, which shows the clock. To send the body twice is only a cost.
 
-That has not been built. And by the least lag, a clock that is set back has its uploads dated too early for a day.
+Also, by the least lag, a clock that was set back had its uploads dated too early for a day. Now two like readings in a row, over two seconds apart, replace the least.
+Uploads before the second are still dated too early, which 0.1.0 did not do. One reading cannot be trusted, as a pause gives the same.
 Expected failures: `TestInterruptedWrites/date_across_a_restart`, and the last write of `TestProtocol/dates`.
+
+## The attempt at refusing
+[The patch](../unmerged/b2021-attempt.patch) answers 503 once to an upload whose signature is two seconds old, and dates the retry from that refusal. We ran it on real processes, with boto3 holding each upload for three seconds.
+- With retries, the upload was dated from before its retry began, as it should be. It took twice as long.
+- With none, it failed, where 0.1.0 stores it.
+- The next upload of that key, a minute later, was taken for the retry, and dated 58 s before it began. Nothing that all clients send marks a retry.
+
+So it trades one wrong date for another, and fails uploads too. It was not kept.
+Saving the readings beside the config has not been tried. It would mend only a restart on the same writable disk.
 
 ## Tests
 `TestProtocol/dates` in `s3/cmd/holdfast-s3`. Its two small writes were alike but for their keys, so no program could pass. The one from a slow clock now has a sender of its own, and a third comes from a clock that is known to be slow.
+`TestAClockThatIsSetBackIsToldFromDelays` in `s3/internal/front`.

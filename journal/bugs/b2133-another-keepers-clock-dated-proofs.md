@@ -21,3 +21,6 @@ A second model tried that on real processes, with one keeper an hour fast, and f
 ## What is left
 Once the fast keeper's date has passed, and if no keeper remembers an earlier proof, `proved_after` can be that date until the slot's next proof. It is then too late, though not in the future.
 The last case of the second test is expected to fail.
+
+We tried leaving the group's date out altogether. That case then passed, but `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` failed: the bound lay 13 s before the file existed, which is true, but what B1446 forbade.
+No rule passes both. A keeper that is stopped and has its clock put right finds the same date on its disk as one that stored the file that much later. We kept the older test.

@@ -11,6 +11,9 @@ Status: partly fixed. Effect: requests.
 - Proofs wait for the rate. Without that, the first change took 40 MB in 2.6 s at `--rate 10mbit`.
 - With `--timeout`, small files that seem unchanged by their size and date go last.
 
+On real processes the case above then stored its new file in the first run. It still timed out, with 1,263 files done, as their proofs alone need about 30 s at that rate.
+If the timeout falls during a look-up, the message wrongly says to check the connection.
+
 **Cost.** Without `--remove`, a second `put` no longer shows that a pack's hosts serve readers.
 
 **What is left.** A config with no saved root reads each pack once, or in every run if it cannot save. The new files are stored all the same, but the command can time out on the others.
