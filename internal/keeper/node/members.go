@@ -46,6 +46,16 @@ func (c *Config) FollowSet() error {
 	return nil
 }
 
+// missedChange reports whether [Config.FollowSet] would find a later change of members in a set. The former
+// members may then have writes that this keeper's disk lacks, even if the present ones are those that it knows.
+func (c *Config) missedChange(set identity.Set) bool {
+	var known uint64
+	for _, f := range c.Former {
+		known = max(known, f.Until)
+	}
+	return len(set.Addrs) > 0 && slices.ContainsFunc(set.Former, func(f identity.FormerMembers) bool { return f.Until > known })
+}
+
 // MembersChanged returns a [MembersChangedError] if a keeper that has left etcd could run under the newest set.
 func (c *Config) MembersChanged() error {
 	if following := *c; following.FollowSet() != nil || following.CheckSet() != nil {

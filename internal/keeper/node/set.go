@@ -12,8 +12,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-// CheckSet fails if the newest set has removed this keeper, or has other members than its
-// settings. Its catalog may then be a second one, beside the network's.
+// CheckSet fails if the newest set has removed this keeper, or has changed the members since it
+// started. Its catalog may then be a second one, beside the network's.
 func (c *Config) CheckSet() error {
 	set := c.Self.Trust().Set()
 	same := func(id identity.ID, m quorum.Member) bool { return id == m.Peer.ID }
@@ -21,6 +21,8 @@ func (c *Config) CheckSet() error {
 		return fmt.Errorf("this keeper has been removed from the network, by set %d or an earlier one", set.Number)
 	} else if !slices.EqualFunc(set.Keepers[:set.Members], c.Members, same) {
 		return fmt.Errorf("this keeper's members are not those of the network's set %d: copy its keeper.toml from the network's folder again, and restart it", set.Number)
+	} else if c.missedChange(set) {
+		return fmt.Errorf("the members have changed and changed back by set %d, so this keeper is starting again", set.Number)
 	}
 	return nil
 }
