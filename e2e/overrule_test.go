@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B1401 and B2300. All that is left of the keepers and the admin's folder is a copy from before a change of members and of code.
@@ -65,4 +67,32 @@ func TestAnOldFolderRecoversFilesOfALaterCodeOnceTheDeadMembersAreRemoved(t *tes
 	await(done, "keeper", "announce", "--dir", old)
 	await(done, verify...)
 	alice.get(files...)
+}
+
+func TestAnOldFolderCanOverruleThoughAllItsKeepersAreGone(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(13)
+	admin, old := filepath.Join(root, "network"), filepath.Join(root, "old")
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "1m", loopback(port))
+	stopFirst := start(t, "keeper", filepath.Join(admin, "keeper-1"))
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+9), "--count", "4")
+	alice := operator{t, filepath.Join(admin, "operator.toml")}
+	alice.awaitStoring(1, 4)
+	want(t, done, "end-wait", "--dir", admin, "--timeout", waitLimit.String()) // The folder now knows some hosts.
+	stopFirst()
+	check(t, os.CopyFS(old, os.DirFS(admin)))
+	stopFirst = start(t, "keeper", filepath.Join(admin, "keeper-1"))
+	alice.awaitStoring(1, 4)
+	for i := 1; i < 3; i++ {
+		want(t, done, "keeper", "add", "--dir", admin, loopback(port+3*i))
+		start(t, "keeper", filepath.Join(admin, fmt.Sprint("keeper-", i+1)))
+	}
+	want(t, done, "keeper", "members", "--dir", admin, "3")
+	alice.awaitStoring(3, 4)
+	stopFirst()
+	var refused error
+	if o := run(t, "keeper", "announce", "--overrule", "--dir", old, "--timeout", "1s"); !bytes.Contains(o.stdout.Bytes(), []byte(loopback(port+3))) {
+		refused = fmt.Errorf("it has not found the keepers that run: %v", o)
+	}
+	knownbug.Shows(t, "B2432", refused)
 }

@@ -641,6 +641,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name said 200 with every host down | fixed |
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | an idle front or gateway did not learn of added keepers | fixed |
+| [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
+| [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | **open** |
+| [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | **open** |
+| [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if an overrule brings it back | **open** |
+| [B2435](b2435-the-old-release-refuses-a-changed-folder.md) | after a change of members, release 0.1.0 cannot read the admin's folder | no bug |
 | [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
 | [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |
 | [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder | **open** |

@@ -5,6 +5,7 @@ Status: fixed.
 ## How it showed
 A model saw an S3 write fail just after one member had become three, with the first stopped. Another repeated it on real processes, with two fronts whose configs named only that keeper (P28, P261).
 The front that had written since the others were added went on. The idle one gave 503 until the first keeper was back. Release 0.1.0 did the same.
+A model that tested the admin's tools also found idle fronts and gateways cut off for good, once the first keeper had been removed.
 
 ## Cause
 A client asked who the keepers are only when it had a request.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
@@ -85,6 +86,22 @@ func TestNewMembersThatStartFirstWaitForTheCatalog(t *testing.T) {
 	c.Stop(c.All()...)
 	c.Start(1, 2) // The change is over, so any majority will do.
 	c.check(1, 2)
+}
+
+// Status shows the words of whichever keeper answers first.
+func TestEveryNewMemberNamesTheFormerOneThatIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := newChanging(t, 3, 1)
+	c.setMembers(3)
+	c.startEarly(1, 2)
+	var silent error
+	for range 20 {
+		if time.Sleep(quorumtest.Deadline.Retry()); c.Nodes[1].Waiting() == nil || c.Nodes[2].Waiting() == nil {
+			silent = errors.New("a member does not say whom it waits for")
+			break
+		}
+	}
+	knownbug.Shows(t, "B2433", silent)
 }
 
 func TestMembersThatReturnDoNotGoOnFromTheirOldDisks(t *testing.T) {
