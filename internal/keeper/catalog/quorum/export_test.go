@@ -10,6 +10,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
+// CallPreface is the first byte of a call to the peer port.
+const CallPreface = callPreface
+
 // GiveCopy is what a member does for one that asks to join.
 func (n *Node) GiveCopy(ctx context.Context) error {
 	return n.serveCopy(ctx, rpc.Caller{}, copyRequest{Cluster: n.report().Cluster}, io.Discard)

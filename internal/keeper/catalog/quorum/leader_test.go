@@ -24,6 +24,8 @@ import (
 type narrowPaths struct {
 	largest int          // bytes that still pass
 	member  atomic.Value // of [netip.Addr]
+
+	onlyCalls bool // on etcd's peer port, raft's own connections are spared
 }
 
 // front listens at a new address, which it returns, and passes connections on to a member's.
@@ -41,12 +43,24 @@ func (p *narrowPaths) front(t *testing.T, addr string) string {
 			if out, err := net.Dial("tcp", addr); err != nil {
 				in.Close()
 			} else {
-				go p.relay(out, in)
-				go p.relay(in, out)
+				go p.join(in, out)
 			}
 		}
 	}()
 	return l.Addr().String()
+}
+
+// join relays both directions of a connection.
+func (p *narrowPaths) join(in, out net.Conn) {
+	if p.onlyCalls {
+		first := make([]byte, 1)
+		n, _ := in.Read(first) // The relays meet any error again.
+		if _, _ = out.Write(first[:n]); first[0] != quorum.CallPreface {
+			p = new(narrowPaths)
+		}
+	}
+	go p.relay(out, in)
+	p.relay(in, out)
 }
 
 // relay copies one direction of a connection. As in TCP, nothing arrives after a packet that cannot.
@@ -174,6 +188,10 @@ func TestALeaderThatLeavesAMajoritysPingsUnansweredIsReplaced(t *testing.T) {
 	c := quorumtest.New(t, 3)
 	c.WaitLonger()
 	direct := c.Configs[0].Members
+	peerPorts := narrowPaths{onlyCalls: true} // A ping goes there after one has failed, as it may while the members start.
+	for i := range direct {
+		direct[i].PeerAddr = peerPorts.front(t, direct[i].PeerAddr)
+	}
 	fronted := slices.Clone(direct)
 	for i := range fronted {
 		fronted[i].Peer.Addr = paths.front(t, direct[i].Peer.Addr)
@@ -187,6 +205,7 @@ func TestALeaderThatLeavesAMajoritysPingsUnansweredIsReplaced(t *testing.T) {
 	writes.write(1)
 	old := leaderOf(t, c)
 	paths.member.Store(c.Configs[old].Listen)
+	peerPorts.member.Store(c.Configs[old].Listen)
 	retry(t, "replace the leader", func(context.Context) error {
 		if c.Nodes[old].Leads() {
 			return errors.New("it still leads")
