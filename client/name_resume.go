@@ -21,6 +21,8 @@ type Resumed struct {
 	From    uint64 `json:"from"`    // the version that it goes on from; zero if it begins empty
 	// Highest is the highest version that was found. If it is above From, those in between could not be read, and were passed over.
 	Highest uint64 `json:"highest_found"`
+	// Salvaged counts the changes since From that were kept, from a latest version whose listing is only partly lost.
+	Salvaged int `json:"changes_salvaged,omitempty"`
 }
 
 var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for hosts, which may have later versions; try again once `holdfast status` says that they are sure")
@@ -28,7 +30,8 @@ var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for
 var errHostsAway = rpc.Errorf(Unavailable, "the highest version cannot be read now, but its hosts may come back; try again once they have, or the keepers have given them up")
 
 // Resume makes a name readable and writable again after the catalog, or its latest version, was lost. It signs a version with the same
-// keys as the highest that can be read. Any later one that turns up is kept, but changes nothing: see [Name.Skipped].
+// keys as the highest that can be read, and the changes that can still be read of a head that has lost nodes.
+// Any later version that turns up is kept, but changes nothing: see [Name.Skipped].
 //
 // Nobody can tell whether a label was used before the loss, so a new name must then be begun by Resume too.
 // If a revoked key signed that version, the error is [Denied]. A name that [Name.IsPinned] goes on from its own version, whoever signed it.
@@ -71,6 +74,12 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	} else {
 		next.base, next.rows, err = n.highestReadable(ctx, state.Loss.Found)
 	}
+	salvaged := 0
+	if err == nil && from.number == 0 && state.Head.Number > next.base.Version() {
+		var rows []listing.Row
+		rows, err = n.salvage(ctx, state.Head, next.base.record.With(next.rows))
+		next.rows, salvaged = listing.Record{Changes: next.rows}.With(rows).Changes, len(rows)
+	}
 	if err != nil {
 		return Resumed{}, err
 	} else if next.rows, err = n.withStoredBytes(ctx, next); err != nil {
@@ -78,7 +87,36 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	} else if _, err := n.publish(ctx, next); err != nil {
 		return Resumed{}, err
 	}
-	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest()}, nil
+	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest(), Salvaged: salvaged}, nil
+}
+
+// salvage returns what a head has changed since an older listing, as far as its nodes that are not lost can tell.
+// Versions share their nodes, so going back to a whole one can otherwise cost every key for one old leaf.
+func (n *Name) salvage(ctx context.Context, ref slot.VersionRef, older listing.Record) ([]listing.Row, error) {
+	head, failed, err := n.readListing(ctx, ref)
+	if head == nil {
+		return nil, n.unlessLost(ctx, failed, err)
+	} else if v, found := (history{name: n}).rivalsAt(ctx, ref.Number).signed[ref.Root]; !found {
+		return nil, errHostsAway
+	} else if n.client.trust().Revoked(v.Signer) {
+		return nil, nil
+	}
+	lost := map[ContentID]bool{}
+	rows, err := head.record.ChangesSince(func(cid ContentID) (*listing.Node, error) {
+		if !lost[cid] {
+			if node, err := n.readNode(ctx, cid); err == nil {
+				return node, nil
+			} else if err := n.unlessLost(ctx, api.RootRequest{CID: cid}, err); err != nil {
+				return nil, err
+			}
+		}
+		lost[cid] = true
+		return nil, listing.ErrGivenUp
+	}, older)
+	if errors.Is(err, listing.ErrInvalid) {
+		return nil, nil
+	}
+	return rows, err
 }
 
 // withStoredBytes returns a resume's rows, so changed that no bytes lie in a version that it goes on from and the keepers do not list.
@@ -193,24 +231,32 @@ func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (reada
 // readUnlessLost returns a version whose whole listing can be read, or nil if that is lost. Hosts that are only restarting
 // must not cost a name its files, so the error is [errHostsAway] until the keepers have given them up.
 func (n *Name) readUnlessLost(ctx context.Context, ref slot.VersionRef) (*Snapshot, error) {
-	c := n.client
 	s, failed, err := n.readListing(ctx, ref)
-	if err == nil || errors.Is(err, ErrNoKeeper) || errors.Is(err, codec.ErrRequiredField) {
-		return s, err
-	} else if errors.Is(err, listing.ErrInvalid) {
-		return nil, nil
+	if err != nil {
+		return nil, n.unlessLost(ctx, failed, err)
 	}
-	report, err := askForReport(WithoutRetries(ctx), c, api.StatRoot, failed)
-	switch {
-	case err == nil && report.State == api.FileLost, errors.Is(err, api.ErrUnlisted), errors.Is(err, ErrCatalogLost), CodeOf(err) == NotFound:
-		return nil, nil
-	case err == nil:
-		return nil, errHostsAway
-	}
-	return nil, interrupted(ctx, err)
+	return s, nil
 }
 
-// readListing reads a version and every node of its listing. With an error it returns the file that failed.
+// unlessLost returns nil if a read failed because its file is lost for good, and otherwise why the resume cannot go on yet.
+func (n *Name) unlessLost(ctx context.Context, failed api.RootRequest, err error) error {
+	if errors.Is(err, ErrNoKeeper) || errors.Is(err, codec.ErrRequiredField) {
+		return err
+	} else if errors.Is(err, listing.ErrInvalid) {
+		return nil
+	}
+	report, err := askForReport(WithoutRetries(ctx), n.client, api.StatRoot, failed)
+	switch {
+	case err == nil && report.State == api.FileLost, errors.Is(err, api.ErrUnlisted), errors.Is(err, ErrCatalogLost), CodeOf(err) == NotFound:
+		return nil
+	case err == nil:
+		return errHostsAway
+	}
+	return interrupted(ctx, err)
+}
+
+// readListing reads a version and every node of its listing. With an error it returns the file that failed,
+// and the version too if that file is a node.
 func (n *Name) readListing(ctx context.Context, ref slot.VersionRef) (*Snapshot, api.RootRequest, error) {
 	c, last := n.client, api.RootRequest{CID: n.id.Version(ref.Number).ID(), Root: ref.Root}
 	reading, cancel := context.WithTimeout(ctx, c.timing().call)
@@ -220,17 +266,22 @@ func (n *Name) readListing(ctx context.Context, ref slot.VersionRef) (*Snapshot,
 		return nil, last, err
 	}
 	nodes := func(cid ContentID) (*listing.Node, error) {
-		reading, cancel := context.WithTimeout(ctx, c.timing().call)
-		defer cancel()
 		last = api.RootRequest{CID: cid}
-		return c.nodes(WithoutRetries(reading))(cid)
+		return n.readNode(ctx, cid)
 	}
 	for _, err := range s.record.Rows(nodes, "") {
 		if err != nil {
-			return nil, last, err
+			return s, last, err
 		}
 	}
 	return s, last, nil
+}
+
+// readNode does not wait for a node's hosts to come back.
+func (n *Name) readNode(ctx context.Context, cid ContentID) (*listing.Node, error) {
+	reading, cancel := context.WithTimeout(ctx, n.client.timing().call)
+	defer cancel()
+	return n.client.nodes(WithoutRetries(reading))(cid)
 }
 
 // changesOfRivals returns what several versions changed since their parent. For a key that more than one changed, the first counts.

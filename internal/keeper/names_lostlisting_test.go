@@ -1,14 +1,19 @@
 package keeper_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -35,6 +40,116 @@ func TestNoFileIsRemovedIntoANameWhoseListingIsLost(t *testing.T) {
 		s.must(err)
 		if _, missing := os.Stat(path); missing != nil || client.CodeOf(reported) != client.Unavailable {
 			t.Errorf("the store gave %v, and a look at the file %v", reported, missing)
+		}
+	})
+}
+
+// numbered returns so many files that a listing of them has several leaves.
+func numbered(prefix string) contents {
+	files := contents{}
+	for i := range 2000 {
+		files[fmt.Sprintf("%s%04d", prefix, i)] = fmt.Sprint(i)
+	}
+	return files
+}
+
+// loseLeafOf destroys the leaf of a name's listing that has a key, and waits until the keepers call it lost.
+func (s *swarm) loseLeafOf(label, key string) {
+	holdings, _, _, err := s.snapshotOf(label).Holdings(s.Context(), key)
+	s.must(err)
+	nodes := slices.DeleteFunc(holdings, func(h client.Holding) bool { return h.Key != "" || h.Root != client.Root{} })
+	s.spoilSlots(s.whereabouts(file{cid: nodes[len(nodes)-1].CID}).Locations[0].Place.Entry)
+	time.Sleep(2 * time.Duration(s.deadline))
+}
+
+// B2492
+func TestAResumeKeepsTheKeysBesideALostLeaf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addWitnesses()
+		s.write(s.name("n"), contents{"a": "older than the leaf", "y": "deleted later", "z": "old"})
+		s.write(s.name("n"), numbered("day1/"))
+		s.loseLeafOf("n", "day1/0000")
+		s.write(s.name("n"), contents{"z": "new"})
+		_, err := s.name("n").Apply(t.Context(), client.Change{Object: client.Object{Key: "y"}, Delete: true})
+		s.must(err)
+
+		s.resume(1)
+		resumed := s.snapshotOf("n")
+		for key, want := range map[string]bool{"a": true, "day1/0000": false, "day1/1999": true, "y": false} {
+			if _, err := resumed.Stat(t.Context(), key); want && err != nil || !want && client.CodeOf(err) != client.NotFound {
+				t.Errorf("after the resume, %s gives %v", key, err)
+			}
+		}
+		want := numbered("day1/")
+		s.write(s.name("n"), want)
+		want["a"], want["z"] = "older than the leaf", "new"
+		s.wantContents("n", want)
+	})
+}
+
+func TestALostLeafKeepsNoOtherKeyFromARestore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), numbered(""))
+		s.loseLeafOf("n", "0000")
+		items, err := bulk.ItemsOf(t.Context(), s.client, s.snapshotOf("n"), "")
+		if len(items) > 0 {
+			err = nil
+		}
+		knownbug.Shows(t, "B2492", err)
+	})
+}
+
+func TestAResumeAfterALostCatalogKeepsTheKeysBesideALostLeaf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), numbered(""))
+		s.loseLeafOf("n", "0000")
+		s.loseCatalogWithout()
+		s.awaitSure()
+		_, err := s.name("n").Resume(t.Context())
+		s.must(err)
+		_, err = s.snapshotOf("n").Stat(t.Context(), "1999")
+		knownbug.Shows(t, "B2492", err)
+	})
+}
+
+// The writer still has the leaf in memory, as a running S3 front does.
+func TestAWriteOverALostLeafIsRefusedOrCanBeListed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addWitnesses()
+		writer := s.name("n")
+		s.write(writer, numbered(""))
+		s.loseLeafOf("n", "0000")
+		var unlisted error
+		if _, refused := writer.Apply(t.Context(), client.Change{Object: client.Object{Key: "0000-new"}}); refused == nil {
+			if items, _ := bulk.ItemsOf(t.Context(), s.client, s.snapshotOf("n"), "0000-new"); len(items) == 0 {
+				unlisted = errors.New("a confirmed key cannot be listed")
+			}
+			s.resume(0)
+			_, err := s.snapshotOf("n").Stat(t.Context(), "0000-new")
+			s.must(err)
+		}
+		knownbug.Shows(t, "B2491", unlisted)
+	})
+}
+
+func TestAResumeKeepsNothingBesideALostLeafThatARevokedKeySigned(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addWitnesses()
+		s.write(s.name("n"), numbered(""))
+		s.loseLeafOf("n", "0000")
+		s.revokeOperator()
+		cfg := s.clientConfig(s.network.Operator())
+		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
+		s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
+		name, err := s.client.OpenName("n")
+		s.must(err)
+		if r, err := name.Resume(t.Context()); err != nil || !r.Resumed || r.Salvaged > 0 {
+			t.Errorf("the resume gave %+v, %v", r, err)
 		}
 	})
 }

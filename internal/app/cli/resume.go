@@ -61,6 +61,8 @@ func describeResume(r client.Resumed) string {
 	switch {
 	case !r.Resumed:
 		return "it needed no resume"
+	case r.Salvaged > 0:
+		return "part of its listing is lost, so it goes on with the rest, and may lack files or have older ones"
 	case r.From == 0:
 		return "it begins empty"
 	}

@@ -24,6 +24,10 @@ func (r Record) Find(src Source, key Key) (_ Row, found bool, _ error) {
 	}
 }
 
+// ErrGivenUp is what a [Source] returns for a node that its caller will do without.
+// [Record.Rows] then leaves out the rows at and below that node, and goes on.
+var ErrGivenUp = errors.New("the node has been given up")
+
 var errStopped = errors.New("the caller wants no more rows")
 
 // Rows yields in order the rows whose keys are not below first. If it cannot yield them all, it ends with an error.
@@ -47,7 +51,9 @@ type walk struct {
 // node yields the rows at and below a position. newer has those of its range that lie above it.
 func (w walk) node(at position, newer []Row) error {
 	n, err := at.read(w.src)
-	if err != nil {
+	if errors.Is(err, ErrGivenUp) {
+		return w.emit(newer)
+	} else if err != nil {
 		return err
 	}
 	rows := overlay(n.Rows, newer)
@@ -74,6 +80,7 @@ func (w walk) emit(rows []Row) error {
 }
 
 // ChangesSince returns the sorted rows that would make r out of an older listing. It reads all of both.
+// A key counts as unchanged if only a node that is given up could say otherwise.
 func (r Record) ChangesSince(src Source, older Record) ([]Row, error) {
 	var written, deleted []Row
 	err := r.eachBeside(src, older, func(now, before Row, existed bool) {
@@ -99,7 +106,9 @@ func (r Record) eachBeside(src Source, other Record, visit func(ours, theirs Row
 			return err
 		}
 		theirs, found, err := other.Find(src, ours.Key)
-		if err != nil {
+		if errors.Is(err, ErrGivenUp) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		visit(ours, theirs, found)

@@ -1,0 +1,27 @@
+# B2492: one lost node of a name's listing stops `ls` and `get --name` until a resume, which after a lost catalog drops the later keys
+
+Status: partly fixed. Effect: requests.
+
+## How it showed
+A model that tested names found it on real processes. It destroyed over n−k hosts of the group that had the first night's leaf. A later `put --name --remove` succeeded.
+`get --name` then restored none of 4,100 files, though 2,100 were sound, and `name resume` began the name empty (P15, P169).
+
+## Cause
+A walk of the listing ends at the first node that it cannot read. A resume gave up each version that had a lost node, and versions share their nodes.
+
+## Fix
+A resume still builds on the highest whole version. It now adds every write and deletion that the latest version's other nodes show (`salvage` in `client/name_resume.go`).
+A node is left out only once the keepers call it lost, and nothing is taken from a version that a revoked key signed.
+In the rerun the resume kept all 2,100 files. Once the first night had been stored again, all 4,100 were restored, by release 0.1.0 too.
+
+## Cost
+Such a resume holds those changes in memory, and stores their part of the listing again, which takes quota. Its JSON has a new field, `changes_salvaged`.
+As before, a key of the lost node goes back to what the whole version had.
+
+## What is left
+- Until the resume, `ls` and `get --name` stop at the lost node, with exit 4. Other keys can be read by their prefixes.
+- Nothing is salvaged if the catalog or the latest version's own record is lost too. No one version is then known to be the last that was acknowledged and can be read. The keys can still be read by prefix, from `NAME@N`.
+
+## Tests
+`TestAResumeKeepsTheKeysBesideALostLeaf` and `TestAResumeKeepsNothingBesideALostLeafThatARevokedKeySigned` in `keeper`.
+Expected failures: `TestALostLeafKeepsNoOtherKeyFromARestore` and `TestAResumeAfterALostCatalogKeepsTheKeysBesideALostLeaf`. A lost record beside a lost leaf has no test.
