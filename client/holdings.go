@@ -15,6 +15,8 @@ import (
 type Holding struct {
 	Stored
 	Key string // the first that has bytes in it; empty for a part of the listing
+	// IsObject means that it has just the bytes of Key, and is no pack or piece.
+	IsObject bool
 
 	inParts bool
 }
@@ -39,7 +41,7 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 		}
 		keys, bytes = keys+1, bytes+object.Content.Size()
 		for _, p := range object.Content.pieces {
-			add(Holding{Stored: p.holder(), Key: object.Key, inParts: p.Length > s.client.partSize()})
+			add(Holding{Stored: p.holder(), Key: object.Key, IsObject: object.Content.Stored() == p.holder(), inParts: p.Length > s.client.partSize()})
 		}
 	}
 	return holdings, keys, bytes, nil

@@ -3,6 +3,9 @@
 package e2e
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,4 +49,34 @@ func TestAllThatANameTakesCanBeRestored(t *testing.T) {
 		"file/x": "replaced", "file.~1~": "file.~1~", "file.~2~": "1", "good": "4",
 		"folder": "folder", "folder.~1~/x/y": "folder/x/y", "folder.~1~/x.~1~": "2",
 	})
+}
+
+// B2402
+func TestASecondPutDoesNotGiveANamesPathToTheFileThatWasRefusedIt(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4})
+	a, b := fileTree{"x": "a", "y": "1"}.write(t), fileTree{"x": "b"}.write(t)
+	for range 2 {
+		d.named(usage, "put", "--name", "n", "--remove", "--min-age", "0s", a, b)
+	}
+	fileTree{"x": "a"}.wantIn(t, a)
+	fileTree{"x": "b"}.wantIn(t, b)
+	d.wantRestored("n", fileTree{"x": "a", "y": "1"})
+}
+
+// B2403
+func TestAListFromVerifyGivesNoFileTheBytesOfItsPack(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4})
+	small, large := strings.Repeat("small", 20_000), strings.Repeat("large", 100_000)
+	d.named(done, "put", "--name", "n", fileTree{"1": small + "1", "2": small + "2", "3": small + "3", "large": large}.write(t))
+	list := filepath.Join(t.TempDir(), "list")
+	for _, of := range []string{"--name=n", "--list=" + list} {
+		out, err := exec.CommandContext(t.Context(), holdfast, "verify", "--config", d.Config, "--json", of).Output()
+		check(t, err)
+		check(t, os.WriteFile(list, out, 0o600))
+		into := t.TempDir()
+		d.named(usage, "get", "--list", list, "--into", into)
+		fileTree{"large": large}.wantIn(t, into)
+	}
 }

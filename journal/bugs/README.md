@@ -640,6 +640,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe | **partly fixed** |
 | [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name said 200 with every host down | fixed |
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
+| [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
+| [B2403](b2403-a-pack-was-restored-as-a-file.md) | `get --list` of what `verify --json --name` printed wrote a pack under a file's path | fixed |
 | [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | an idle front or gateway did not learn of added keepers | fixed |
 | [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
 | [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | **open** |

@@ -65,6 +65,7 @@ type record struct {
 	Error   string            `json:"error,omitempty"`
 	Cause   string            `json:"cause,omitempty"`
 	origin
+	VerifyOnly bool `json:"verify_only,omitempty"`
 }
 
 // RawPath returns the bytes of a path that is not UTF-8, which JSON would spoil, or else nil.
@@ -96,6 +97,8 @@ type Item struct {
 	CID  client.ContentID
 	Root client.Root // zero if the list does not say
 	Size int64       // a hint for showing progress; zero if the list does not say
+	// VerifyOnly means that CID is something that a name needs, such as a pack, and not the file at Path.
+	VerifyOnly bool
 
 	origin origin
 	named  *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
@@ -211,7 +214,7 @@ func parseRecord(line string) (Item, error) {
 	} else if err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path, Root: r.Root, origin: r.origin}
+	item := Item{Path: r.Path, Root: r.Root, VerifyOnly: r.VerifyOnly, origin: r.origin}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

@@ -25,6 +25,7 @@ func listName(arg string) string {
 // or its folder has the path of a file. It may have that of a file that was listed before.
 func restorable(uploads []upload, listed []Item) []upload {
 	var kept []upload
+	contested := map[string]bool{}
 	names, taken := names{}, make(map[string][]upload, len(uploads))
 	for _, item := range listed {
 		if name, err := localName(item.Path); err == nil {
@@ -41,6 +42,7 @@ func restorable(uploads []upload, listed []Item) []upload {
 			u.tally.finish()
 			continue
 		case len(others) > 0 && !os.SameFile(u.info, others[0].info):
+			contested[name] = true
 			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, others[0].path)
 		case !names.add(name):
 			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since the list would have a file and a folder of one name: give it a list of its own", u.path)
@@ -48,6 +50,10 @@ func restorable(uploads []upload, listed []Item) []upload {
 			taken[name] = append(others, u)
 		}
 		kept = append(kept, u)
+	}
+	for i := range kept {
+		name, _ := localName(kept[i].name)
+		kept[i].contested = contested[name]
 	}
 	return kept
 }

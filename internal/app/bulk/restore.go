@@ -170,7 +170,9 @@ func (r *Restore) plan(items []Item) []*download {
 	latest := make(map[string]client.ContentID, len(items))
 	for _, item := range items {
 		name, _ := item.localName() // The error is reported below.
-		latest[name] = item.CID
+		if !item.VerifyOnly {
+			latest[name] = item.CID
+		}
 	}
 	var downloads []*download
 	seen := make(map[version]bool, len(items))
@@ -179,6 +181,8 @@ func (r *Restore) plan(items []Item) []*download {
 		d.name, d.err = item.localName()
 		switch replaced := latest[d.name] != d.CID; {
 		case d.err != nil:
+		case d.VerifyOnly:
+			d.err = rpc.Errorf(rpc.Usage, "this line is from `verify --name`, and its content ID is not the file's: use `holdfast get --name`")
 		case seen[version{d.name, d.CID}] || replaced && r.Latest:
 			continue
 		case replaced:

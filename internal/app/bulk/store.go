@@ -71,8 +71,9 @@ type upload struct {
 	err   error // that makes it pointless to try
 	tally *tally
 
-	origin  origin
-	listEnd int64 // the size of [Store.List] when the file was opened
+	origin    origin
+	contested bool  // another file of the run has the same name
+	listEnd   int64 // the size of [Store.List] when the file was opened
 }
 
 // Run stores everything at paths. What ctx cuts short is reported as failed.
@@ -143,6 +144,9 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 		return
 	}
 	err := ctx.Err()
+	if u.contested && s.publisher != nil { // The next run would see no clash, and replace this file with the other.
+		err = rpc.Errorf(rpc.Usage, "another file of this run has the same path")
+	}
 	if err == nil {
 		err = s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
 	}

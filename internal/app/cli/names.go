@@ -131,7 +131,7 @@ func pathOf(h client.Holding) string { return cmp.Or(h.Key, "(the listing)") }
 func holdingsOf(ctx context.Context, c *client.Client, arg string) (list bulk.List, _ error) {
 	r, err := surveyName(ctx, c, arg)
 	for _, h := range r.holdings {
-		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root})
+		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root, VerifyOnly: !h.IsObject})
 	}
 	return list, err
 }

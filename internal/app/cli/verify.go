@@ -127,7 +127,7 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
 		} else if (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
-		} else if err := printVerdict(cmd, path, verdict); err != nil {
+		} else if err := printVerdict(cmd, items[0], verdict); err != nil {
 			return failed.stoppedBy(err)
 		} else if ctx.Err() == nil && out.Flush() != nil {
 			return nil // The deferred flush gives the error.
@@ -144,13 +144,14 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	return failed.err(total)
 }
 
-func printVerdict(cmd *cobra.Command, path string, v client.Verdict) error {
+func printVerdict(cmd *cobra.Command, item bulk.Item, v client.Verdict) error {
 	line := struct {
-		Path    string `json:"path"`
-		RawPath []byte `json:"raw_path,omitempty"`
+		Path       string `json:"path"`
+		RawPath    []byte `json:"raw_path,omitempty"`
+		VerifyOnly bool   `json:"verify_only,omitempty"`
 		client.Verdict
 		*failure
-	}{Path: path, RawPath: bulk.RawPath(path), Verdict: v}
+	}{Path: item.Path, RawPath: bulk.RawPath(item.Path), VerifyOnly: item.VerifyOnly, Verdict: v}
 	word, details := "ok", ""
 	if v.Err != nil {
 		line.failure, word = new(failureOf(v.Err)), "FAILED"
@@ -158,5 +159,5 @@ func printVerdict(cmd *cobra.Command, path string, v client.Verdict) error {
 	for _, s := range v.Unproved {
 		details += fmt.Sprintf("        slot %d on %s: %s\n", s.Index, s.Host.Short(), s.Reason)
 	}
-	return printResult(cmd, line, "%-6s  %d/%d  %s\n%s", word, v.Proved, v.N, path, details)
+	return printResult(cmd, line, "%-6s  %d/%d  %s\n%s", word, v.Proved, v.N, item.Path, details)
 }
