@@ -21,7 +21,7 @@ type Resumed struct {
 	From    uint64 `json:"from"`    // the version that it goes on from; zero if it begins empty
 	// Highest is the highest version that was found. If it is above From, those in between could not be read, and were passed over.
 	Highest uint64 `json:"highest_found"`
-	// Salvaged counts the changes since From that were kept, from a latest version whose listing is only partly lost.
+	// Salvaged counts the changes since From that were kept, from a higher version whose listing is only partly lost.
 	Salvaged int `json:"changes_salvaged,omitempty"`
 }
 
@@ -30,7 +30,7 @@ var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for
 var errHostsAway = rpc.Errorf(Unavailable, "the highest version cannot be read now, but its hosts may come back; try again once they have, or the keepers have given them up")
 
 // Resume makes a name readable and writable again after the catalog, or its latest version, was lost. It signs a version with the same
-// keys as the highest that can be read, and the changes that can still be read of a head that has lost nodes.
+// keys as the highest that can be read, and the changes that can still be read of a higher one that has lost nodes.
 // Any later version that turns up is kept, but changes nothing: see [Name.Skipped].
 //
 // Nobody can tell whether a label was used before the loss, so a new name must then be begun by Resume too.
@@ -69,40 +69,31 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	}
 	n.client.trust().Revoke(revoked...)
 	next := draft{number: state.Loss.ResumeAt, abandons: state.Head, writer: n.patient.writer}
+	var damaged *Snapshot
 	if from.number > 0 {
 		next.base, err = history{name: n}.snapshot(ctx, from)
 	} else {
-		next.base, next.rows, err = n.highestReadable(ctx, state.Loss.Found)
+		next.base, next.rows, damaged, err = n.highestReadable(ctx, state.Loss.Found)
 	}
-	salvaged := 0
-	if err == nil && from.number == 0 && state.Head.Number > next.base.Version() {
-		var rows []listing.Row
-		rows, err = n.salvage(ctx, state.Head, next.base.record.With(next.rows))
-		next.rows, salvaged = listing.Record{Changes: next.rows}.With(rows).Changes, len(rows)
+	var salvaged []listing.Row
+	if err == nil && damaged != nil {
+		salvaged, err = n.salvage(ctx, damaged, next.base.record.With(next.rows))
 	}
 	if err != nil {
 		return Resumed{}, err
-	} else if next.rows, err = n.withStoredBytes(ctx, next); err != nil {
+	} else if next.rows, err = n.withStoredBytes(ctx, next.base.record.With(next.rows).With(salvaged).Changes, next.base.Version()); err != nil {
 		return Resumed{}, err
 	} else if _, err := n.publish(ctx, next); err != nil {
 		return Resumed{}, err
 	}
-	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest(), Salvaged: salvaged}, nil
+	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest(), Salvaged: len(salvaged)}, nil
 }
 
-// salvage returns what a head has changed since an older listing, as far as its nodes that are not lost can tell.
+// salvage returns what a version has changed since an older listing, as far as its nodes that are not lost can tell.
 // Versions share their nodes, so going back to a whole one can otherwise cost every key for one old leaf.
-func (n *Name) salvage(ctx context.Context, ref slot.VersionRef, older listing.Record) ([]listing.Row, error) {
-	head, failed, err := n.readListing(ctx, ref)
-	if head == nil {
-		return nil, n.unlessLost(ctx, failed, err)
-	} else if v, found := (history{name: n}).rivalsAt(ctx, ref.Number).signed[ref.Root]; !found {
-		return nil, errHostsAway
-	} else if n.client.trust().Revoked(v.Signer) {
-		return nil, nil
-	}
+func (n *Name) salvage(ctx context.Context, damaged *Snapshot, older listing.Record) ([]listing.Row, error) {
 	lost := map[ContentID]bool{}
-	rows, err := head.record.ChangesSince(func(cid ContentID) (*listing.Node, error) {
+	rows, err := damaged.record.ChangesSince(func(cid ContentID) (*listing.Node, error) {
 		if !lost[cid] {
 			if node, err := n.readNode(ctx, cid); err == nil {
 				return node, nil
@@ -115,19 +106,21 @@ func (n *Name) salvage(ctx context.Context, ref slot.VersionRef, older listing.R
 	}, older)
 	if errors.Is(err, listing.ErrInvalid) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return rows, err
+	return n.withStoredBytes(ctx, rows, damaged.Version())
 }
 
 // withStoredBytes returns a resume's rows, so changed that no bytes lie in a version that it goes on from and the keepers do not list.
 // That one's write may have been cut off. It can then be read only until its hosts free the slots that they never proved.
-func (n *Name) withStoredBytes(ctx context.Context, next draft) ([]listing.Row, error) {
-	rows, copies := slices.Clone(next.base.record.With(next.rows).Changes), map[Root]Stored{}
+func (n *Name) withStoredBytes(ctx context.Context, rows []listing.Row, version uint64) ([]listing.Row, error) {
+	rows, copies := slices.Clone(rows), map[Root]Stored{}
 	for i := range rows {
 		rows[i].Extents = slices.Clone(rows[i].Extents)
 		for j := range rows[i].Extents {
 			e := &rows[i].Extents[j]
-			if e.Version == 0 || e.Version != next.base.Version() {
+			if e.Version == 0 || e.Version != version {
 				continue
 			} else if _, done := copies[e.Root]; !done {
 				file, err := n.copyUnlessListed(ctx, slot.VersionRef{Number: e.Version, Root: e.Root})
@@ -162,7 +155,7 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id})
 	if err != nil || state.Loss != nil {
 		return state, err
-	} else if head, err := n.readUnlessLost(ctx, state.Head); head != nil || err != nil {
+	} else if whole, _, err := n.readEach(ctx, state.Head.Number, []Root{state.Head.Root}); len(whole) > 0 || err != nil {
 		return state, err
 	}
 	again, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id, ToResume: true})
@@ -185,7 +178,8 @@ func (n *Name) checkSigners(r rivals, versions []*Snapshot) error {
 
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
-func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Snapshot, []listing.Row, error) {
+// damaged is the highest version, if any, that it would have taken alone but for lost nodes.
+func (n *Name) highestReadable(ctx context.Context, found []uint64) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
 	h := history{name: n}
 	var winner slot.VersionRef
 	for _, highest := range found {
@@ -197,48 +191,43 @@ func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Snapshot, 
 			} else if noted := h.noted(ctx, r); len(noted) > 0 {
 				roots = noted
 			}
-			readable, err := n.readEach(ctx, number, roots)
+			readable, partly, err := n.readEach(ctx, number, roots)
 			if ctx.Err() != nil || errors.Is(r.err, ErrNoKeeper) {
-				return nil, nil, interrupted(ctx, ErrNoKeeper)
+				return nil, nil, nil, interrupted(ctx, ErrNoKeeper)
 			} else if err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			} else if len(roots) > 0 {
 				winner = r.signed[roots[0]].Parent
 			}
 			if err := n.checkSigners(r, readable); err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			} else if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)
-				return readable[0], rows, err
+				return readable[0], rows, damaged, err
+			} else if damaged == nil && len(roots) == 1 && len(partly) == 1 && n.checkSigners(r, partly) == nil {
+				damaged = partly[0]
 			}
 		}
 	}
-	return &Snapshot{client: n.client, name: n.id}, nil, nil
+	return &Snapshot{client: n.client, name: n.id}, nil, damaged, nil
 }
 
-// readEach returns those of some versions that are not lost.
-func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (readable []*Snapshot, _ error) {
+// readEach returns those of some versions that are whole, and those that have lost only nodes.
+func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (readable, partly []*Snapshot, _ error) {
 	for _, root := range roots {
-		if s, err := n.readUnlessLost(ctx, slot.VersionRef{Number: number, Root: root}); err != nil {
-			return nil, err
-		} else if s != nil {
+		if s, failed, err := n.readListing(ctx, slot.VersionRef{Number: number, Root: root}); err == nil {
 			readable = append(readable, s)
+		} else if err := n.unlessLost(ctx, failed, err); err != nil {
+			return nil, nil, err
+		} else if s != nil {
+			partly = append(partly, s)
 		}
 	}
-	return readable, nil
+	return readable, partly, nil
 }
 
-// readUnlessLost returns a version whose whole listing can be read, or nil if that is lost. Hosts that are only restarting
+// unlessLost returns nil if a read failed because its file is lost. Hosts that are only restarting
 // must not cost a name its files, so the error is [errHostsAway] until the keepers have given them up.
-func (n *Name) readUnlessLost(ctx context.Context, ref slot.VersionRef) (*Snapshot, error) {
-	s, failed, err := n.readListing(ctx, ref)
-	if err != nil {
-		return nil, n.unlessLost(ctx, failed, err)
-	}
-	return s, nil
-}
-
-// unlessLost returns nil if a read failed because its file is lost for good, and otherwise why the resume cannot go on yet.
 func (n *Name) unlessLost(ctx context.Context, failed api.RootRequest, err error) error {
 	if errors.Is(err, ErrNoKeeper) || errors.Is(err, codec.ErrRequiredField) {
 		return err

@@ -111,7 +111,25 @@ func TestAResumeAfterALostCatalogKeepsTheKeysBesideALostLeaf(t *testing.T) {
 		_, err := s.name("n").Resume(t.Context())
 		s.must(err)
 		_, err = s.snapshotOf("n").Stat(t.Context(), "1999")
-		knownbug.Shows(t, "B2492", err)
+		s.must(err)
+	})
+}
+
+func TestAResumeKeepsTheKeysBesideALostLeafThoughTheLatestVersionIsLostToo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addWitnesses()
+		s.write(s.name("n"), numbered(""))
+		s.loseLeafOf("n", "0000")
+		s.write(s.name("n"), contents{"z": "lost"})
+		holdings, _, _, err := s.snapshotOf("n").Holdings(t.Context(), "z")
+		s.must(err)
+		version := holdings[slices.IndexFunc(holdings, func(h client.Holding) bool { return h.Key == "" && h.Root != client.Root{} })]
+		s.spoilSlots(s.whereabouts(file{cid: version.CID}).Locations[0].Place.Entry)
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.resume(0)
+		_, err = s.snapshotOf("n").Stat(t.Context(), "1999")
+		s.must(err)
 	})
 }
 

@@ -654,4 +654,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blamed the swarm for a replaced liar's upload, after a rollback | fixed |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
-| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which after a lost catalog drops the later keys | **partly fixed** |
+| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume | **partly fixed** |

@@ -1,4 +1,4 @@
-# B2492: one lost node of a name's listing stops `ls` and `get --name` until a resume, which after a lost catalog drops the later keys
+# B2492: one lost node of a name's listing stops `ls` and `get --name` until a resume
 
 Status: partly fixed. Effect: requests.
 
@@ -10,8 +10,8 @@ A model that tested names found it on real processes. It destroyed over n−k ho
 A walk of the listing ends at the first node that it cannot read. A resume gave up each version that had a lost node, and versions share their nodes.
 
 ## Fix
-A resume still builds on the highest whole version. It now adds every write and deletion that the latest version's other nodes show (`salvage` in `client/name_resume.go`).
-A node is left out only once the keepers call it lost, and nothing is taken from a version that a revoked key signed.
+A resume still builds on the highest whole version. It now adds every write and deletion that the highest damaged version's other nodes show, after a lost catalog too (`salvage` in `client/name_resume.go`).
+A node is left out only once the keepers call it lost or do not know it, and nothing is taken from a version that a revoked key signed, or that has an undecided rival.
 In the rerun the resume kept all 2,100 files. Once the first night had been stored again, all 4,100 were restored, by release 0.1.0 too.
 
 ## Cost
@@ -19,9 +19,9 @@ Such a resume holds those changes in memory, and stores their part of the listin
 As before, a key of the lost node goes back to what the whole version had.
 
 ## What is left
-- Until the resume, `ls` and `get --name` stop at the lost node, with exit 4. Other keys can be read by their prefixes.
-- Nothing is salvaged if the catalog or the latest version's own record is lost too. No one version is then known to be the last that was acknowledged and can be read. The keys can still be read by prefix, from `NAME@N`.
+Until the resume, `ls` and `get --name` stop at the lost node, with exit 4. Other keys can be read by their prefixes.
+
+By reading, if that node's hosts return after the resume, its keys do not return to the name. As for any forgotten version (P99), they are read from `NAME@N`.
 
 ## Tests
-`TestAResumeKeepsTheKeysBesideALostLeaf` and `TestAResumeKeepsNothingBesideALostLeafThatARevokedKeySigned` in `keeper`.
-Expected failures: `TestALostLeafKeepsNoOtherKeyFromARestore` and `TestAResumeAfterALostCatalogKeepsTheKeysBesideALostLeaf`. A lost record beside a lost leaf has no test.
+The tests of a resume in `keeper/names_lostlisting_test.go`. Expected failure: `TestALostLeafKeepsNoOtherKeyFromARestore`.
