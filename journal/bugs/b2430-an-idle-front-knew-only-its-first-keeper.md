@@ -19,3 +19,4 @@ An idle front or gateway makes a small call or two to a keeper every ten seconds
 
 ## Tests
 `TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` in `internal/keeper`, which failed without the fix.
+On real processes, in one run of the second finder's script, all seven fronts and gateways went on after the first keeper was removed, and after their own restart.
