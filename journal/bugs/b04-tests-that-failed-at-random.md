@@ -75,6 +75,34 @@ A copy that was frozen for 11 s in mid-call passed the catalog's limit of 10 s s
 
 No test skips silently in CI: `.ci/run` lists each with its reason, and a test forbids any other way to skip.
 
+## Repeating every test
+After `TestRevocation` had failed CI, a model repeated every test for a share of processor time, with larger shares for the newer tests and the expected failures.
+Each process had its own network namespace, and `GOMAXPROCS` of 2, 4 or 8.
+
+| test | failed | cause | fix | then passed |
+|---|---|---|---|---|
+| `TestRevocation` | 32 of 3,000 | The keeper's random ID sorted before the test's fixed ones, so a third list rightly added nothing | It tries a key at each end of the order | 2,000 |
+| `TestALeaderThatLeavesAMajoritysPingsUnansweredIsReplaced` | 13 of 288 | It silenced one port. A member whose call has failed tries etcd's peer port, where the leader went on answering, and so rightly stayed. A log of each ping showed the answers | It silences calls on both ports. Without `watchLeader` it still fails, four runs of four | 400 |
+| `TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources`, `TestAReaderThatRelocatesLosesNeitherLocation` | 6 of at most 345 | A read that loses its race has a round trip more. If it was dialling when the test ended, fake time stopped under it, and `synctest` panicked | `simtest` ends every test with one round trip, 0.4 ms | 300 each |
+| `TestOnlyADownloadThatStandsStillIsBrokenOff`, `TestADownloadMayPauseWhileThereAreTurnsToSpare` | 3 of at most 4,023 | The same panic, while the HTTP server's `Shutdown` polled for a connection to close | They wait for the server, as the gateway's other tests did | 3,000 each |
+| `TestOneMemberWhoseLargePacketsAreDroppedStopsNoOtherMember` | 2 of 68, on overloaded cores | In four cases no quorum formed, before any fault, and a fifth found no leader afterwards. Those runs used 30 and 49 s of processor, for a usual 3, or 16 under the race detector. It is only inferred that the 96 clients, which dial until there is a quorum, starved it | Its four cases run in turn | 30 |
+| `TestEveryEncodedFieldHasANumber` | With no network and a new module cache | Its patterns were import paths, so `go` asked the module proxy for other modules' `go.mod` | It names folders | 1, with no network |
+
+No limit, workload or seed was changed. `TestCapsHoldBothWaysAndAreCounted` fails if one process runs it twice, which CI does not do.
+`TestEachHostGetsOneNumber` passed 1,660 more runs, so its one failure stays unexplained. The other causes that are only inferred above were not settled.
+
+| what was repeated | tests | runs | of the median test |
+|---|---|---|---|
+| `keeper`, at 817f5396 | 725 | 10,432 | 6 |
+| `e2e` | 86 | 578 | 1 |
+| the `s3` modules | 15 | 7,330 | 4 |
+| all other packages | 1,709 | 1,860,000 | 349 |
+| the tests that changed soon after that commit | 60 | 26,750 | 377 |
+| `keeper` and `gather` again, after the change to `simtest` | 843 | 8,191 | |
+| all but `keeper`, `e2e`, `s3/clients` and the drills, under the race detector | 1,662 | 14,167 | 1 |
+
+Tests ran alone, and those of `e2e` in fours, so this could not show one test disturbing another.
+
 ## Known issue
 The tests that use real etcd or real processes can still time out on a machine that is starved of processor time, above all under the race detector. Run CI on an
-otherwise idle machine. Most tests on fake time draw their keys at random, so one that fails in under one run of twenty may not have been found.
+otherwise idle machine. Most tests on fake time draw their keys at random, so a slow one that fails in under one run of twenty may not have been found.
