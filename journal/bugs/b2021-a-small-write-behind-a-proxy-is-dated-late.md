@@ -24,8 +24,9 @@ We argued from this that no further fix was possible. A model that wrote none of
 - A front that restarts after a sync's listing has forgotten its reading (P9).
 - A front can ask for more. If it refuses an upload that is in doubt, the retry is signed just after a time that it knows, which shows the clock. To send the body twice is only a cost.
 
-Also, by the least lag, a clock that was set back had its uploads dated too early for a day. Now two like readings in a row, over two seconds apart, replace the least.
-Uploads before the second are still dated too early, which 0.1.0 did not do. One reading cannot be trusted, as a pause gives the same.
+Also, by the least lag, a clock that was set back has its uploads dated too early for a day, which 0.1.0 did not do.
+We tried letting two like readings replace the least (6c224b8d), and undid that. A model that tested it showed that a proxy's steady delay of 4 s gives the same readings.
+An upload was then dated late, and `aws s3 sync` left a key with its old bytes, in both of two runs.
 Expected failures: `TestInterruptedWrites/date_across_a_restart`, and the last write of `TestProtocol/dates`.
 
 ## The attempt at refusing
@@ -39,4 +40,4 @@ Saving the readings beside the config has not been tried. It would mend only a r
 
 ## Tests
 `TestProtocol/dates` in `s3/cmd/holdfast-s3`. Its two small writes were alike but for their keys, so no program could pass. The one from a slow clock now has a sender of its own, and a third comes from a clock that is known to be slow.
-`TestAClockThatIsSetBackIsToldFromDelays` in `s3/internal/front`.
+`TestDelaysAreNotBlamedOnASendersClock` in `s3/internal/front`.

@@ -29,21 +29,6 @@ type clocks struct {
 type clockReading struct {
 	lag time.Duration
 	at  time.Time
-
-	doubted *clockReading // a later one with a greater lag
-}
-
-// isOutdatedBy takes in a reading with a greater lag, and reports whether the clock has been set back. That takes
-// the same lag twice in a row, some time apart: requests that one pause held up come together.
-func (r *clockReading) isOutdatedBy(next clockReading) bool {
-	const precision, apart = time.Second, 2 * time.Second
-	if next.lag-r.lag <= precision {
-		r.doubted = nil
-		return false
-	} else if r.doubted == nil || (next.lag-r.doubted.lag).Abs() > precision {
-		r.doubted = &next
-	}
-	return next.at.Sub(r.doubted.at) > apart
 }
 
 // sender stands for a program at an address, as far as a proxy lets that be seen.
@@ -77,15 +62,14 @@ func (s *clocks) learn(c fiber.Ctx) error {
 	if lag < time.Second { // A signature has whole seconds.
 		lag = 0
 	}
-	s.note(senderOf(r), clockReading{lag: lag, at: r.Time()})
+	s.note(senderOf(r), clockReading{lag, r.Time()})
 	return nil
 }
 
 func (s *clocks) note(from sender, reading clockReading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if old := s.bySender[from]; old.lag < reading.lag && reading.at.Sub(old.at) < clockLife && !old.isOutdatedBy(reading) {
-		s.bySender[from] = old
+	if old := s.bySender[from]; old.lag < reading.lag && reading.at.Sub(old.at) < clockLife {
 		return // The request may have been delayed.
 	}
 	for other := range s.bySender {
