@@ -18,13 +18,6 @@ type nameCaches struct {
 	versions cache[Stored, []byte]
 }
 
-type noCacheKey struct{}
-
-// WithoutCache makes [Client.CopyContent] ask the hosts even for a small file that the client has in memory.
-func WithoutCache(ctx context.Context) context.Context {
-	return context.WithValue(ctx, noCacheKey{}, true)
-}
-
 // cache keeps the values that were used last, and loads each once for all who want it meanwhile. The zero value is empty.
 type cache[K comparable, V any] struct {
 	mu      sync.Mutex
@@ -47,10 +40,6 @@ type cacheLoad struct {
 
 // get returns a key's value, from load if need be. Those who wait share a failure, unless it is due to the loader's context.
 func (c *cache[K, V]) get(ctx context.Context, key K, load func() (_ V, bytes int, _ error)) (V, error) {
-	if ctx.Value(noCacheKey{}) != nil {
-		value, _, err := load()
-		return value, err
-	}
 	for {
 		value, found, other := c.lookUp(key)
 		if found {

@@ -1,11 +1,13 @@
 package keeper_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/app/gateway"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -16,18 +18,18 @@ func TestTheGatewayAsksHostsForAHeadOfASmallFile(t *testing.T) {
 			s := newSwarm(t)
 			s.write(s.name("n"), smallFiles(count))
 			g := gateway.New(nil, gateway.Config{Names: s.client})
-			head := func(want int) {
-				t.Helper()
+			head := func(want int) error {
 				w := httptest.NewRecorder()
 				if g.ServeHTTP(w, httptest.NewRequest(http.MethodHead, "http://127.0.0.1/names/n/0", nil)); w.Code != want {
-					t.Errorf("HEAD gives %d, want %d", w.Code, want)
+					return fmt.Errorf("HEAD gives %d, want %d", w.Code, want)
 				}
+				return nil
 			}
-			head(http.StatusOK)
+			s.must(head(http.StatusOK))
 			for _, h := range s.hosts {
 				h.stop()
 			}
-			head(http.StatusServiceUnavailable)
+			knownbug.Shows(t, "B2400", head(http.StatusServiceUnavailable))
 		})
 	}
 }

@@ -1,18 +1,20 @@
-# B2400: the gateway's `HEAD` of a small file in a name said 200 with every host down
+# B2400: the gateway's `HEAD` of a small file in a name says 200 from memory, though its hosts are down
 
-Status: fixed.
+Status: open. Effect: wrong answer.
 
 ## How it showed
-A model that tested the gateway saw it on real processes, with `--cache 0`, after one earlier `HEAD` (P159).
+A model that tested the gateway saw it on real processes, with `--cache 0`, after one earlier `HEAD` (P159). 0.1.0 does the same.
+A `GET` at that gateway then gives the right bytes, also from memory. To learn whether hosts have a file, use `verify`.
 
 ## Cause
-`HEAD` passed by the gateway's cache, but not the client's own caches of packs and versions.
+`HEAD` passes by the gateway's cache, but not the client's own caches of packs and versions.
 
-## Fix
-It passes by those too (`client.WithoutCache`). `GET` still uses them, as their bytes are right.
+## The attempt
+59cc0147 passed by those too. It was undone, as a model that tested it found it worse than the bug.
+- rclone's HTTP backend sends a `HEAD` for each file that it lists, and leaves out one whose `HEAD` fails. So with the hosts away, `rclone sync` deleted all eight files of its mirror, and exited 0. Without the fix it kept them.
+- Each `HEAD` read a whole pack. To copy 600 files of 1,000 bytes took about 140 MB, where it had taken under 3 MB.
 
-## Cost
-Each such `HEAD` reads a pack or a version, which as a rule has up to 256 KiB.
+Sharing the reads would mend the second, but any true 503 causes the first.
 
 ## Test
-`TestTheGatewayAsksHostsForAHeadOfASmallFile` in `internal/keeper`.
+`TestTheGatewayAsksHostsForAHeadOfASmallFile` in `internal/keeper` is expected to fail.

@@ -96,11 +96,8 @@ func (g *Gateway) findContent(r *http.Request, content client.Content) (File, er
 		}
 		// The listing and the swarm disagree. The read below says how, and never that the path does not exist.
 	}
-	file, ctx := contentFile{g.config.Names, content}, r.Context()
-	if r.Method == http.MethodHead {
-		ctx = client.WithoutCache(ctx)
-	}
-	return file, file.CopyRange(ctx, io.Discard, max(file.Size()-1, 0), file.Size())
+	file := contentFile{g.config.Names, content}
+	return file, file.CopyRange(r.Context(), io.Discard, max(file.Size()-1, 0), file.Size())
 }
 
 type contentFile struct {
