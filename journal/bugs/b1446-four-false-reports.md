@@ -14,7 +14,7 @@ Models that tested the keepers, and checked a record of requests, found these on
 | `/readyz` was 200 with no quorum | A session outlasts its quorum | It asks for a quorum. So do the metrics and the lists of hosts |
 
 ## Cost
-A probe of `/readyz` may take one read of etcd.
+A probe of `/readyz` may take one read of etcd. Just after a quorum is lost, its 503 can take three seconds.
 
 ## Tests
 `truereports_test.go` and `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted`, in `keeper`.

@@ -12,4 +12,4 @@ With its spool full, the gateway reads nothing for longer than nginx's default o
 The settings have `proxy_send_timeout 1h`, and `/tmp` has mode 1777.
 
 ## Tests
-None in Go. The image's layout was tried in a chroot, and not with a container engine.
+`e2e/deploy_test.go` reads both files, and fails on those of 779d6422. The image's layout was tried in a chroot, and not with a container engine.
