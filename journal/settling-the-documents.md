@@ -31,7 +31,7 @@ Words were changed only where they misdescribed a right behaviour. A broken prom
 | D8 | Stores need invited hosts, not just n | The behaviour is right, since P11 cannot hold otherwise (B44). P243 gives the full rule, and so does the refusal |
 | D9 | `not_found` is withheld | B869. Before the first `end-wait`, keepers cannot tell a new catalog from a lost one, and P16 wins |
 | D10 | A mostly-down host loses its seats | B1670 |
-| D11 | A slow host loses a shelf | B1423. A host that gives no proof in a grace cannot be told from one that stalls (P55) |
+| D11 | A slow host loses a shelf | B1423, B2591 |
 | D12 | Damage that proofs miss | B18, B52 |
 | D13 | Late or missing warnings | B1312, B1315, B1673 |
 | D14 | A young network admits more | B2221. The first answer, that P54 holds by the forecast, had been tried for only one spread of links |
@@ -93,7 +93,13 @@ A model read the guides at aa1a626f against both lists, and tried the rows below
 | C15 | An invitation that stores needed was revoked | Nothing changed without `--yes` |
 | C20 | A config whose hosts have all moved | It read a file, and then did so with no keeper. `status` warned. An unused copy needed `--host`, and said so |
 
-D11, D18 and D20 were not tried there. D20 has `TestGroupsNearKGoFirstThenTheOldestLoss`, and the others the tests of B1423 and B866.
+Another model later tried three more on real processes, with one keeper.
+
+| | what was done | what came |
+|---|---|---|
+| D11 | Three holders' uplinks were limited, at a deadline of 60 s | Those on 2 Mbit/s and 512 kbit/s kept everything. The one on 128 kbit/s lost a shelf: [B2591](bugs/b2591-a-slow-link-loses-a-shelf.md). At a deadline of 240 s nothing moved in 190 s |
+| D18 | At 8 of 24, one invitation had 20 hosts, beside guests and two small invitations. One run | It held. With seven hosts outside that invitation a store was `busy`. With eight it had 16 seats, and `status` warned of it and the guests. Once the others had eight hosts the guests gave way, and those eight alone served the file. At 2 of 6 an outage lifted the limit: [B2590](bugs/b2590-an-outage-lifts-the-limit-on-an-invitation.md) |
+| D20 | Six hosts of 16 were killed, with 60 groups at 2 of 6. One run | It held. The last group got back to three slots after 23 s, to four after 35, to five after 50, and to six after 65 |
 
 Two caveats had outlived their causes, and are deleted: that a revocation ignores room, and that any new protocol needs the whole network to stop.
 

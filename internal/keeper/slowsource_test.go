@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -110,5 +111,22 @@ func TestAShelfIsHandedOverToASuccessorThatProvesSlowly(t *testing.T) {
 		if s.must(err); len(held) > 0 {
 			t.Errorf("after a deadline the leaving host has %d shelves", len(held))
 		}
+	})
+}
+
+// The shelf's proofs have about 90 kB. The slower link carries them in half a period, but that is nearly two graces.
+func TestAHostWhoseLinkNeedsOverAGraceForAShelfsProofsKeepsItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const deadline = time.Minute
+		s := startSwarmOf(t, 4, 5, settings.Deadline(deadline), false)
+		var f file
+		for range 30 {
+			f = s.put(70_000)
+		}
+		holder := s.awaitWhole(f)[0]
+		s.limitLink(holder, 64_000)
+		s.must(s.keepsSeat(f, holder, deadline))
+		s.limitLink(holder, 5_000)
+		knownbug.Shows(t, "B2591", s.keepsSeat(f, holder, 5*deadline))
 	})
 }

@@ -14,7 +14,7 @@ The keeper estimates how long the link needs for the answers that are open, by t
 That covers every reason for a routine challenge: a turn, a restart, a loss, a return and a new keeper.
 
 ## Cost
-A host with a few large shelves is challenged on one at a time, so it takes a few beats longer to prove them all. One shelf must still be proved within the grace: at its most, 4,096 files, that takes about 0.35 Mbit/s.
+A host with a few large shelves is challenged on one at a time, so it takes a few beats longer to prove them all. One shelf must still be proved within the grace: at its most, 4,096 files, that takes about 0.35 Mbit/s. A slower host still loses it: [B2591](b2591-a-slow-link-loses-a-shelf.md).
 Spot checks and handovers are not counted against the link.
 
 ## Tests
