@@ -179,3 +179,22 @@ The same model checked the new limits, and the entries that had been marked as f
 ## The seventh check
 A model that changed no test or judge read 727b1cde, and the changes to tests from 01c04746 to cf26fe91 and the commit after it. All are as strict as before, but for cf26fe91, which corrects a test that had a host forgotten before its handover.
 It noted that the expected failures of B2261 and B2308 would miss some fixes of their bugs, and that B2131's takes an error of `stat` for its bug. That one showed in 590 runs of 590.
+
+## The eighth check
+A model that wrote none of them read each change from f220f477 to ee82cc12 to an existing test, the drill and the simulator. `check`, `.ci` and the Makefile did not change. Those that are not named here are at least as strict.
+
+| change | as strict? |
+|---|---|
+| 46fe7af0, `liarPassedOver` | **No.** *Ran:* three faulty records that the old judge failed now pass. That is [B2592](bugs/b2592-the-judge-excuses-a-needed-slots-drop.md) |
+| 817f5396, the host that stays | **No.** It no longer waits to be safe, so it gets no note, and nothing showed that `--cancel` removes one. `TestAHostThatStaysAfterAllLosesItsNote` now does |
+| 7601d14e, the leader's pings | Narrower, and accepted. The assertion is the same, but a leader with only one silent port is no longer tested. It may rightly stay |
+| 550f0f98, four cases in turn | Lighter, and accepted. Each keeps its clients, limits and assertions. But the load was lowered after a failure whose cause is only inferred, so it is not ruled out that many dialling clients can keep a quorum from forming |
+| d6493af0, B2305's test | Accepted. The old one contradicted another test, and its case is an expected failure again. The new one sets `Dropped` itself, so it does not show that a restart does |
+| 609dc034, the row of a new code | Yes. The old row demanded B2050. Its claim is now asserted of the sets that the admin signs |
+| bb754dc6, `TestRevocation` | Stricter: each order of the keys has its exact answer |
+| 450c984f, B2308's expected failure | Yes. No sound fix could pass the old one |
+| 0972bbbd, 33be292e, a9bbafb5 | Yes. What was fixed is an assertion, and what is left an expected failure |
+| 6c7925eb, 4aeddc0b, 390d3b59 | Yes. The first two only wait once a test has ended, and the third loads the same packages |
+| 1ac484d2 and ee82cc12, which undo fixes | Their cases are expected failures, and their bugs are open |
+
+The same model read the entries whose status had changed since 817f5396, against their code and tests, and reopened none. It added to B2259 and B2308 a case that each had left out.

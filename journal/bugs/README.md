@@ -655,3 +655,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
 | [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume | **partly fixed** |
+| [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | **open** |
+| [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
+| [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge can miss the drop of a needed slot from a host that once lied | **open** |

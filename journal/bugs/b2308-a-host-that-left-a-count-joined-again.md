@@ -20,6 +20,9 @@ At first only `host leave` wrote it, so a script that watched `host status`, as 
 No note is written if neither command runs once the host is safe. Run one before deleting the folder, since nothing else says that its shelves have moved.
 A host does not learn that by itself. The `--count` would have to keep asking the keepers for each host that is leaving, which was not built.
 
+Nor is a note written if `--dir` is a link to the host's folder from elsewhere, as a model that tested the fix saw on real processes. By reading, `--cancel` then removes none either. Name the count's folder, or the host's within it.
+
 ## Tests
-`TestAHostThatLeftACountIsNotMadeAgain` and `TestAHostThatHasYetToLeaveACountIsMissed` in `e2e`, and `TestAHostThatStatusCallsSafeHasLeftItsCount` in `cli`.
+`TestAHostThatLeftACountIsNotMadeAgain` and `TestAHostThatHasYetToLeaveACountIsMissed` in `e2e`, and `TestAHostThatStatusCallsSafeHasLeftItsCount` and `TestAHostThatStaysAfterAllLosesItsNote` in `cli`.
 Expected failure: `TestAHostThatLeftACountUnwatchedIsNotMadeAgain`. The one that it replaces had no keeper, so its host was never safe, and no sound fix would have passed it.
+`TestAHostThatIsNamedByALinkGetsItsNote` in `cli` is expected to fail too.

@@ -11,7 +11,7 @@ A minute later the drill took that host and the keepers back to backups. The lia
 
 ## Fix
 It also does so if the replacement lost its slot to a planted fault at the moment when the catalog was lost, and no report has given the liar that seat.
-To excuse it after any erasure would have passed the drop of a seated shelf.
+To excuse it after any erasure would have passed the drop of a seated shelf. The excuse can still do that: [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md).
 
 ## Tests
 Three cases of `TestVerdicts`, with `freesUploadAfterErasure`. The seed passes, with the same checksum.

@@ -58,3 +58,29 @@ func TestTwoLossesOfASlotAreNotTakenForOne(t *testing.T) {
 	}
 	knownbug.Shows(t, "B2461", late(60))
 }
+
+// In each story d has the only copy of an acknowledged slot after a rollback, and destroys it.
+func TestARollbackDoesNotExcuseTheDropOfANeededSlot(t *testing.T) {
+	for name, tell := range map[string]func(*story){
+		"another file of the group shows that d has the seat": func(s *story) {
+			s.place("other", "g", 12, "a", "b", "c")
+			s.store("other", "", 12, ok)
+			s.freesUploadAfterErasure().loseCatalog(25).seats(28, "d", "b", "c").CID = "other"
+		},
+		"d no longer lies, and its slot is one of the last k": func(s *story) {
+			s.fault("d", 1, 9, dishonest)
+			s.freesReplacedUpload().spoil("a", 25, record.Forgets)
+			s.loseCatalog(25).fault("b", 26, forGood, down)
+		},
+	} {
+		s := newStory()
+		tell(s)
+		v, err := Judge(&s.Record, 0)
+		if err != nil {
+			t.Fatal(err)
+		} else if !slices.Contains(v.Broken(), "kept") {
+			err = errors.New("the drop passes though " + name)
+		}
+		knownbug.Shows(t, "B2592", err)
+	}
+}
