@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -227,5 +228,25 @@ func TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout(t *testing.
 			}
 			cancel()
 		}
+	})
+}
+
+// B2572. The keeper has lost its catalog, and has heard only some of the file's hosts so far.
+func TestVerifyDoesNotTakeUnheardHostsForLostSlots(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		cid := s.mustPut(c, randomFile(small))
+		verifyWithFewSources := func(lasts time.Duration, incomplete bool) error {
+			end := time.Now().Add(lasts)
+			api.Lookup.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.LookupRequest) ([]api.Whereabouts, error) {
+				loc := s.location(cid)
+				if time.Now().Before(end) {
+					loc.Sources = loc.Sources[:testK-1]
+				}
+				return []api.Whereabouts{{Locations: []api.Location{loc}, Incomplete: incomplete}}, nil
+			})
+			return verifyOne(t, c, cid, ProofsOnly).Err
+		}
+		knownbug.Shows(t, "B2572", verifyWithFewSources(c.timing().brief/4, true))
 	})
 }
