@@ -48,7 +48,7 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 	}
 	if r.DropSurge = unexplained > max(int64(dropSurgeShare*float64(seats)), int64(oneGroup)); r.DropSurge {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("a surge of drops: hosts have moved %d shelves to the trash within a day, "+
-			"and the swarm has %d. Unless many hosts are leaving, or have become guests, suspect a stolen keeper's key: remove it, "+
+			"and the swarm has %d. Unless many hosts are leaving, have just come back, have had disk errors or have become guests, suspect a stolen keeper's key: remove it, "+
 			"and run `holdfast untrash`, before the day is out", r.Trashed, seats))
 	}
 }
