@@ -12,13 +12,12 @@ import (
 // default code, and 9 KiB while it waits. A turn is one run, so a small store never waits for all of a large one.
 const fingerprintsAtOnce = 4
 
-// fingerprint sums all the slots of a challenge, or returns nil if one is lost. Those on an open shelf were checked against their
-// roots as they arrived. Those on a sealed one may be years old, so they are checked again, and rot
-// is reported rather than taken for a wrong encoding.
+// fingerprint sums all the slots of a challenge, or returns nil if one is lost. They are checked against their
+// roots even if they have just arrived, or a failing disk would be taken for a wrong encoding, or for a lie.
 func (h *Host) fingerprint(ctx context.Context, c api.Challenge, head shelf.Head, slots []*slot.Stored) ([]byte, error) {
 	f := slot.NewFingerprinter(head.Label.Code, c.Fingerprint)
 	for i, stored := range slots {
-		if err := h.addSlot(ctx, f, stored, head.Sealed()); shelf.IsLoss(err) {
+		if err := h.addSlot(ctx, f, stored, true); shelf.IsLoss(err) {
 			h.suspect(c.Shelf, c.Offsets[i])
 			return nil, nil
 		} else if err != nil {
