@@ -49,7 +49,8 @@ type storedCopy struct {
 	file  int            // in the batch
 	slots []UnprovedSlot // by index; one that is proved has no reason
 
-	proved atomic.Int64
+	proved  atomic.Int64
+	unheard bool // see awaitsHosts
 
 	holders         []rpc.Peer // by index
 	fingerprints    [][]byte   // likewise

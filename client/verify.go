@@ -120,7 +120,9 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 				}
 				// A file has one root under each code and kind, so the others need not be tried.
 				if own, entry := readable[i], loc.Place.Entry; own == nil || own.Code != entry.Code || own.Kind != entry.Kind || own.Root == entry.Root {
-					copies = append(copies, newStoredCopy(i, loc))
+					stored := newStoredCopy(i, loc)
+					stored.unheard = awaitsHosts(pages[i].Whereabouts, loc)
+					copies = append(copies, stored)
 					break
 				}
 			}
@@ -227,13 +229,20 @@ func (c *Client) lookUpMany(ctx context.Context, cids []ContentID) ([]api.Wherea
 	return found, nil
 }
 
-// lookUpAfresh gives a keeper that is unsure of a miss a moment to become sure.
+// awaitsHosts reports whether a keeper names too few hosts to read a copy, and may yet hear from more.
+func awaitsHosts(w api.Whereabouts, loc api.Location) bool {
+	return w.Incomplete && len(loc.Sources) < loc.Place.Entry.Code.K
+}
+
+// lookUpAfresh gives a keeper that is unsure of a miss, or of who holds a file, a moment to become sure.
 func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Whereabouts, error) {
 	if !c.operator {
 		return nil, rpc.Errorf(Denied, "hosts give proofs only to operators, and this config has no operator's key: use one from `holdfast operator add`")
 	}
 	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
-	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !isFinalMiss(w) }
+	unsure := func(w api.Whereabouts) bool {
+		return !isFinalMiss(w) && !slices.ContainsFunc(w.Locations, func(loc api.Location) bool { return !awaitsHosts(w, loc) })
+	}
 	for retry := c.timing().briefly(); ; {
 		found, err := c.byKeepers.lookUpCurrent(ctx, api.LookupRequest{CIDs: cids, Fresh: true})
 		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {
@@ -255,7 +264,10 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 			v.Unproved = append(v.Unproved, s)
 		}
 	}
-	if v.Proved < v.K {
+	if stored.unheard {
+		v.Err = rpc.Errorf(Unavailable, "the keepers know of too few of its slots to read it, but have yet to hear from some hosts: try again later, or see `holdfast status`")
+		return v
+	} else if v.Proved < v.K {
 		v.Err = rpc.Errorf(Unavailable, "only %d of its %d slots were proved, and it takes %d to read it: check your connection and `holdfast status`, and store it again if you have it", v.Proved, v.N, v.K)
 		return v
 	}

@@ -7,12 +7,12 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -247,6 +247,13 @@ func TestVerifyDoesNotTakeUnheardHostsForLostSlots(t *testing.T) {
 			})
 			return verifyOne(t, c, cid, ProofsOnly).Err
 		}
-		knownbug.Shows(t, "B2572", verifyWithFewSources(c.timing().brief/4, true))
+		if err := verifyWithFewSources(c.timing().brief/4, true); err != nil {
+			t.Errorf("with hosts that are heard in a moment: %v", err)
+		}
+		for _, incomplete := range []bool{true, false} {
+			if err := verifyWithFewSources(time.Hour, incomplete); CodeOf(err) != Unavailable || strings.Contains(err.Error(), "yet to hear") != incomplete {
+				t.Errorf("the keeper awaits hosts: %v, and the verdict is: %v", incomplete, err)
+			}
+		}
 	})
 }

@@ -655,6 +655,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
 | [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume | **partly fixed** |
+| [B2570](b2570-a-failing-disk-is-taken-for-a-liar.md) | `status` tells the admin to revoke a host whose disk misreads a new slot | fixed |
+| [B2571](b2571-short-outages-raise-the-alarm-of-a-stolen-key.md) | `status` suspects a stolen key after short outages or disk errors | **open** |
+| [B2572](b2572-verify-takes-unheard-hosts-for-lost-slots.md) | just after a lost catalog, `verify` says that a whole file should be stored again | fixed |
 | [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | **open** |
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge can miss the drop of a needed slot from a host that once lied | **open** |
