@@ -79,4 +79,10 @@ func TestAListFromVerifyGivesNoFileTheBytesOfItsPack(t *testing.T) {
 		d.named(usage, "get", "--list", list, "--into", into)
 		fileTree{"large": large}.wantIn(t, into)
 	}
+
+	into := t.TempDir()
+	report, _ := exec.CommandContext(t.Context(), holdfast, "get", "--config", d.Config, "--json", "--list", list, "--into", into).Output()
+	check(t, os.WriteFile(list, report, 0o600))
+	d.named(usage, "get", "--list", list, "--into", into)
+	fileTree{"large": large}.wantIn(t, into)
 }

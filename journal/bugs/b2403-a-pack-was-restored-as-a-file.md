@@ -9,7 +9,7 @@ A model that tested names suspected it, and we saw it on real processes: a file 
 `verify --name` has a line for each stored file, under the first path that needs it. That may be a pack, or one part of an upload.
 
 ## Fix
-Such a line has `"verify_only": true`, which `verify --list` passes on. `get --list` refuses it, and says to use `get --name`. Release 0.1.0 neither prints nor heeds the field.
+Such a line has `"verify_only": true`, which `verify --list` passes on. So does `get --json`, since a model that tested the fix got the pack by retrying that report. `get --list` refuses it, and says to use `get --name`. Release 0.1.0 neither prints nor heeds the field.
 
 ## Test
 `TestAListFromVerifyGivesNoFileTheBytesOfItsPack` in `e2e`.

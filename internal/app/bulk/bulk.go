@@ -30,7 +30,8 @@ type Result struct {
 	Had  bool // a restore found it already there
 	Err  error
 
-	origin origin
+	origin     origin
+	verifyOnly bool // see [Item.VerifyOnly]
 }
 
 // Progress is how far a job has come. It may be read while the job runs.

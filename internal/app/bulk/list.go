@@ -78,7 +78,7 @@ func RawPath(path string) []byte {
 
 // MarshalJSON returns a file's line in the JSON form of a list.
 func (r Result) MarshalJSON() ([]byte, error) {
-	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had}
+	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had, VerifyOnly: r.verifyOnly}
 	if r.CID != (client.ContentID{}) {
 		line.CID = &r.CID
 	}

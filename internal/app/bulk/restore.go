@@ -81,7 +81,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		defer d.tally.finish()
 		reporting.Lock()
 		defer reporting.Unlock()
-		r.Report(Result{Path: d.Path, CID: d.fetchedBy(), Size: d.size, Had: d.had, Err: d.err})
+		r.Report(Result{Path: d.Path, CID: d.fetchedBy(), Size: d.size, Had: d.had, Err: d.err, verifyOnly: d.VerifyOnly})
 	}
 	deadline, waits := ctx.Deadline()
 	trying := ctx
