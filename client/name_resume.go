@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -71,9 +72,9 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	next := draft{number: state.Loss.ResumeAt, abandons: state.Head, writer: n.patient.writer}
 	var damaged *Snapshot
 	if from.number > 0 {
-		next.base, err = history{name: n}.snapshot(ctx, from)
+		next.base, next.rows, damaged, err = n.readableUpTo(ctx, state.Loss.Found, from)
 	} else {
-		next.base, next.rows, damaged, err = n.highestReadable(ctx, state.Loss.Found)
+		next.base, next.rows, damaged, err = n.highestReadable(ctx, state.Loss.Found, slot.VersionRef{})
 	}
 	var salvaged []listing.Row
 	if err == nil && damaged != nil {
@@ -166,22 +167,35 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 }
 
 // checkSigners refuses to go on from a version that a revoked key has signed. Nothing says when it did, so a thief may have.
-func (n *Name) checkSigners(r rivals, versions []*Snapshot) error {
+// It advises going on from higher instead, unless that is nil.
+func (n *Name) checkSigners(r rivals, versions []*Snapshot, higher *Snapshot) error {
 	for _, s := range versions {
 		if n.client.trust().Revoked(r.signed[s.ref.Root].Signer) {
 			return rpc.Errorf(Denied, "version %d of %q was signed by a key that has been revoked. If its files are yours, go on with `holdfast name resume %s`, and else name an earlier version",
-				s.ref.Number, n.id.Label, pinByRoot(n.id, s.ref))
+				s.ref.Number, n.id.Label, pinByRoot(n.id, cmp.Or(higher, s).ref))
 		}
 	}
 	return nil
 }
 
+// readableUpTo is [Name.highestReadable] for a resume from a version that the owner has chosen.
+func (n *Name) readableUpTo(ctx context.Context, found []uint64, from pin) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
+	chosen, err := history{name: n}.snapshot(ctx, from)
+	if err != nil {
+		return nil, nil, nil, err
+	} else if _, partly, err := n.readEach(ctx, from.number, []Root{chosen.ref.Root}); len(partly) == 0 {
+		return chosen, nil, nil, err
+	}
+	earlier := slices.DeleteFunc(slices.Clone(found), func(number uint64) bool { return number >= from.number })
+	return n.highestReadable(ctx, slices.Insert(earlier, 0, from.number), chosen.ref)
+}
+
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
 // damaged is the highest version, if any, that it would have taken alone but for lost nodes.
-func (n *Name) highestReadable(ctx context.Context, found []uint64) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
-	h := history{name: n}
-	var winner slot.VersionRef
+// If the owner has chosen the first, no signer is checked.
+func (n *Name) highestReadable(ctx context.Context, found []uint64, chosen slot.VersionRef) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
+	h, winner := history{name: n}, chosen
 	for _, highest := range found {
 		for number := highest; number >= max(highest-highest%slot.ResumeStep, 1); number-- {
 			r := h.rivalsAt(ctx, number)
@@ -199,12 +213,12 @@ func (n *Name) highestReadable(ctx context.Context, found []uint64) (_ *Snapshot
 			} else if len(roots) > 0 {
 				winner = r.signed[roots[0]].Parent
 			}
-			if err := n.checkSigners(r, readable); err != nil {
+			if err := n.checkSigners(r, slices.Concat(readable, partly), damaged); err != nil && chosen.Number == 0 {
 				return nil, nil, nil, err
 			} else if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)
 				return readable[0], rows, damaged, err
-			} else if damaged == nil && len(roots) == 1 && len(partly) == 1 && n.checkSigners(r, partly) == nil {
+			} else if damaged == nil && len(roots) == 1 && len(partly) == 1 {
 				damaged = partly[0]
 			}
 		}

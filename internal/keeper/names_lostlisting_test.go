@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -53,13 +54,22 @@ func numbered(prefix string) contents {
 	return files
 }
 
-// loseLeafOf destroys the leaf of a name's listing that has a key, and waits until the keepers call it lost.
-func (s *swarm) loseLeafOf(label, key string) {
+// nodesAbove returns the nodes of a name's listing that lead to a key, from the top down.
+func (s *swarm) nodesAbove(label, key string) []client.Holding {
 	holdings, _, _, err := s.snapshotOf(label).Holdings(s.Context(), key)
 	s.must(err)
-	nodes := slices.DeleteFunc(holdings, func(h client.Holding) bool { return h.Key != "" || h.Root != client.Root{} })
-	s.spoilSlots(s.whereabouts(file{cid: nodes[len(nodes)-1].CID}).Locations[0].Place.Entry)
+	return slices.DeleteFunc(holdings, func(h client.Holding) bool { return h.Key != "" || h.Root != client.Root{} })
+}
+
+// loseNode destroys a node, and waits until the keepers call it lost.
+func (s *swarm) loseNode(node client.Holding) {
+	s.spoilSlots(s.whereabouts(file{cid: node.CID}).Locations[0].Place.Entry)
 	time.Sleep(2 * time.Duration(s.deadline))
+}
+
+func (s *swarm) loseLeafOf(label, key string) {
+	nodes := s.nodesAbove(label, key)
+	s.loseNode(nodes[len(nodes)-1])
 }
 
 // B2492
@@ -154,20 +164,56 @@ func TestAWriteOverALostLeafIsRefusedOrCanBeListed(t *testing.T) {
 	})
 }
 
-func TestAResumeKeepsNothingBesideALostLeafThatARevokedKeySigned(t *testing.T) {
+// B2660
+func TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf(t *testing.T) {
+	for _, head := range []string{"the revoked key's", "its successor's"} {
+		simtest.RunNamed(t, head, func(t *testing.T) {
+			s := newSwarm(t)
+			s.addWitnesses()
+			s.write(s.name("n"), contents{"0": "older than the leaf"})
+			s.write(s.name("n"), numbered(""))
+			s.loseLeafOf("n", "0000")
+			s.revokeOperator()
+			cfg := s.clientConfig(s.network.Operator())
+			cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
+			s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
+			name, err := s.client.OpenName("n")
+			s.must(err)
+			want := []string{"0", "1999"}
+			if head == "its successor's" {
+				s.write(name, contents{"z": "new"})
+				want = append(want, "z")
+			}
+
+			r, err := name.Resume(t.Context())
+			if client.CodeOf(err) != client.Denied {
+				t.Fatalf("the resume gave %+v, %v", r, err)
+			}
+			advised, err := s.client.OpenName(regexp.MustCompile("resume (.*)`").FindStringSubmatch(err.Error())[1])
+			s.must(err)
+			_, err = advised.Resume(t.Context())
+			s.must(err)
+			_, err = bulk.ItemsOf(t.Context(), s.client, s.snapshotOf(name.String()), "")
+			s.must(err)
+			for _, key := range want {
+				_, err := s.snapshotOf(name.String()).Stat(t.Context(), key)
+				s.must(err)
+			}
+		})
+	}
+}
+
+func TestAResumeKeepsAnOlderVersionsKeysIfTheTopNodeIsLostToo(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.addWitnesses()
-		s.write(s.name("n"), numbered(""))
-		s.loseLeafOf("n", "0000")
-		s.revokeOperator()
-		cfg := s.clientConfig(s.network.Operator())
-		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
-		s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
-		name, err := s.client.OpenName("n")
-		s.must(err)
-		if r, err := name.Resume(t.Context()); err != nil || !r.Resumed || r.Salvaged > 0 {
-			t.Errorf("the resume gave %+v, %v", r, err)
-		}
+		s.write(s.name("n"), numbered("a"))
+		s.write(s.name("n"), numbered("b"))
+		path := s.nodesAbove("n", "a0000")
+		s.loseNode(path[len(path)-1])
+		s.loseNode(path[0])
+		s.resume(0)
+		_, err := s.snapshotOf("n").Stat(t.Context(), "a1999")
+		knownbug.Shows(t, "B2492", err)
 	})
 }

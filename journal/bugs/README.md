@@ -661,3 +661,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | **open** |
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge can miss the drop of a needed slot from a host that once lied | **open** |
+| [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |

@@ -11,7 +11,7 @@ A walk of the listing ends at the first node that it cannot read. A resume gave 
 
 ## Fix
 A resume still builds on the highest whole version. It now adds every write and deletion that the highest damaged version's other nodes show, after a lost catalog too (`salvage` in `client/name_resume.go`).
-A node is left out only once the keepers call it lost or do not know it, and nothing is taken from a version that a revoked key signed, or that has an undecided rival.
+A node is left out only once the keepers call it lost or do not know it, and nothing is taken from a version that has an undecided rival. For a revoked key, see [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md).
 In the rerun the resume kept all 2,100 files. Once the first night had been stored again, all 4,100 were restored, by release 0.1.0 too.
 
 ## Cost
@@ -21,7 +21,10 @@ As before, a key of the lost node goes back to what the whole version had.
 ## What is left
 Until the resume, `ls` and `get --name` stop at the lost node, with exit 4. Other keys can be read by their prefixes.
 
+If the newest top node is lost as well as an old leaf, the resume keeps almost nothing: 2 of 4,503 keys, where an older version still showed 2,700. A model that tested the fix found that.
+Those are read from `NAME@N/PREFIX`. To lay every damaged version over the last would read the whole listing once for each, and was not built.
+
 By reading, if that node's hosts return after the resume, its keys do not return to the name. As for any forgotten version (P99), they are read from `NAME@N`.
 
 ## Tests
-The tests of a resume in `keeper/names_lostlisting_test.go`. Expected failure: `TestALostLeafKeepsNoOtherKeyFromARestore`.
+The tests of a resume in `keeper/names_lostlisting_test.go`. Expected failures: `TestALostLeafKeepsNoOtherKeyFromARestore` and `TestAResumeKeepsAnOlderVersionsKeysIfTheTopNodeIsLostToo`.

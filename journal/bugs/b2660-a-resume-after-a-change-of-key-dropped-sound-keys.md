@@ -1,0 +1,21 @@
+# B2660: after a change of key, one lost leaf made `name resume` drop sound keys
+
+Status: fixed.
+
+## How it showed
+Two models that tested the fix of [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) each found it on real processes. An operator's key was replaced and revoked, and then a leaf was lost (P169, P180).
+If no version was whole, the resume began the name empty, and exited 0. If one was, it advised going back to that one, which kept 301 of 6,300 keys. A resume from the latest kept the lost leaf, so `ls` still failed.
+
+## Cause
+A damaged version that a revoked key had signed was passed over in silence. A resume from `@N` did not look at that version's nodes.
+
+## Fix
+A revoked signer is refused whether or not its version is whole, and the advice names the highest version that is partly readable.
+A resume from a damaged `@N` follows the same rule as any other, from N down.
+
+## Cost
+A resume from `@N` reads that version's whole listing, and waits if a node's hosts are only away.
+
+## Test
+`TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf` in `internal/keeper` failed without the fix. It replaces a test that demanded the empty name.
+In the reruns, the first case was refused with that advice, and the second kept 3,962 keys, as many as with no change of key.
