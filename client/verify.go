@@ -130,9 +130,19 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 		if len(copies) == 0 {
 			return verdicts
 		}
+		if c.throttle.down != nil {
+			_ = c.throttle.awaitTurn(ctx, proofBytes(copies)) // If ctx has ended, the verdicts say so.
+		}
 		c.challengeAll(ctx, copies, depth)
 		c.judgeAll(ctx, copies, depth, verdicts, readable)
 	}
+}
+
+func proofBytes(copies []*storedCopy) (bytes int64) {
+	for _, stored := range copies {
+		bytes += int64(len(stored.slots)) * int64(slot.ProofSize(stored.Place.Entry))
+	}
+	return bytes
 }
 
 // rootFirst returns the locations under a root, and then the others. It overwrites all.

@@ -143,8 +143,8 @@ func (p *publisher) keyOf(u upload) string {
 // errNotUrgent puts off a small file that seems unchanged, so that its proof does not use up a timeout before new files are stored. It is never reported.
 var errNotUrgent = errors.New("the name seems to have it")
 
-func (u upload) seemsSmallAndUnchanged(old client.Object) bool {
-	return u.size() <= client.MaxPacked && u.size() == old.Content.Size() && u.info.ModTime().Before(old.Modified)
+func (u upload) isSmallAndUnchanged(ctx context.Context, old client.Object) bool {
+	return u.size() <= client.MaxPacked && u.size() == old.Content.Size() && u.info.ModTime().Before(old.Modified) && u.mayHave(ctx, old.Content)
 }
 
 // send stores a large file, or reads a small one.
@@ -164,7 +164,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 		var err error
 		if old, err = p.before.Stat(ctx, f.result.Path); err != nil && client.CodeOf(err) != client.NotFound {
 			return err
-		} else if err == nil && mayPutOff && !s.Remove && f.seemsSmallAndUnchanged(old) {
+		} else if err == nil && mayPutOff && !s.Remove && f.isSmallAndUnchanged(ctx, old) {
 			return errNotUrgent
 		}
 	}
@@ -182,7 +182,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
 			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
 		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
-			f.resent = f.mayBeAsItWas(ctx) && !f.hasChanged()
+			f.resent = f.mayHave(ctx, f.old) && !f.hasChanged()
 		}
 	}
 	p.unnamed.Add(f.rowQuota())
@@ -275,10 +275,11 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 }
 
 // describe is [client.Change.Describe]. A file may wait long for its version, and must not then undo a store of its later bytes.
+// If those are its old bytes again, their store has left no trace in the name.
 func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
 		return current.Attributes, nil
-	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayBeAsItWas(context.Background())) {
+	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayHave(context.Background(), f.old)) {
 		return client.Attributes{}, errStale
 	} else if current != nil && f.resent && current.Content.Sum() == f.old.Sum() {
 		return client.Attributes{Modified: f.read, ContentType: current.ContentType, Meta: current.Meta}, nil
@@ -286,14 +287,14 @@ func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error
 	return client.Attributes{Modified: f.read}, nil
 }
 
-// mayBeAsItWas reports whether the file has its old bytes again, or is gone. A store of those leaves no trace in the name.
-func (f *uploaded) mayBeAsItWas(ctx context.Context) bool {
-	file, err := f.open()
+// mayHave reports whether the file has some bytes, or is gone.
+func (u upload) mayHave(ctx context.Context, content client.Content) bool {
+	file, err := u.open()
 	if err != nil {
 		return true
 	}
 	defer file.Close()
-	_, same := holds(ctx, file, f.old.Sum(), f.old.Pieces()...)
+	_, same := holds(ctx, file, content.Sum(), content.Pieces()...)
 	return same
 }
 

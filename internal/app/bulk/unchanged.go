@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -20,12 +21,17 @@ var errUnderRepair = errors.New("the name has it, but some of its slots have yet
 // keeperWait is how long a proof waits for a keeper if there is no deadline. A store waits as long.
 const keeperWait = 30 * time.Second
 
+// briefProof bounds the proof of a pack that the keepers say lacks slots. A silent host is waited for half as long.
+const briefProof = 5 * time.Second
+
 // proofs has the stored files of a name proved, once each, so that unchanged files need not be sent again.
 type proofs struct {
 	client   *client.Client
 	verdicts sync.Map // of client.Stored to a func() error
 	damaged  sync.Map // has the client.ContentID of each that gave [errUnderRepair]
 	waited   bool     // for repairs, which is done once
+
+	believeKeepers atomic.Bool // once a brief proof has failed, so that a silent host is not waited for again
 }
 
 // putOff returns [errUnderRepair], unless the wait for repairs is over.
@@ -56,16 +62,36 @@ func (p *proofs) lookUp(ctx context.Context, stored client.Stored, depth client.
 	return stored, report.State == api.FileRepairing
 }
 
+// provesBriefly is for a pack that the keepers say lacks slots, as they may be the only ones who cannot reach its host.
+func (p *proofs) provesBriefly(ctx context.Context, pack client.Stored, depth client.Depth) bool {
+	if p.believeKeepers.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefProof)
+	defer cancel()
+	err := p.prove(ctx, pack, depth)
+	if err != nil {
+		p.believeKeepers.Store(true)
+	}
+	return err == nil
+}
+
+func (p *proofs) prove(ctx context.Context, stored client.Stored, depth client.Depth) error {
+	return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
+}
+
 // isWhole reports whether all slots of a pack or a piece have just been proved.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
 	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error {
 		stored, lacksSlots := p.lookUp(ctx, stored, depth)
-		if lacksSlots {
+		if isPack := stored.Root == (client.Root{}); lacksSlots && isPack && p.provesBriefly(ctx, stored, depth) {
+			return nil
+		} else if lacksSlots {
 			return errUnderRepair
 		}
 		_, bounded := ctx.Deadline()
 		for began := time.Now(); ; {
-			err := slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
+			err := p.prove(ctx, stored, depth)
 			if !bounded && time.Since(began) > keeperWait || !errors.Is(err, client.ErrNoKeeper) || !pause.For(ctx, time.Second) {
 				return err
 			}
