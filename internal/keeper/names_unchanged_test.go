@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -96,6 +97,21 @@ func TestAReplacedFileWithAnOldDateDoesNotWaitForUnchangedOnes(t *testing.T) {
 		_, _ = s.putName(ctx, s.clientWith(s.operator, nil, client.WithRate(100_000)), dir) // It has no time for them all.
 		if s.holderOfKey("z") == old {
 			t.Error("the name has the old bytes")
+		}
+	})
+}
+
+// B2618
+func TestAPutOfAFolderThatWaitedInVainForAKeeperSaysSo(t *testing.T) {
+	dir := t.TempDir()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.writeFiles(dir, contents{"a": "new"})
+		s.keeper.stop()
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		if _, err := s.putName(ctx, s.client, dir); client.CodeOf(err) != client.Unavailable || !errors.Is(err, client.ErrNoKeeper) {
+			t.Errorf("the put gave %v", err)
 		}
 	})
 }

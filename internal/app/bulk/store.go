@@ -214,7 +214,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	var walk func(folder, prefix string)
 	walk = func(folder, prefix string) {
 		entries, err := s.readFolder(folder)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err = errors.Join(err, s.whyNotWalk(ctx)); err != nil {
 			uploads = append(uploads, s.upload(folder, prefix+".", nil, err))
 			uploads[len(uploads)-1].origin.Unread = tag + "/" + prefix
 			return
@@ -240,6 +240,16 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		}
 	}
 	return uploads
+}
+
+// whyNotWalk is ctx's error, but says what used up the time if it is known, and that a later run may pass.
+func (s *Store) whyNotWalk(ctx context.Context) error {
+	if err := ctx.Err(); err != context.DeadlineExceeded {
+		return err
+	} else if s.publisher != nil && s.publisher.failure.Load() != nil {
+		return *s.publisher.failure.Load()
+	}
+	return errOutOfTime
 }
 
 func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
