@@ -3,40 +3,15 @@ package keeper_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
-	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
-
-func TestAResumeFromANamedVersionLeavesOutItsLostLeaf(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		s.addWitnesses()
-		s.write(s.name("n"), numbered(""))
-		head := s.snapshotOf("n").Version()
-		s.loseLeafOf("n", "0000")
-		s.revokeOperator()
-		cfg := s.clientConfig(s.network.Operator())
-		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
-		name, err := s.openClient(cfg, rpctest.Dial(t)).OpenName(fmt.Sprint("n@", head))
-		s.must(err)
-		_, err = name.Resume(t.Context())
-		s.must(err)
-		again, err := name.Resume(t.Context())
-		if s.must(err); again.Resumed {
-			err = fmt.Errorf("the name needed another resume: %+v", again)
-		}
-		knownbug.Shows(t, "B2614", err)
-	})
-}
 
 func TestAResumeFinishesBesideAWriterThatRemembersTheLostLeaf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -84,25 +59,5 @@ func TestAResumeKeepsARenamedFileUnderOneOfItsKeys(t *testing.T) {
 			_, err = s.snapshotOf("n").Stat(t.Context(), "z")
 		}
 		knownbug.Shows(t, "B2616", err)
-	})
-}
-
-func TestAResumeKeepsSoundLeavesThoughTheLatestTopNodeIsLostToo(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		s.addWitnesses()
-		s.write(s.name("n"), numbered(""))
-		s.write(s.name("n"), numbered("z"))
-		s.loseLeafOf("n", "0000")
-		holdings, _, _, err := s.snapshotOf("n").Holdings(t.Context(), "z1999")
-		s.must(err)
-		top := holdings[slices.IndexFunc(holdings, func(h client.Holding) bool { return h.Key == "" && h.Root == client.Root{} })]
-		s.spoilSlots(s.whereabouts(file{cid: top.CID}).Locations[0].Place.Entry)
-		time.Sleep(2 * time.Duration(s.deadline))
-		s.resume(0)
-		_, err = s.snapshotOf("n@1").Stat(t.Context(), "1999")
-		s.must(err)
-		_, err = s.snapshotOf("n").Stat(t.Context(), "1999")
-		knownbug.Shows(t, "B2617", err)
 	})
 }

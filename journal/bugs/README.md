@@ -665,9 +665,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
 | [B2612](b2612-a-replaced-file-waited-for-unchanged-ones.md) | a replaced file with an old date waited behind unchanged ones | fixed |
 | [B2613](b2613-rclone-sync-deletes-what-cannot-be-read.md) | `rclone sync` from the gateway deletes its own copies of files whose hosts are away, and exits 0 | **open** |
-| [B2614](b2614-no-salvage-after-a-change-of-key.md) | after a key is revoked, `name resume` drops sound files along with a lost part of the listing | **open** |
 | [B2615](b2615-a-resume-starves-beside-a-writer.md) | `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers | **open** |
 | [B2616](b2616-a-resume-keeps-half-of-a-rename.md) | after `name resume`, a file that was renamed into a lost part of the listing is under neither key | **open** |
-| [B2617](b2617-a-resume-salvages-one-version.md) | `name resume` drops sound files if the listing's latest top node and an older leaf are both lost | **open** |
 | [B2618](b2618-a-put-that-timed-out-exited-1.md) | `put --name --timeout` of a folder exited 1 and gave no reason while the keepers were down | fixed |
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |

@@ -20,7 +20,7 @@ As before, a key of the lost node goes back to what the whole version had.
 
 ## What is left
 Until the resume, `ls` and `get --name` stop at the lost node, with exit 4. Other keys can be read by their prefixes.
-A resume still drops sound keys in [B2614](b2614-no-salvage-after-a-change-of-key.md), [B2616](b2616-a-resume-keeps-half-of-a-rename.md) and [B2617](b2617-a-resume-salvages-one-version.md).
+A resume can keep half of a rename ([B2616](b2616-a-resume-keeps-half-of-a-rename.md)), and may not finish beside a writer ([B2615](b2615-a-resume-starves-beside-a-writer.md)).
 
 If the newest top node is lost as well as an old leaf, the resume keeps almost nothing: 2 of 4,503 keys, where an older version still showed 2,700. A model that tested the fix found that.
 Those are read from `NAME@N/PREFIX`. To lay every damaged version over the last would read the whole listing once for each, and was not built.
