@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func TestRebuildsThatAreLeftWithASlowSourceTakeTurns(t *testing.T) {
 	loseAllButASlowSource(t, 1500*time.Millisecond)
 }
 
-// B2131: the slow source was the only host that stated its link, so it passed for a typical one.
+// The slow source is the only host that states its link, so it passes for a typical one.
 func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const slot, deadline = 3 << 19, 90 * time.Second
@@ -37,6 +38,27 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		f := s.put(2 * slot)
 		holders := s.awaitWhole(f)
 		s.limitLink(holders[0], 3*slot/int64(deadline.Seconds()))
+		time.Sleep(2 * s.deadline.Grace())
+		stop(holders[2:]...)
+		time.Sleep(deadline)
+		var late error
+		if slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+			late = errors.New("the file is not whole after a deadline")
+		}
+		knownbug.Shows(t, "B2131", late)
+	})
+}
+
+// An attempt at B2131 timed these rebuilds by the free hosts' links, and they were given up again and again.
+func TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 3 << 19, 90 * time.Second
+		s := startSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
+		f := s.put(2 * slot)
+		holders := s.awaitWhole(f)
+		for _, h := range holders[:2] {
+			s.limitLink(h, 10*slot/int64(deadline.Seconds()))
+		}
 		time.Sleep(2 * s.deadline.Grace())
 		stop(holders[2:]...)
 		time.Sleep(deadline)

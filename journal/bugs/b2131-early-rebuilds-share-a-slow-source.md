@@ -1,6 +1,6 @@
-# B2131: rebuilds that began before a group was down to a slow source all shared it, and were late
+# B2131: rebuilds share a slow source, and are late, if no other host states its link
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that ran the test of [B1421](b1421-a-slow-last-source-stopped-repair.md) saw it fail in three runs of 171 (P4). With half of the hosts stopped a beat and a half after the others, it failed in three of three.
@@ -18,19 +18,23 @@ Up to half of each of those rebuilds is wasted.
 ## Tests
 `TestRebuildsThatAreLeftWithASlowSourceTakeTurns` in `internal/keeper`.
 
-## A second cause
+## What is left
 A model that tested the fix found that it did nothing if the slow source was the only host that stated its link. The planner's typical link was that of the holders that answer, and of the two that were left, the slow one set it.
 `bottleneckOf` wants a source that is slower than typical, and found none.
 
-A loss now lowers that figure no further than to the link of a typical machine that answers (`rebuildLink` in `keeper/view`). While all holders answer it is as before, so hosts that hold nothing still cannot raise it.
-We did not count every host that states nothing at `AssumedLink`. That would miss two slow survivors, and would change networks that have lost nothing.
+## The attempt
+a9bbafb5 let a loss lower that figure no further than to the link of a typical machine that answers. It was undone, as a model that tested it found it worse than the bug.
+With both survivors slow, one slot came back and the others stalled. By reading, rebuilds take turns only while a group has k sources, and after that they were timed for a quick link and given up.
 
-On real processes, with 2 of 6, six free hosts, a deadline of 90 s and a source at `--up 500kbit`, a file of 3 MB healed after these times. Each is one run.
+On real processes, with 2 of 6, six free hosts, a deadline of 90 s and four holders killed, a file of 3 MB was whole after:
 
-| | before | now |
+| | without it | with it |
 |---|---|---|
-| four holders killed | 148 s | 77 s |
+| one survivor at `--up 500kbit` | 148 s | 77 s |
 | and the keeper restarted 25 s later | no slot was back after 202 s | 84 s |
+| both survivors at 503kbit | 117 to 159 s | 3 of 6 slots after 300 s |
+| both at 1.3mbit | 48 and 52 s | 219 and 222 s |
 
-It costs two more medians in each count of the hosts. The tests are `TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper`,
-and `TestALossLowersTheLinkOfRebuildsOnlyAsFarAsTheMachinesLeftAreSlower` in `view`.
+0.1.0 is late in the first case too, and took 41 and 53 s in the last. To take turns whenever the k-th fastest source is slow mended only the last case, in one run of each.
+
+`TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper` is expected to fail. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt.

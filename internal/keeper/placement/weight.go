@@ -64,9 +64,6 @@ func up(m Means) int64   { return m.Up }
 // Link returns the link of the host of a typical shelf, or zero if that is unknown, as in a swarm that holds nothing.
 func Link(all []Means) int64 { return median(all, byShelves, up) }
 
-// MachineLink returns the link of a typical machine, or zero if that is unknown.
-func MachineLink(all []Means) int64 { return median(all, byMachines(all), up) }
-
 // DownLink is [Link] for what a host can receive. Stores are paced by it from the
 // first, so in a swarm that holds nothing it goes by machines.
 func DownLink(all []Means) int64 {

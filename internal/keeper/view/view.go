@@ -233,7 +233,7 @@ func (v *View) Weigh() {
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: v.rebuildLink(invited)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {
@@ -247,19 +247,6 @@ func (v *View) Weigh() {
 			AsOf: h.StatusAt, StatusCount: h.Status.Replies, MostlyDown: h.MostlyDown, BanWaits: h.Record.BanWaits(), ForLosses: v.Room.forLosses(h),
 		}
 	}
-}
-
-// rebuildLink returns the link by which rebuilds are timed. The few holders that a large loss has left may be far slower
-// than the hosts that will rebuild. So a loss lowers the figure no further than to the link of a typical machine that answers.
-func (v *View) rebuildLink(answering []placement.Means) int64 {
-	beforeLoss := slices.Clip(answering)
-	for h := range v.All() {
-		if !h.Answering() && !h.Guest {
-			beforeLoss = append(beforeLoss, placement.Means{Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled})
-		}
-	}
-	floor := min(cmp.Or(placement.Link(beforeLoss), AssumedLink), cmp.Or(placement.MachineLink(answering), AssumedLink))
-	return max(cmp.Or(v.Link, AssumedLink), floor)
 }
 
 // Sample returns up to n random hosts that are answering and are ok. As far as

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -30,37 +29,5 @@ func TestHostsAreSampledByTheirSeats(t *testing.T) {
 	}
 	if drawn := v.SampleBySeats(rng, 5, func(h *Host) bool { return h.Shelves == 0 }); len(drawn) != 5 {
 		t.Errorf("%d hosts were drawn where none has a seat", len(drawn))
-	}
-}
-
-// B2131.
-func TestALossLowersTheLinkOfRebuildsOnlyAsFarAsTheMachinesLeftAreSlower(t *testing.T) {
-	const unstated, slow, quick = 0, 1e5, 1e7
-	for name, c := range map[string]struct {
-		holders, lost, free []int64
-		want                int64
-	}{
-		"quick hosts that hold nothing": {[]int64{slow, slow}, nil, []int64{quick, quick, quick}, slow},
-		"quick hosts are left":          {[]int64{slow, slow}, []int64{quick, quick, quick}, []int64{quick, quick, quick}, quick},
-		"only slow hosts are left":      {[]int64{slow, slow}, []int64{quick, quick, quick}, []int64{slow}, slow},
-		"only slow hosts were lost":     {[]int64{quick, quick}, []int64{slow, slow, slow}, []int64{slow}, quick},
-		"one host states its link":      {[]int64{slow, unstated}, []int64{unstated}, []int64{unstated}, AssumedLink},
-	} {
-		v, num := new(View), group.Vacant
-		add := func(links []int64, shelves int, standing api.Standing) {
-			for _, up := range links {
-				num++
-				v.Add(Host{
-					Host: placement.Host{Num: num, Machine: fmt.Sprint(num)}, Shelves: shelves,
-					Record: catalog.Host{Standing: api.Good}, Status: Status{Standing: standing, Up: up},
-				})
-			}
-		}
-		add(c.holders, 1, api.Good)
-		add(c.lost, 1, api.Silent)
-		add(c.free, 0, api.Good)
-		if v.Weigh(); v.Swarm.Link != c.want {
-			t.Errorf("%s: the link is %d, want %d", name, v.Swarm.Link, c.want)
-		}
 	}
 }
