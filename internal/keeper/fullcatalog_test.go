@@ -37,7 +37,7 @@ func TestALostCatalogThatIsFullStillSaysWhereAFileIs(t *testing.T) {
 func TestALostCatalogWithNoQuorumStillSaysWhereAFileIs(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		s.must(s.readWithNoCatalogOrQuorum(s.holders))
+		s.must(s.readWithNoCatalogOrQuorum(s.holders, 0))
 	})
 }
 
@@ -45,18 +45,26 @@ func TestALostCatalogWithNoQuorumStillSaysWhereAFileIs(t *testing.T) {
 func TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
-		knownbug.Shows(t, "B2460", s.readWithNoCatalogOrQuorum(s.hosts))
+		knownbug.Shows(t, "B2460", s.readWithNoCatalogOrQuorum(s.hosts, 0))
 	})
 }
 
-// readWithNoCatalogOrQuorum has some hosts away while the keeper loses its catalog, and then its quorum.
-func (s stored) readWithNoCatalogOrQuorum(away []*node) error {
+func TestALostCatalogFindsAFileOnHostsThatReturnAfterItsSessionHasEnded(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		knownbug.Shows(t, "B2460", s.readWithNoCatalogOrQuorum(s.holders, time.Duration(s.deadline)))
+	})
+}
+
+// readWithNoCatalogOrQuorum has some hosts away while the keeper loses its catalog, and then its quorum. They return so much later.
+func (s stored) readWithNoCatalogOrQuorum(away []*node, later time.Duration) error {
 	stop(away...)
 	stop(s.keeper)
 	s.erase(s.keeper)
 	s.start(s.keeper)
 	time.Sleep(s.deadline.Grace())
 	s.keeper.etcd.SetRunning(false)
+	time.Sleep(later)
 	for _, h := range away {
 		s.start(h)
 	}

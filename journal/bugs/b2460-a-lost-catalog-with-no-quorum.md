@@ -18,5 +18,8 @@ In that state a look-up of an unknown file, or by a reader that has failed once,
 ## What is left
 A keeper that loses its quorum before any host has shown it that it is behind asks nobody. We did not have every keeper without a quorum ask: after a plain restart each miss would then be a call to every host.
 
+Nor does it ask hosts that return only after it has lost its session. A model that tested the fix saw that in six runs of six on real processes: `get` exited 4 with all four holders running, if its config listed no hosts (P29). 0.1.0 fails too.
+`Join` in `keeper/members` then notes nothing of a host that is not enrolled. No fix was tried.
+
 ## Tests
-`TestALostCatalogWithNoQuorumStillSaysWhereAFileIs` in `internal/keeper`. Expected failure: `TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum`.
+`TestALostCatalogWithNoQuorumStillSaysWhereAFileIs` in `internal/keeper`. Expected failures: `TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum` and `TestALostCatalogFindsAFileOnHostsThatReturnAfterItsSessionHasEnded`.
