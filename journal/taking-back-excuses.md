@@ -197,4 +197,4 @@ A model that wrote none of them read each change from f220f477 to ee82cc12 to an
 | 6c7925eb, 4aeddc0b, 390d3b59 | Yes. The first two only wait once a test has ended, and the third loads the same packages |
 | 1ac484d2 and ee82cc12, which undo fixes | Their cases are expected failures, and their bugs are open |
 
-The same model read the entries whose status had changed since 817f5396, against their code and tests, and reopened none. It added to B2259 and B2308 a case that each had left out.
+The same model read the entries whose status had changed since 817f5396, against their code and tests, and reopened B2430 as only partly fixed. It added to B2259 and B2308 a case that each had left out.

@@ -1,6 +1,6 @@
-# B2430: an idle front or gateway did not learn of added keepers
+# B2430: a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model saw an S3 write fail just after one member had become three, with the first stopped. Another repeated it on real processes, with two fronts whose configs named only that keeper (P28, P261).
@@ -12,11 +12,15 @@ A client asked who the keepers are only when it had a request.
 
 ## Fix
 `Client.FollowHosts` also asks that, every ten seconds. The front now calls it, as the gateway did.
-A program that is not running learns nothing, as docs/keepers.md says, and nor does one whose only keeper stops within ten seconds of the others' start.
 
 ## Cost
 An idle front or gateway makes a small call or two to a keeper every ten seconds, and tries once a second while none answers.
 
+## What is left
+A program whose keepers all stop within ten seconds of the others' start stays cut off, like one that was not running. Give it a new config.
+A model that wrote none of the fix reopened this. The hosts that it knows could tell it of the new keepers, which has not been tried.
+
 ## Tests
 `TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` in `internal/keeper`, which failed without the fix.
 On real processes, in one run of the second finder's script, all seven fronts and gateways went on after the first keeper was removed, and after their own restart.
+Expected failure: `TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt`.
