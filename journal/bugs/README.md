@@ -642,7 +642,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
 | [B2403](b2403-a-pack-was-restored-as-a-file.md) | `get --list` of what `verify --json --name` printed wrote a pack under a file's path | fixed |
-| [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | an idle front or gateway did not learn of added keepers | fixed |
+| [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start | **partly fixed** |
 | [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
 | [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | **open** |
 | [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | **open** |
@@ -654,7 +654,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blamed the swarm for a replaced liar's upload, after a rollback | fixed |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
-| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume | **partly fixed** |
+| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too | **partly fixed** |
 | [B2570](b2570-a-failing-disk-is-taken-for-a-liar.md) | `status` tells the admin to revoke a host whose disk misreads a new slot | fixed |
 | [B2571](b2571-short-outages-raise-the-alarm-of-a-stolen-key.md) | `status` suspects a stolen key after short outages or disk errors | **open** |
 | [B2572](b2572-verify-takes-unheard-hosts-for-lost-slots.md) | just after a lost catalog, `verify` says that a whole file should be stored again | fixed |

@@ -1,6 +1,6 @@
-# B2492: one lost node of a name's listing stops `ls` and `get --name` until a resume
+# B2492: one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too
 
-Status: partly fixed. Effect: requests.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that tested names found it on real processes. It destroyed over n−k hosts of the group that had the first night's leaf. A later `put --name --remove` succeeded.
