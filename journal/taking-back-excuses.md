@@ -181,7 +181,7 @@ A model that changed no test or judge read 727b1cde, and the changes to tests fr
 It noted that the expected failures of B2261 and B2308 would miss some fixes of their bugs, and that B2131's takes an error of `stat` for its bug. That one showed in 590 runs of 590.
 
 ## The eighth check
-A model that wrote none of them read each change from f220f477 to aad2d3af to an existing test, the drill and the simulator. `check`, `.ci` and the Makefile did not change. Those that are not named here are at least as strict.
+A model that wrote none of them read each change from f220f477 to 1bc13e14 to an existing test, the drill and the simulator. `check`, `.ci` and the Makefile did not change. Those that are not named here are at least as strict.
 
 | change | as strict? |
 |---|---|
@@ -193,10 +193,10 @@ A model that wrote none of them read each change from f220f477 to aad2d3af to an
 | 609dc034, the row of a new code | Yes. The old row demanded B2050. Its claim is now asserted of the sets that the admin signs |
 | bb754dc6, `TestRevocation` | Stricter: each order of the keys has its exact answer |
 | 450c984f, B2308's expected failure | Yes. No sound fix could pass the old one |
-| 0972bbbd, 33be292e, a9bbafb5 | Yes. What was fixed is an assertion, and what is left an expected failure |
+| 0972bbbd, 33be292e | Yes. What was fixed is an assertion, and what is left an expected failure |
 | 6c7925eb, 4aeddc0b, 390d3b59 | Yes. The first two only wait once a test has ended, and the third loads the same packages |
 | 1790eb1e, the revoked key's lost leaf | **Not quite.** The new test always has a whole version, whose signer alone causes the refusal. `TestAResumeRefusesARevokedKeysOnlyVersionThoughItHasLostALeaf` has the old case |
 | aad2d3af deleted two expected failures | Yes. The tests of B2660 and B2492 have like cases. But the second was listed as a wrong answer, so B2492 now is |
-| 1ac484d2 and ee82cc12, which undo fixes | Their cases are expected failures, and their bugs are open |
+| 1ac484d2, ee82cc12 and 0eb26d39, which undo fixes | Their cases are expected failures, and their bugs are open |
 
 The same model read the entries whose status had changed since 817f5396, against their code and tests, and reopened B2430 as only partly fixed. It added to B2259 and B2308 a case that each had left out.
