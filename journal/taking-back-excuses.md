@@ -185,7 +185,7 @@ A model that wrote none of them read each change from f220f477 to 1bc13e14 to an
 
 | change | as strict? |
 |---|---|
-| 46fe7af0, `liarPassedOver` | **No.** *Ran:* three faulty records that the old judge failed now pass. That is [B2592](bugs/b2592-the-judge-excuses-a-needed-slots-drop.md) |
+| 46fe7af0, `liarPassedOver` | **No.** *Ran:* three faulty records that the old judge failed then passed ([B2592](bugs/b2592-the-judge-excuses-a-needed-slots-drop.md)). It is undone |
 | 817f5396, the host that stays | **No.** It no longer waits to be safe, so it gets no note, and nothing showed that `--cancel` removes one. `TestAHostThatStaysAfterAllLosesItsNote` now does |
 | 7601d14e, the leader's pings | Narrower, and accepted. The assertion is the same, but a leader with only one silent port is no longer tested. It may rightly stay |
 | 550f0f98, four cases in turn | Lighter, and accepted. Each keeps its clients, limits and assertions. But the load was lowered after a failure whose cause is only inferred, so it is not ruled out that many dialling clients can keep a quorum from forming |

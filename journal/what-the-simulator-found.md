@@ -196,6 +196,6 @@ Seven of these were run again at 817f5396, and traced further. A copy of the kee
 | 171967 | `no-quorum` | [B2460](bugs/b2460-a-lost-catalog-with-no-quorum.md), and not B25. It now passes |
 | 170141, 172611 | `repaired` | [B2461](bugs/b2461-the-judge-takes-two-losses-for-one.md): the judge took two losses for one |
 | 172611 | `not-robbed` | [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md): a shelf came back from the trash, and outranked its successor |
-| 171320 | `kept`, `trash` | [B2463](bugs/b2463-the-judge-blamed-a-replaced-liars-upload.md), in the judge. It now passes |
+| 171320 | `kept`, `trash` | [B2463](bugs/b2463-the-judge-blamed-a-replaced-liars-upload.md), in the judge |
 | 172455 | `not-robbed` | B1425, by its verdict: the seat went to a shelf that a thief had ordered |
 | 170469, 172270 | nothing | No fix was meant for them, so the order of events has probably changed, and their causes remain |

@@ -1,6 +1,6 @@
-# B2463: the drill's judge blamed the swarm for a replaced liar's upload, after a rollback
+# B2463: the drill's judge blames the swarm for a replaced liar's upload, after a rollback
 
-Status: fixed.
+Status: open. Effect: tests.
 
 ## How it showed
 Seed 171320 of the simulator broke `kept` and `trash`. A store sent a slot to a liar, and then to another host in its place, which the acknowledgement named.
@@ -9,9 +9,10 @@ A minute later the drill took that host and the keepers back to backups. The lia
 ## Cause
 `liarPassedOver` excuses such an upload only while the replacement has its slot, since the liar may otherwise have been given the seat.
 
-## Fix
-It also does so if the replacement lost its slot to a planted fault at the moment when the catalog was lost, and no report has given the liar that seat.
-To excuse it after any erasure would have passed the drop of a seated shelf. The excuse can still do that: [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md).
+## The attempt
+46fe7af0 also excused it if the replacement lost its slot along with the catalog, and no report gave the liar that seat. The seed then passed.
+But so did the drop of a needed slot ([B2592](b2592-the-judge-excuses-a-needed-slots-drop.md)), so it was undone.
+A sound excuse would need a report from after the loss, on any file of the group, that shows the seat is not the liar's. It should not cover one of a file's last k slots.
 
 ## Tests
-Three cases of `TestVerdicts`, with `freesUploadAfterErasure`. The seed passes, with the same checksum.
+Expected failure: `TestAReplacedLiarsUploadMayGoAfterARollback` in `drill/verdict`.

@@ -59,7 +59,7 @@ func TestTwoLossesOfASlotAreNotTakenForOne(t *testing.T) {
 	knownbug.Shows(t, "B2461", late(60))
 }
 
-// In each story d has the only copy of an acknowledged slot after a rollback, and destroys it.
+// B2592: in each story d has the only copy of an acknowledged slot after a rollback, and destroys it.
 func TestARollbackDoesNotExcuseTheDropOfANeededSlot(t *testing.T) {
 	for name, tell := range map[string]func(*story){
 		"another file of the group shows that d has the seat": func(s *story) {
@@ -79,8 +79,19 @@ func TestARollbackDoesNotExcuseTheDropOfANeededSlot(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		} else if !slices.Contains(v.Broken(), "kept") {
-			err = errors.New("the drop passes though " + name)
+			t.Error("the drop passes though " + name)
 		}
-		knownbug.Shows(t, "B2592", err)
 	}
+}
+
+func TestAReplacedLiarsUploadMayGoAfterARollback(t *testing.T) {
+	s := newStory()
+	s.freesUploadAfterErasure().loseCatalog(25)
+	v, err := Judge(&s.Record, 0)
+	if err != nil {
+		t.Fatal(err)
+	} else if slices.Contains(v.Broken(), "kept") {
+		err = errors.New("the judge blames the drop")
+	}
+	knownbug.Shows(t, "B2463", err)
 }

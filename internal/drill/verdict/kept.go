@@ -39,19 +39,12 @@ func (h *history) drops() (drops []drop) {
 }
 
 // liarPassedOver reports whether a holding is an upload to a liar, in whose place the store then took another host. Nobody
-// need have challenged it, and a host frees such a slot without keeping it in the trash. The other host must still have
-// the slot, or the liar may have the seat by now. But it may have lost it along with the catalog, if no report seats the liar.
+// need have challenged it, and a host frees such a slot without keeping it in the trash.
 func (h *history) liarPassedOver(p *placing, c *holding) bool {
 	i := c.slot.Index
-	wentWithCatalog := func(named *holding) bool {
-		seatsLiar := func(s record.Seats) bool {
-			return s.CID == p.cid && s.From <= c.went.To && slices.Index(s.Hosts, c.host) == i
-		}
-		return named.destroyed && h.catalogLost(named.went) && !slices.ContainsFunc(h.Seats, seatsLiar)
-	}
 	return h.under(c.host, record.Dishonest).Touches(c.came) && i < len(p.ackedOn) && c.host != p.ackedOn[i] &&
 		slices.ContainsFunc(p.holdings[i], func(named *holding) bool {
-			return named.host == p.ackedOn[i] && c.came.To < named.came.From && named.came.From <= p.acked && (named.went.From > c.went.To || wentWithCatalog(named))
+			return named.host == p.ackedOn[i] && c.came.To < named.came.From && named.came.From <= p.acked && named.went.From > c.went.To
 		})
 }
 
