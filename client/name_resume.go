@@ -72,7 +72,7 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	next := draft{number: state.Loss.ResumeAt, abandons: state.Head, writer: n.patient.writer}
 	var damaged *Snapshot
 	if from.number > 0 {
-		next.base, next.rows, damaged, err = n.readableUpTo(ctx, state.Loss.Found, from)
+		next.base, next.rows, damaged, err = n.readableUpTo(ctx, from)
 	} else {
 		next.base, next.rows, damaged, err = n.highestReadable(ctx, state.Loss.Found, slot.VersionRef{})
 	}
@@ -179,25 +179,27 @@ func (n *Name) checkSigners(r rivals, versions []*Snapshot, higher *Snapshot) er
 }
 
 // readableUpTo is [Name.highestReadable] for a resume from a version that the owner has chosen.
-func (n *Name) readableUpTo(ctx context.Context, found []uint64, from pin) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
+func (n *Name) readableUpTo(ctx context.Context, from pin) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
 	chosen, err := history{name: n}.snapshot(ctx, from)
 	if err != nil {
 		return nil, nil, nil, err
 	} else if _, partly, err := n.readEach(ctx, from.number, []Root{chosen.ref.Root}); len(partly) == 0 {
 		return chosen, nil, nil, err
 	}
-	earlier := slices.DeleteFunc(slices.Clone(found), func(number uint64) bool { return number >= from.number })
-	return n.highestReadable(ctx, slices.Insert(earlier, 0, from.number), chosen.ref)
+	return n.highestReadable(ctx, []uint64{from.number}, chosen.ref)
 }
 
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
 // damaged is the highest version, if any, that it would have taken alone but for lost nodes.
-// If the owner has chosen the first, no signer is checked.
+// If the owner has chosen the first, only its ancestors count, and no signer is checked.
 func (n *Name) highestReadable(ctx context.Context, found []uint64, chosen slot.VersionRef) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
 	h, winner := history{name: n}, chosen
 	for _, highest := range found {
 		for number := highest; number >= max(highest-highest%slot.ResumeStep, 1); number-- {
+			if chosen.Number > 0 && winner.Number != number {
+				break
+			}
 			r := h.rivalsAt(ctx, number)
 			roots := r.roots()
 			if winner.Number == number {

@@ -13,8 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
-	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -173,12 +171,7 @@ func TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf(t *testing
 			s.write(s.name("n"), contents{"0": "older than the leaf"})
 			s.write(s.name("n"), numbered(""))
 			s.loseLeafOf("n", "0000")
-			s.revokeOperator()
-			cfg := s.clientConfig(s.network.Operator())
-			cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
-			s.operator, s.client = cfg.Self, s.openClient(cfg, rpctest.Dial(t))
-			name, err := s.client.OpenName("n")
-			s.must(err)
+			name := s.replaceOperator()("n")
 			want := []string{"0", "1999"}
 			if head == "its successor's" {
 				s.write(name, contents{"z": "new"})

@@ -651,7 +651,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
 | [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |
 | [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder | **open** |
-| [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blamed the swarm for a replaced liar's upload, after a rollback | fixed |
+| [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blames the swarm for a replaced liar's upload, after a rollback | **open** |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
 | [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too | **partly fixed** |
@@ -660,7 +660,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2572](b2572-verify-takes-unheard-hosts-for-lost-slots.md) | just after a lost catalog, `verify` says that a whole file should be stored again | fixed |
 | [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | **open** |
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
-| [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge can miss the drop of a needed slot from a host that once lied | **open** |
+| [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge could miss the drop of a needed slot from a host that once lied | fixed |
 | [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | **partly fixed** |
 | [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
 | [B2612](b2612-a-replaced-file-waited-for-unchanged-ones.md) | a replaced file with an old date waited behind unchanged ones | fixed |
