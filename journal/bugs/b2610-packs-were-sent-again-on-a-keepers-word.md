@@ -20,5 +20,7 @@ A host that really is silent holds a run up once, for five seconds at most.
 The proof reads the pack, and up to 32 run at once. If the link or `--rate` is too slow for that, the files wait for a repair and may be sent again, which 0.1.0 does not do.
 By reading, files that are too large to pack get no such proof. Nothing is lost.
 
+A very small file that lies in a version, and not in a pack, is still judged on the keepers' word. A model that tested the fix saw `put --name --timeout 6s` exit 5 on one.
+
 ## Test
 `TestAPackIsNotSentAgainForAHostThatOnlyTheKeeperCannotReach` in `internal/keeper`, whose last step is expected to fail.
