@@ -200,3 +200,11 @@ A model that wrote none of them read each change from f220f477 to 1bc13e14 to an
 | 1ac484d2, ee82cc12 and 0eb26d39, which undo fixes | Their cases are expected failures, and their bugs are open |
 
 The same model read the entries whose status had changed since 817f5396, against their code and tests, and reopened B2430 as only partly fixed. It added to B2259 and B2308 a case that each had left out.
+
+Another model that wrote none of them read the changes from 1bc13e14 to 99760939. It did not run them.
+
+| change | as strict? |
+|---|---|
+| 73656b3a, `liarPassedOver` | Stricter. The judge is exactly what it was before 46fe7af0, and B2592's three records are now assertions. The row that demanded the excuse is B2463's expected failure, and another row has only a new name |
+| 7c98a541, `replaceOperator` | Yes. Two tests share the steps that replace a key, and keep their faults and assertions |
+| 1e92ee5d, ab833378 | Yes. They only add a test and an expected failure |
