@@ -198,6 +198,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Stories in the check](stories-in-the-check.md) | Which scenario has the requests and faults behind each loss or wrong answer that was fixed. |
 | [Every run of the check](runs-of-the-check.md) | Each run of the black-box check, with its commit, its seed and the bugs that it found. |
 | [Following the runbook](following-the-runbook.md) | Which of the admin's procedures held on real processes, and which were not tried. |
+| [The last check](the-last-check.md) | The runs after the last fixes, and for each promise what checked it and whether it held. |
 | [Results up to the first release](results-of-the-first-release.md) | Every bar that was set, and the figure that was reached. |
 | [Scale up to the first release](scale-of-the-first-release.md) | The target's counts, 10,000 hosts on real machines, a modelled month, and what would break at ten times the target. |
 | [Attacks and defences](attacks-and-defences.md) | Each attack that was considered for the first release, and what stops it. |

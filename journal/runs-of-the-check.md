@@ -945,3 +945,6 @@ Up to eight swarms at a time shared four cores of a busy machine. Seeds 1 to 3 r
 
 The eight seeds of the drill that had failed at 0.1.0 then ran once each at 9f37ccac, on those four cores. Its timers were up to 1.3 s late.
 Seven kept every promise. Seed 33012 broke `kept`, which was [the judge's fault](bugs/b1665-kept-gives-a-false-alarm.md).
+
+## After the last fixes
+[The last check](the-last-check.md) has those runs, and says what checked each promise.
