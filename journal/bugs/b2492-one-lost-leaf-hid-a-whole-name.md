@@ -27,5 +27,9 @@ Those are read from `NAME@N/PREFIX`. To lay every damaged version over the last 
 
 By reading, if that node's hosts return after the resume, its keys do not return to the name. As for any forgotten version (P99), they are read from `NAME@N`.
 
+Two models that read the code gave these leads, which nobody has reproduced:
+- A plain resume looks at every lower version, and not only at ancestors. So a lost node's keys could come from a version that an earlier resume had left out, unless its key is revoked.
+- If a version's signature cannot be read for a moment, a resume may pass over it, or not find its parent.
+
 ## Tests
 The tests of a resume in `keeper/names_lostlisting_test.go`. Expected failures: `TestALostLeafKeepsNoOtherKeyFromARestore` and `TestAResumeKeepsAnOlderVersionsKeysIfTheTopNodeIsLostToo`.
