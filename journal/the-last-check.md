@@ -3,15 +3,15 @@
 A model that wrote none of the fixes made these runs as the last of them landed. No failed run was repeated.
 [Earlier runs](runs-of-the-check.md) have their own page, and each bug has an entry in [the index](bugs/README.md).
 
-**No run lost a file or gave a wrong answer. But the check is incomplete, and most seeds of the drill failed on an overloaded machine.**
+**No judge found a lost file, wrong bytes or a false `not_found`. But the check is incomplete, and most seeds of the drill failed on an overloaded machine.**
 
 | | planned | ended | result |
 |---|---|---|---|
 | scenarios of `make check` | 46, and 4 again after later fixes | 50 | 48 kept. `names` was incomplete both times, by a new bug, [B2640](bugs/b2640-ls-with-no-keeper-is-slow.md) |
 | upgrades under load | 3 | 3 | All kept |
-| reproductions of the bugs of 779d6422 | 62 | 35 | 31 hold, 0 show their bug, and 4 broke before they could tell |
+| reproductions of the bugs of 779d6422 | 62 | 62 | 57 hold, 0 show their bug, and 5 broke before they could tell |
 | fresh seeds of the drill | 20 | 8 | 2 kept, and 6 broke promises of time or took a slow host's seats |
-| fresh seeds of the simulator | 1,000 | 25 | All of those passed |
+| fresh seeds of the simulator | 1,000 | 101 | 100 passed. In one `status` missed a loss, by a new bug, [B2641](bugs/b2641-status-forgets-an-unlisted-file.md) |
 
 ## The runs
 The machine was a virtual one with 32 cores. Whenever all were busy, the hypervisor took about a quarter of its time. That excuses nothing.
@@ -118,12 +118,11 @@ These scripts showed the bugs of 779d6422 on real processes, and are not in this
 | `get_name_downloads_a_hundred_times_its_size` | broke | Storing its files took 327 s, and the script allows 280 s in all |
 | `host_takes_far_more_than_its_traffic_budget` | broke | After the hosts had been restarted, `host status` showed one as not running. Not traced |
 | `one_full_host_stops_all_stores` | broke | Its hosts did not join. It was already known to break |
-| `overrule_forgets_a_code` | broke | It was already known to break in its set-up |
-
-There was no time for `gateway_passes_512_mib_on_an_object_of_10000_parts`, `network_folder_outgrows_its_own_reader`, `nginx_cuts_off_a_large_store`, `put_name_remove_acknowledges_a_version_with_a_lost_listing`, `put_name_starves_and_burns_quota_beside_a_writer`, `put_remove_outlasts_sigterm`, `restart_robs_a_slow_host`, `restored_keepers_count_silent_hosts_as_answered`, `resumed_name_goes_unavailable_at_next_restart`, `revoke_by_name_takes_the_wrong_key`, `s3_aborted_upload_overwrites_its_key`, `s3_cancelled_upload_overwrites_a_later_confirmed_one`, `s3_confirmed_put_is_in_no_version`, `s3_copy_onto_itself_undoes_a_confirmed_put`, `s3_copy_with_no_source_empties_the_key`, `s3_if_range_is_ignored_and_splices_two_objects`, `s3_put_ignores_content_range_and_conditions`, `s3_repeated_complete_denies_a_stored_upload`, `s3_sync_never_sends_a_file_rewritten_during_its_store`, `second_resume_reuses_acknowledged_numbers`, `slow_handover_never_ends`, `slow_last_source_stops_repair`, `small_files_overrun_traffic`, `stat_invents_last_proofs`, `status_forgets_a_dead_keeper_at_a_restart`, `status_says_stores_are_taken_on_a_full_disk`, `xfs_host_overruns_space`.
+| `overrule_forgets_a_code` | broke | Its `end-wait` failed in the set-up. It was already known to break |
+| `resumed_name_goes_unavailable_at_next_restart` | broke | `status` never advised `end-wait --yes`, which its set-up needs. It was already known to break |
 
 ### The simulator
-Seeds 182001 to 183000 were begun on aad2d3af at idle priority. The other runs starved them, and they were stopped when time ran out. These passed: 182001 to 182005, 182008 to 182010, 182012 to 182013, 182017, 182019 to 182022, 182024 to 182032, 182037. No other ended.
+Seeds 182001 to 183000 were begun on aad2d3af at idle priority. The other runs starved them, and they were stopped when time ran out. These passed: 182001 to 182034, 182036 to 182060, 182062 to 182075, 182077 to 182091, 182093, 182095 to 182096, 182099, 182101 to 182104, 182108, 182110 to 182111, 182114. Seed 182035 **broke** `counted` and `warned` ([B2641](bugs/b2641-status-forgets-an-unlisted-file.md)). No other ended.
 That is too few to say how often a fresh seed fails.
 
 ### CI
@@ -137,9 +136,10 @@ The numbers are those of [the frozen list](../check/PROMISES.md). Each of P1 to 
 ### Judged by these runs
 | promises | judged by | result |
 |---|---|---|
-| P1, P2, P5, P6, P9 to P12, P14 to P19, P21, P22, P24, P29, P30, P34, P35, P42, P43, P46 to P49, P52, P53, P78 | The check's main judge, and for many the drill's rules too. P6 and P12 only at a small size, P53 in one case, and P78 in six | Held |
+| P1, P2, P5, P6, P9 to P12, P14 to P19, P21, P22, P24, P29, P30, P34, P35, P42, P43, P48, P49, P52, P53, P78 | The check's main judge, and for many the drill's rules too. P6 and P12 only at a small size, P53 in one case, and P78 in six | Held |
 | P3 | The same | Held in the check. **Broken** in three seeds of the drill (`readable`) |
 | P4, P25 | The same | Held in the check, with the excuses above. **Broken** in three seeds (`repaired`): slots came back late, and `stat` named a lost holder for too long |
+| P46, P47 | The same | Held in the check and the drill. **Broken** in one seed of the simulator |
 | P8, P33 | The same | Held in the check. **Broken** in two seeds (`not-robbed`) |
 | P7, P13 | The same, at a small size | Held in the check. Proofs **paused** in two seeds (`bounded`) |
 | P27, P63 | One case in the check, and the drill's `not-blocked` | Held in the check. **Broken** in two seeds, by timeouts |
@@ -149,7 +149,7 @@ The numbers are those of [the frozen list](../check/PROMISES.md). Each of P1 to 
 | P101 | The scenario `names` | **Not shown**, as `ls` ran out of time. With more time it exited 0 and warned |
 | P36 to P38, P50, P76, P97, P259, P268, P274 | The check, only by their effects on P3, P4, P9, P16 and P86 | Held |
 | P26, P31, P44, P69, P85 | The rules of the drill and the simulator | Held |
-| P51, P67, P117, P168, P234, P305 | Only the reproductions, each of one old case | Held in those that ended |
+| P51, P67, P117, P168, P234, P305 | Only the reproductions, each of one old case | Held |
 
 ### Covered only by tests in CI
 These runs did not judge them, though the few seeds of the simulator may have touched some. A model matched tests to promises by their names and by searching them, and did not check that they try every clause. A file or folder stands for its tests.
@@ -305,11 +305,12 @@ The [limits](../docs/guarantees.md#limits) narrow some more.
 
 | promises | open or partly fixed |
 |---|---|
-| P2, P8 | B1426 |
+| P2 | B1426 |
 | P3 | B25, B767, B895, B1426, B1692 |
-| P4 | B18, B51, B89, B250, B490, B860, B1565, B1705, B1985, B2261 |
+| P4 | B18, B51, B89, B250, B490, B860, B1565, B1705, B1985, B2131, B2261 |
 | P5 | B1705 |
 | P6 | B1705, B1713 |
+| P8 | B1426, B2591 |
 | P9 | B1984, B2021 |
 | P10, P17 | B2071, B2072 |
 | P12, P85 | B840 |
@@ -317,13 +318,15 @@ The [limits](../docs/guarantees.md#limits) narrow some more.
 | P15 | B696, B2492 |
 | P18 | B722 |
 | P25 | B18, B2133 |
-| P26 | B42, B1522, B1663, B1920 |
+| P26 | B42, B1522, B1663, B1920, B2610 |
 | P29 | B2460 |
 | P30 | B1672 |
 | P33 | B1425, B1621, B1670, B2051, B2462 |
 | P40 | B18 |
-| P44, P48 | B581 |
-| P47 | B175 |
+| P44 | B581 |
+| P46, P289 | B2641 |
+| P47 | B175, B2641 |
+| P48 | B581, B2571 |
 | P50 | B2434 |
 | P52, P80 | B1704 |
 | P54 | B1985, B2221 |
@@ -340,14 +343,18 @@ The [limits](../docs/guarantees.md#limits) narrow some more.
 | P81 | B895 |
 | P89, P98 | B902 |
 | P92 | B825 |
-| P93 | B1717 |
+| P93 | B1717, B2590 |
 | P96 | B2251 |
-| P110, P175 | B1522 |
+| P101 | B2640 |
+| P110 | B1522 |
 | P111 | B2260, B2282, B2283, B2286 |
+| P117 | B2611 |
 | P121 | B2283 |
 | P125 | B2285 |
 | P159, P163 | B2400 |
 | P169 | B2492 |
+| P175 | B1522, B2610 |
+| P180 | B2615, B2616 |
 | P182 | B2491 |
 | P187 | B2008 |
 | P190 | B935 |
@@ -355,8 +362,10 @@ The [limits](../docs/guarantees.md#limits) narrow some more.
 | P233 | B2308 |
 | P234 | B2305 |
 | P258 | B2130 |
+| P261 | B2430 |
 | P262 | B2300 |
 | P264 | B2432 |
 | P271 | B2253 |
 | P286 | B2433 |
 | P312 | B1702 |
+| P317 | B2613 |

@@ -669,4 +669,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2616](b2616-a-resume-keeps-half-of-a-rename.md) | after `name resume`, a file that was renamed into a lost part of the listing is under neither key | **open** |
 | [B2618](b2618-a-put-that-timed-out-exited-1.md) | `put --name --timeout` of a folder exited 1 and gave no reason while the keepers were down | fixed |
 | [B2640](b2640-ls-with-no-keeper-is-slow.md) | with no keeper, `ls` is slower than in release 0.1.0, and fails under a short `--timeout` | **open** |
+| [B2641](b2641-status-forgets-an-unlisted-file.md) | after a rollback, `status` at times neither counts nor names a file that only a lying keeper took, and that has one slot left | **open** |
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |
