@@ -171,9 +171,8 @@ func testDateAcrossARestart(t *testing.T, s *swarm.Swarm) {
 	}
 	date, err := http.ParseTime(f.untilSure("HEAD /b/held", "").header.Get("Last-Modified"))
 	if check(t, err); !date.Before(rewritten) {
-		err = fmt.Errorf("it is dated %v, so a file that was rewritten at %v seems no newer", date, rewritten)
+		t.Errorf("it is dated %v, so a file that was rewritten at %v seems no newer", date, rewritten)
 	}
-	knownbug.Shows(t, "B2021", err)
 }
 
 func testDateOfSlowCopy(t *testing.T, f server, keeper *swarm.Node) {

@@ -116,7 +116,6 @@ func testDates(t *testing.T, a, b server) {
 	u := a.begin(t, "/dates/a")
 	slow, held := a.dial(t), a.wire(t, "PUT /dates/held", random(1<<20))
 	heldListing, heldSmall := a.wire(t, "GET /dates", ""), a.wire(t, "PUT /dates/held-small", "by a proxy")
-	slowClock := a.wire(t, "PUT /dates/small", "too small to have been held back", "X-Forwarded-For: 192.0.2.21")
 	text := a.wire(t, "PUT /dates/slow", random(1<<20))
 	slow.send(t, text[:len(text)-1])
 	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
@@ -136,12 +135,6 @@ func testDates(t *testing.T, a, b server) {
 	if date, _ := http.ParseTime(b.want(t, 200, "GET /dates/a", "", "If-Modified-Since: "+between).header.Get("Last-Modified")); !date.After(rewritten) {
 		t.Errorf("what has changed since %s is dated %v, so wget -N would drop it", between, date)
 	}
-	small := a.dial(t)
-	small.send(t, slowClock)
-	small.status(t)
-	if date, _ := http.ParseTime(dateOf("/dates/small")); date.Before(rewritten) {
-		t.Errorf("a small write from a slow clock is dated %v", date)
-	}
 	late := a.dial(t)
 	late.send(t, held)
 	late.status(t)
@@ -156,21 +149,38 @@ func testDates(t *testing.T, a, b server) {
 	if date, _ := http.ParseTime(dateOf("/dates/held-small")); !date.Before(rewritten) {
 		t.Errorf("a small upload that a proxy held back is dated %v", date)
 	}
-	a.clockLag = time.Minute
-	a.want(t, 200, "GET /dates", "", "User-Agent: lagging")
-	a.want(t, 200, "PUT /dates/lagging", "by a slow clock", "User-Agent: lagging")
-	if date, _ := http.ParseTime(dateOf("/dates/lagging")); date.Before(rewritten) {
-		t.Errorf("a write from a clock that is known to be slow is dated %v", date)
+	for _, lag := range []time.Duration{time.Minute, -time.Minute, 0} { // No request's clock bears on the next one's date.
+		a.clockLag = lag
+		a.want(t, 200, "GET /dates", "")
+		from := time.Now().Add(-max(lag, 0)).Truncate(time.Second)
+		a.want(t, 200, "PUT /dates/lagging", "text")
+		to := time.Now().Add(-max(lag, 0))
+		if date, _ := http.ParseTime(dateOf("/dates/lagging")); date.Before(from) || date.After(to) {
+			t.Errorf("a write from a clock that is %v slow is dated %v, want %v to %v", lag, date, from, to)
+		}
 	}
-	a.want(t, 200, "GET /dates", "")
-	a.want(t, 200, "PUT /dates/set-back", "by a clock that has been set back")
-	date, tooOld := http.ParseTime(dateOf("/dates/set-back"))
-	if check(t, tooOld); date.Before(rewritten) {
-		tooOld = fmt.Errorf("a write from a clock that has been set back is dated %v", date)
-	}
-	knownbug.Shows(t, "B2021", tooOld)
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
 	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
+}
+
+// testMirrorOfAnOverwrite copies an object during its overwrite. A sync copies it again only if the source is dated later than the copy.
+func testMirrorOfAnOverwrite(t *testing.T, a, b server) {
+	dateOf := func(path string) time.Time {
+		date, err := http.ParseTime(b.want(t, 200, "HEAD "+path, "").header.Get("Last-Modified"))
+		check(t, err)
+		return date
+	}
+	a.want(t, 200, "PUT /mirror/a", "old")
+	u := a.begin(t, "/mirror/a")
+	a.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	b.want(t, 200, "PUT /mirror/copy", "", "X-Amz-Copy-Source: mirror/a")
+	time.Sleep(time.Second)
+	a.want(t, 200, "POST "+u, completion(partXML(1, "new")))
+	var missed error
+	if source, copied := dateOf("/mirror/a"), dateOf("/mirror/copy"); !source.After(copied) {
+		missed = fmt.Errorf("the new bytes are dated %v, and the copy of the old ones %v", source, copied)
+	}
+	knownbug.Shows(t, "B2740", missed)
 }
 
 func testCopyOntoItself(t *testing.T, a, b server) {

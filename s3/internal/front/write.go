@@ -30,7 +30,7 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
-	o.Checksum, o.Modified = body.checksum.String(), f.startOf(request)
+	o.Checksum, o.Modified = body.checksum.String(), startOf(request)
 	if err := f.apply(request, *in.Bucket, writing(request, o)); err != nil {
 		return out, err
 	}
@@ -63,7 +63,7 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	algorithm, replaces := types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))), in.MetadataDirective == types.MetadataDirectiveReplace
 	given := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
 
-	began := f.startOf(request)
+	began := startOf(request)
 	change, within := writing(request, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
 	if within {
 		change.From = first.Key
