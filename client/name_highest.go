@@ -55,7 +55,8 @@ func numbersAbove(found uint64) (numbers []uint64) {
 	return numbers
 }
 
-// resumesAbove returns every number up to [slot.MaxShortNumber] at which a name may have been resumed after a version.
+// resumesAbove returns every short number at which a name may have been resumed after a version. No new resume takes one,
+// but release ba470c3f drew among them all.
 func resumesAbove(found uint64) (numbers []uint64) {
 	for step := found/slot.ResumeStep + 1; step <= slot.MaxShortNumber/slot.ResumeStep; step++ {
 		numbers = append(numbers, step*slot.ResumeStep)

@@ -12,8 +12,6 @@ type Protocol uint16
 const (
 	// FirstProtocol is that of release 0f04413, which sends no number.
 	FirstProtocol Protocol = 1
-	// LongNumbersProtocol is the first in which a version of a name may have a number of over 32 bits.
-	LongNumbersProtocol Protocol = 3
 	// ThisProtocol rises with each release whose peers must know what it can do.
 	ThisProtocol Protocol = 3
 	// OldestProtocol is the oldest that this program works with. There is no newest: of two

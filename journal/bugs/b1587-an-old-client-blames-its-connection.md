@@ -9,7 +9,4 @@ Found by a model that tested the fixes to names, on real processes. The fix of [
 It took a number of over 32 bits for a broken message.
 
 ## Fix
-A keeper tells such a caller to upgrade.
-
-## Tests
-`TestAnOldProgramIsToldToUpgradeOnlyForALongNumber` in `internal/keeper/names`.
+A keeper told such a caller to upgrade. That check and its test went with short numbers for new resumes: programs of that release need not work with later ones.

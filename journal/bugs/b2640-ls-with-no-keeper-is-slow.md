@@ -17,6 +17,7 @@ No test shows it yet, and it was not measured on a quiet machine.
 
 ## Cause
 From reading: `Name.Highest` asks the hosts for every number at which a name may have been resumed, and `resumesAbove` gives 4,294 of them. If the time runs out meanwhile, it drops the highest version that it has found.
+No new resume takes such a number, but the look-ups stay: ba470c3f drew among them all while any node ran 0.1.0, and otherwise for one first resume in 3,900.
 No fix was tried.
 
 ## Known issue

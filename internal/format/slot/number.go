@@ -11,7 +11,7 @@ import (
 const (
 	// MaxNumber is the highest number of a version. Any reader of JSON takes those up to it exactly.
 	MaxNumber = 1<<53 - 1
-	// MaxShortNumber is the highest that release 0.1.0 can store.
+	// MaxShortNumber is the highest that has the short form of an entry.
 	MaxShortNumber = math.MaxUint32
 	// ResumeStep divides the number of every version that resumes a name. Otherwise numbers count up by one.
 	ResumeStep = 1_000_000
@@ -20,11 +20,16 @@ const (
 	resumeChoices = 1 << 24
 )
 
-// ResumeNumber returns the number at which a name goes on after a loss, given the highest that was found. It skips at least 100,000,
-// which versions on hosts that are away may have. Those hosts may also have an earlier resume, so a random draw chooses among
-// the next 2^24 steps, or among a quarter of those that are left up to most. It returns false if none is left.
-func ResumeNumber(highest uint64, draw uint32, most uint64) (uint64, bool) {
-	first, last := (highest+ResumeStep/10)/ResumeStep+1, most/ResumeStep
+// LeastResume returns the lowest number at which any release resumes a name, given the highest that was found.
+// It skips at least 100,000, which versions on hosts that are away may have.
+func LeastResume(highest uint64) uint64 {
+	return ((highest+ResumeStep/10)/ResumeStep + 1) * ResumeStep
+}
+
+// ResumeNumber returns the number at which a name goes on after a loss, which is above [MaxShortNumber]. Hosts that are away may have an
+// earlier resume, so a random draw chooses among the next 2^24 steps, or among a quarter of those that are left. It returns false if none is left.
+func ResumeNumber(highest uint64, draw uint32) (uint64, bool) {
+	first, last := LeastResume(max(highest, MaxShortNumber))/ResumeStep, uint64(MaxNumber/ResumeStep)
 	if first > last {
 		return 0, false
 	}

@@ -36,15 +36,23 @@ func TestAnEntryHoldsAnyNumberOfAVersion(t *testing.T) {
 
 // B1430.
 func TestANameHasNumbersForHundredsOfTheLongestLeaps(t *testing.T) {
-	var number uint64
+	number, _ := slot.ResumeNumber(0, 0)
 	for range 500 {
-		next, ok := slot.ResumeNumber(number, math.MaxUint32, slot.MaxNumber)
+		next, ok := slot.ResumeNumber(number, math.MaxUint32)
 		if !ok || next != number+slot.ResumeStep<<24 || next > slot.MaxNumber {
 			t.Fatalf("after %d comes %d, %v", number, next, ok)
 		}
 		number = next
 	}
-	if next, ok := slot.ResumeNumber(slot.MaxNumber, 0, slot.MaxNumber); ok {
+	if next, ok := slot.ResumeNumber(slot.MaxNumber, 0); ok {
 		t.Errorf("%d follows the last number", next)
+	}
+}
+
+func TestNoDrawGivesAResumeAShortNumber(t *testing.T) {
+	for _, highest := range []uint64{0, 1, slot.ResumeStep, slot.MaxShortNumber} {
+		if next, ok := slot.ResumeNumber(highest, 0); !ok || next <= slot.MaxShortNumber || next%slot.ResumeStep != 0 || next < slot.LeastResume(highest) {
+			t.Errorf("after %d comes %d, %v", highest, next, ok)
+		}
 	}
 }

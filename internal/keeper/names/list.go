@@ -12,7 +12,7 @@ import (
 )
 
 // listNames has every name for which [Service.readName] would give a version, so it asks the shelves whenever that would.
-func (s *Service) listNames(ctx context.Context, from rpc.Caller, owner identity.ID) ([]api.NameState, error) {
+func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID) ([]api.NameState, error) {
 	s.witness.Confirm(ctx)
 	caughtUp, knowsAll := s.CatchUpAndKnowsAll(ctx)
 	if !caughtUp {
@@ -34,9 +34,6 @@ func (s *Service) listNames(ctx context.Context, from rpc.Caller, owner identity
 			return nil, err
 		} else if state.Head.Number > 0 || state.Loss != nil { // Else its first version was never committed.
 			state.Skipped, state.PartialList = s.skippedVersions(ctx, name, state.Head.Number), partial
-			if err := checkReadable(from, state); err != nil {
-				return nil, err
-			}
 			states = append(states, state)
 		}
 	}

@@ -9,7 +9,6 @@
 package names
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -73,20 +72,5 @@ func (s *Service) readName(ctx context.Context, from rpc.Caller, req api.NameReq
 	case req.Skipped:
 		state.Skipped = s.skippedVersions(ctx, req.Name, state.Head.Number)
 	}
-	return state, cmp.Or(err, checkReadable(from, state))
-}
-
-// checkReadable tells a program of release 0.1.0 to upgrade, in place of a number that it would take for a broken message.
-func checkReadable(by rpc.Caller, state api.NameState) error {
-	highest := state.Head.Number
-	if state.Loss != nil {
-		highest = max(highest, state.Loss.Highest(), state.Loss.ResumeAt)
-	}
-	for _, skipped := range state.Skipped {
-		highest = max(highest, skipped.Last)
-	}
-	if highest > slot.MaxShortNumber && by.Protocol < rpc.LongNumbersProtocol {
-		return rpc.RefuseAsTooOld(by.Protocol, rpc.LongNumbersProtocol)
-	}
-	return nil
+	return state, err
 }

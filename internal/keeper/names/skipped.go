@@ -32,9 +32,7 @@ func (s *Service) skippedVersions(ctx context.Context, name slot.Name, head uint
 			}
 		}
 	}
-	if nearest, ok := slot.ResumeNumber(head, 0, slot.MaxNumber); ok {
-		addBetween(nearest-1, slot.MaxNumber)
-	}
+	addBetween(slot.LeastResume(head)-1, slot.MaxNumber)
 	for head >= slot.ResumeStep {
 		resume, ok := s.statementOf(ctx, claimTo(name, head-head%slot.ResumeStep))
 		if !ok {

@@ -3,12 +3,10 @@ package names
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -74,24 +72,8 @@ func (s *Service) lossOf(ctx context.Context, seen catalog.HeadSwap) (api.NameLo
 		return loss, ctx.Err()
 	}
 	var ok bool
-	if loss.ResumeAt, ok = slot.ResumeNumber(loss.Highest(), seen.Loss.Draw, highestStorable(s.View(), loss.Highest())); !ok {
+	if loss.ResumeAt, ok = slot.ResumeNumber(loss.Highest(), seen.Loss.Draw); !ok {
 		return loss, rpc.Errorf(rpc.Failed, "%v has used up its version numbers; copy %v@%d to another name", name, name, loss.Highest())
 	}
 	return loss, nil
-}
-
-// highestStorable returns the highest number that a resume may take. Keepers and hosts of release 0.1.0 cannot read a packing list
-// that has a long number, so a name keeps to short ones until they are upgraded.
-func highestStorable(v *view.View, found uint64) uint64 {
-	isOld := func(version api.Version) bool {
-		return version.Protocol >= rpc.OldestProtocol && version.Protocol < rpc.LongNumbersProtocol
-	}
-	anyOld := slices.ContainsFunc(v.Keepers, func(k catalog.Keeper) bool { return isOld(k.Version) })
-	for h := range v.All() {
-		anyOld = anyOld || !h.Retired() && isOld(h.Status.Version)
-	}
-	if _, fits := slot.ResumeNumber(found, 0, slot.MaxShortNumber); anyOld && fits {
-		return slot.MaxShortNumber
-	}
-	return slot.MaxNumber
 }
