@@ -24,13 +24,14 @@ const help = `Serve an operator's names as S3 buckets.
 Anyone can read a bucket, and a delete frees no space.
 
 Usage:
-  holdfast-s3 [--config FILE] [--listen ADDR]
+  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]...
   holdfast-s3 credentials [--config FILE] [--json]
   holdfast-s3 version
 
 Flags:
   --config FILE   an operator's config (default $HOLDFAST_CONFIG)
   --listen ADDR   where to serve plain HTTP (default ` + defaultAddr + `)
+  --domain NAME   a host name of this front; BUCKET.NAME then serves that bucket
   --json          print the credentials as JSON, not as shell variables
 
 Example:
@@ -67,6 +68,7 @@ func main() {
 
 type command struct {
 	config, listen             string
+	domains                    front.Domains
 	credentials, json, version bool
 }
 
@@ -75,6 +77,7 @@ func parse(args []string) (cmd command, _ error) {
 	flags.SetOutput(io.Discard)
 	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
 	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
+	flags.Var(&cmd.domains, "domain", "")
 	flags.BoolVar(&cmd.json, "json", false, "")
 	flags.BoolVar(&cmd.version, "version", false, "")
 	err := flags.Parse(args)
@@ -118,5 +121,5 @@ func (cmd command) run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	c.FollowHosts()
-	return front.Serve(ctx, c, keys, cmd.listen, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
+	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }

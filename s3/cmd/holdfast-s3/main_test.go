@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -93,16 +94,17 @@ type server struct {
 	process *os.Process
 
 	clockLag time.Duration // of its caller
+	host     string        // by which its caller reaches it, if not by its address
 }
 
-func startFront(t testing.TB, config string) server {
+func startFront(t testing.TB, config string, flags ...string) server {
 	t.Helper()
 	out, err := program(t, "credentials", "--config", config, "--json").Output()
 	check(t, err)
 	var keys map[string]string
 	check(t, json.Unmarshal(out, &keys))
 
-	cmd := program(t, "--config", config, "--listen", "127.0.0.1:0")
+	cmd := program(t, append(flags, "--config", config, "--listen", "127.0.0.1:0")...)
 	stderr, err := cmd.StderrPipe()
 	check(t, err)
 	check(t, cmd.Start())
@@ -119,10 +121,10 @@ func startFront(t testing.TB, config string) server {
 	if !ok {
 		t.Fatal("the front did not start")
 	}
-	return server{url, aws.Credentials{AccessKeyID: keys["access_key"], SecretAccessKey: keys["secret_key"]}, cmd.Process, 0}
+	return server{url, aws.Credentials{AccessKeyID: keys["access_key"], SecretAccessKey: keys["secret_key"]}, cmd.Process, 0, ""}
 }
 
-func (f server) unsigned() server { return server{url: f.url} }
+func (f server) unsigned() server { return server{url: f.url, host: f.host} }
 
 // sdk returns Amazon's client. It does not retry, so that no failure is hidden.
 func (f server) sdk() *s3.Client {
@@ -154,6 +156,7 @@ func (f server) signed(request, body string, headers []string) (*http.Request, e
 	if err != nil {
 		return nil, err
 	}
+	req.Host = cmp.Or(f.host, req.Host)
 	const payloadHash = "X-Amz-Content-Sha256"
 	if f.keys.HasKeys() {
 		req.Header.Set(payloadHash, fmt.Sprintf("%x", sha256.Sum256([]byte(body))))
@@ -238,6 +241,8 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"serve":                    `unknown command "serve"`,
 		"--port 1":                 "not defined",
 		"--config a --listen 9000": "--listen needs",
+		"--domain localhost:9000":  "no scheme or port",
+		"--domain 127.0.0.1":       "a host name",
 		"credentials --config no":  "no",
 	} {
 		cmd := program(t, strings.Fields(args)...)
