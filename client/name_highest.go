@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -13,36 +13,62 @@ import (
 
 // Highest returns the highest committed version that can be found, by asking for one number after another. It is for when
 // [Name.Snapshot] has failed with [ErrNoKeeper]. It may be older than the latest.
+// If hosts show only versions that a revoked key has signed, the error matches [ErrVersionInDoubt].
 func (n *Name) Highest(ctx context.Context) (*Snapshot, error) {
 	awaitRevocations, resumes := n.client.learnRevocations(ctx), n.longResumes(ctx)
 	awaitRevocations()
 	h := history{name: n}
-	highest := h.anchors()[0].Number
-	for _, v := range slices.DeleteFunc(resumes, n.isPastItsKey) {
-		highest = max(highest, v.Number)
-	}
-	for ctx.Err() == nil {
-		higher := n.highestAmong(ctx, numbersAbove(highest))
-		if higher == 0 {
-			higher = n.highestAmong(ctx, resumesAbove(highest))
-		}
-		if higher == 0 {
-			break
-		}
-		highest = higher
-	}
+	found := n.climb(ctx, h.anchors()[0].Number, resumes, numbersAbove, resumesAbove)
+	highest := cmp.Or(found.trusted, found.signed)
 	if highest == 0 || ctx.Err() != nil {
 		return nil, interrupted(ctx, fmt.Errorf("%w, and no host that answered has a version of %q", ErrNoKeeper, n.id.Label))
 	}
 	s, err := h.snapshot(ctx, pin{number: highest})
 	if errors.Is(err, ErrVersionInDoubt) { // Its write may have been under way when the keepers failed.
-		if r := h.rivalsAt(ctx, highest); len(r.signed) > 0 {
+		if r := h.unrevoked(h.rivalsAt(ctx, highest)); len(r.signed) > 0 {
 			if before := r.signed[r.roots()[0]].Parent.Number; before > 0 {
 				return h.snapshot(ctx, pin{number: before})
 			}
 		}
 	}
 	return s, err
+}
+
+// highestFound has the highest numbers that a search has found.
+type highestFound struct {
+	signed  uint64 // by any key of the name
+	trusted uint64 // by one that is not revoked
+}
+
+func (n *Name) noteFound(found *highestFound, v slot.VersionStatement) {
+	if found.signed = max(found.signed, v.Number); !n.client.trust().Revoked(v.Signer) {
+		found.trusted = max(found.trusted, v.Number)
+	}
+}
+
+// climb looks for ever higher versions, from a number and some resumes. Each round takes the first of some ways to guess that finds one.
+// It goes on from a revoked key's versions too, since its successor's may lie beyond them, but they never keep it from a trusted one's.
+func (n *Name) climb(ctx context.Context, from uint64, resumes []slot.VersionStatement, guesses ...func(found uint64) []uint64) highestFound {
+	found := highestFound{from, from}
+	for _, v := range resumes {
+		n.noteFound(&found, v)
+	}
+	for searched := map[uint64]bool{}; ctx.Err() == nil; {
+		top := &found.trusted
+		if searched[*top] {
+			top = &found.signed
+		}
+		if from = *top; searched[from] {
+			break
+		}
+		searched[from] = true
+		for _, guess := range guesses {
+			if n.lookAmong(ctx, guess(from), &found); *top > from {
+				break
+			}
+		}
+	}
+	return found
 }
 
 // numbersAbove returns, in order, about a hundred numbers to look for once one has been found. They lie ever further apart,
@@ -79,43 +105,30 @@ func (n *Name) longResumes(ctx context.Context) (found []slot.VersionStatement) 
 	return found
 }
 
-// isPastItsKey reports whether a version is above the name's checkpoint for the key that signed it.
-func (n *Name) isPastItsKey(v slot.VersionStatement) bool {
-	if !n.client.trust().Revoked(v.Signer) {
-		return false
-	}
-	var last uint64
-	for _, p := range n.client.trust().Revocations().Checkpoints() {
-		if p.Key == v.Signer && p.Name == n.id.ID() {
-			last = max(last, p.Number)
-		}
-	}
-	return last > 0 && v.Number > last
-}
-
-// highestAmong returns the highest of some numbers that a signed version has, or zero.
-func (n *Name) highestAmong(ctx context.Context, numbers []uint64) uint64 {
-	c, found := n.client, make([]uint64, len(numbers)+1)
-	ids := make([]ContentID, len(numbers))
+// lookAmong notes the signed versions that have some numbers.
+func (n *Name) lookAmong(ctx context.Context, numbers []uint64, found *highestFound) {
+	c, ids := n.client, make([]ContentID, len(numbers))
 	for i, number := range numbers {
 		ids[i] = n.id.Version(number).ID()
 	}
 	defer c.Expect(ids)()
+	var mu sync.Mutex
 	var searches sync.WaitGroup
-	for i, number := range numbers {
+	for _, id := range ids {
 		searches.Go(func() {
-			err := c.newSearch(ids[i]).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+			_ = c.newSearch(id).run(WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
 				v, err := c.gatherer.Statement(ctx, loc, c.trust().Network())
-				if err == nil && n.isPastItsKey(v) {
-					err = errLookFurther
+				if err != nil {
+					return false, err
 				}
-				return false, err
+				mu.Lock()
+				defer mu.Unlock()
+				if n.noteFound(found, v); c.trust().Revoked(v.Signer) {
+					return false, errLookFurther
+				}
+				return false, nil
 			})
-			if err == nil {
-				found[i] = number
-			}
 		})
 	}
 	searches.Wait()
-	return slices.Max(found)
 }

@@ -103,10 +103,8 @@ func (h history) winner(ctx context.Context, number uint64) (slot.VersionRef, er
 	} else if len(trusted.signed) < len(r.signed) {
 		if ref, ok := h.ancestor(ctx, number); ok {
 			return ref, nil
-		} else if noted := h.noted(ctx, r); len(noted) == 1 && ctx.Err() == nil && !h.name.isPastItsKey(r.signed[noted[0]].VersionStatement) {
-			return slot.VersionRef{Number: number, Root: noted[0]}, nil
 		}
-		why = "a key that has been revoked signed it, and " + why
+		why = "a key that has been revoked signed it, perhaps after it was stolen, and no trusted version in reach follows from it"
 	}
 	if ctx.Err() != nil {
 		return slot.VersionRef{}, interrupted(ctx, errUnfinished)

@@ -12,9 +12,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Nothing says when a revoked key signed a version or a commit note. So a reader first goes by the ancestors of a version
-// that is known to be committed: the keepers' head, or a checkpoint that came with a revocation. Where those
-// do not reach, it takes the key's word, but for numbers above its checkpoint: a revocation must void no true version.
+// Nothing says when a revoked key signed a version or a commit note, so its word decides no number. Its version counts only
+// as an ancestor of the keepers' head, of a checkpoint that came with a revocation, or of an unrevoked key's version.
+// Any other is in doubt, and can be read by its root.
 
 // learnRevocations asks the keepers once, in the background. If none answers, the search of the hosts brings the lists.
 func (c *Client) learnRevocations(ctx context.Context) (wait func()) {
@@ -50,13 +50,26 @@ func (h history) anchors() []slot.VersionRef {
 // ancestorsAtOnce is how many versions are looked for together on the way down.
 const ancestorsAtOnce = 64
 
-// ancestor follows the parents down to a number, from the nearest anchor.
-func (h history) ancestor(ctx context.Context, number uint64) (at slot.VersionRef, ok bool) {
+// ancestor returns the version with a number from which a trusted one follows.
+func (h history) ancestor(ctx context.Context, number uint64) (slot.VersionRef, bool) {
+	var nearest slot.VersionRef
 	for _, ref := range h.anchors() {
 		if ref.Number >= number {
-			at = ref
+			nearest = ref
 		}
 	}
+	if ref, ok := h.descend(ctx, nearest, number); ok || h.head.Number > 0 {
+		return ref, ok
+	}
+	highest := h.name.climb(ctx, number, h.name.longResumes(ctx), numbersAbove).trusted
+	if r := h.unrevoked(h.rivalsAt(ctx, highest)); len(r.signed) > 0 { // Any of them was built on a head.
+		return h.descend(ctx, r.signed[r.roots()[0]].Parent, number)
+	}
+	return slot.VersionRef{}, false
+}
+
+// descend follows the parents from a version down to a number.
+func (h history) descend(ctx context.Context, at slot.VersionRef, number uint64) (_ slot.VersionRef, ok bool) {
 	var below []rivals // by how far their numbers are below top
 	for top := at.Number; at.Number > number; {
 		if top-at.Number >= uint64(len(below)) {

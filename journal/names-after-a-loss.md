@@ -42,7 +42,7 @@ Beginning it by itself would say `not_found` of acknowledged paths, with nobody'
 ## Passing names to a new key
 The network's key signs "this key may write to that owner's names", and each of the successor's versions carries that signature. We first planned a grant for
 each name, with the number at which the old key ends. But a reader with no keeper may never see that grant, and revocation already stops the old key at the keepers.
-What is left is [B902](bugs/b902-a-revoked-key-and-hostile-hosts.md).
+A revoked key decides no number: see [B902](bugs/b902-a-revoked-key-and-hostile-hosts.md).
 
 ## In the simulator
 The faults `name-writers`, `name-keepers` and `name-catalog-lost` race two machines and kill them, and the judge's rule `names` checks what is read.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -353,7 +352,7 @@ func TestAKeeperThatHasJustRestartedLeavesNoNameOutOfARevocation(t *testing.T) {
 	})
 }
 
-// B2010
+// B2010. The name has no checkpoint, so its versions are read by their roots until the new key has gone on from them.
 func TestARevocationAfterARestoreVoidsNoVersion(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
@@ -366,12 +365,68 @@ func TestARevocationAfterARestoreVoidsNoVersion(t *testing.T) {
 		s.keeper.restored = true
 		s.start(s.keeper)
 		time.Sleep(time.Duration(s.deadline))
-		name := s.name("n").String()
+		name, owner := s.name("n").String(), s.operator.ID()
 		s.revokeOperator()
 		s.operator = s.network.Operator()
+		var highest string
+		for _, number := range []string{"1", "2", "3"} {
+			_, err := s.name(name + "@" + number).Snapshot(t.Context())
+			if !errors.Is(err, client.ErrVersionInDoubt) {
+				t.Fatalf("version %s, for which only the revoked key speaks: %v", number, err)
+			}
+			_, highest, _ = strings.Cut(err.Error(), "can be read as ")
+			s.wantContents(highest, contents{"a": number})
+		}
+
+		cfg := s.clientConfig(s.operator)
+		cfg.Succession = new(identity.PassNames(s.network.Admin, owner, cfg.Self.ID()))
+		s.client = s.openClient(cfg, rpctest.Dial(t))
+		s.awaitSure()
+		heir, err := s.client.OpenName(highest)
+		s.must(err)
+		_, err = heir.Resume(t.Context())
+		s.must(err)
 		for _, number := range []string{"1", "2", "3"} {
 			s.wantContents(name+"@"+number, contents{"a": number})
 		}
+		s.stopKeeperOnceHostsHaveTheRoster()
+		for _, number := range []string{"1", "2", "3"} {
+			pinned, err := s.newReader(s.hosts...).OpenName(name + "@" + number)
+			s.must(err)
+			if _, err := pinned.Snapshot(t.Context()); err != nil {
+				t.Errorf("with no keeper, version %s: %v", number, err)
+			}
+		}
+	})
+}
+
+// B902. The successor's versions lie between the numbers that a search from zero asks for first.
+func TestASuccessorsVersionIsFoundBeyondARevokedKeysWithNoCheckpoint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		const last = 40
+		for i := range last {
+			s.write(s.name("n"), contents{"a": fmt.Sprint(i)})
+		}
+		s.revoke(s.operator.ID())
+		cfg := s.clientConfig(s.network.Operator())
+		cfg.Succession = new(identity.PassNames(s.network.Admin, s.operator.ID(), cfg.Self.ID()))
+		s.client = s.openClient(cfg, rpctest.Dial(t))
+		heir, err := s.client.OpenName("n")
+		s.must(err)
+		s.write(heir, contents{"b": ""})
+		s.stopKeeperOnceHostsHaveTheRoster()
+
+		n, err := s.newReader(s.hosts...).OpenName(heir.String())
+		s.must(err)
+		highest, err := n.Highest(t.Context())
+		if s.must(err); highest.Version() != last+1 {
+			t.Errorf("the highest version is %d", highest.Version())
+		}
+		n, err = s.newReader(s.hosts...).OpenName(heir.String() + "@1")
+		s.must(err)
+		_, err = n.Snapshot(t.Context())
+		s.must(err)
 	})
 }
 
@@ -421,14 +476,20 @@ func testAThiefsVersions(t *testing.T, checkpoint bool) {
 		n, err := s.newReader(s.hosts...).OpenName(name)
 		s.must(err)
 		highest, err := n.Highest(t.Context())
-		if s.must(err); highest.String() != roots[last] {
-			err = fmt.Errorf("the highest version is the thief's %d", highest.Version())
-		}
 		if !checkpoint {
-			knownbug.Shows(t, "B902", err)
+			if !errors.Is(err, client.ErrVersionInDoubt) || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("the search for the highest version gives %v, %v", highest, err)
+			}
+			for _, number := range []int{1, last, last + 1} {
+				if version, err := read(s.newReader(s.hosts...), number); !errors.Is(err, client.ErrVersionInDoubt) || !strings.Contains(err.Error(), roots[number]) {
+					t.Errorf("version %d gives %v, %v", number, version, err)
+				}
+			}
 			return
 		}
-		s.must(err)
+		if s.must(err); highest.String() != roots[last] {
+			t.Errorf("the highest version is the thief's %d", highest.Version())
+		}
 		if _, err := read(s.newReader(s.hosts...), last+1); !errors.Is(err, client.ErrVersionInDoubt) {
 			t.Errorf("the thief's version: %v", err)
 		}

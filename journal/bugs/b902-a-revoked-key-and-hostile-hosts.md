@@ -1,6 +1,6 @@
 # B902: hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed
 
-Status: partly fixed. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 By argument. Keepers commit nothing from a revoked key, so it cannot move a head. But a reader takes any version that the name's owner or a successor has signed,
@@ -15,15 +15,21 @@ Readers now go first by the ancestors of the keepers' head, or of a *checkpoint*
 `operator revoke` first revokes the key, and then signs the number and root of each of its names into the list of revoked keys. A reader that searches the hosts gets that list from any honest one.
 Keepers that were not sure of any head, as just after a restart, used to leave every name out, and the command exited 0. It now waits for them, and exits 4 if its time runs out. The key is revoked by then.
 
-## What is left
-Where no ancestor has a number, a reader still takes the revoked key's commit note. A thief can so fill the numbers that a resume has passed over, or any of a name that has no checkpoint.
-A name gets none if it needs a resume, or the keepers ran release 0.1.0: run `operator revoke` again once it is resumed, or they are upgraded.
-To take no such word at all was tried, and made true versions unreadable ([B2010](b2010-a-revocation-voided-true-versions.md)).
-To sign the highest number that the keepers have found was tried too. A true version whose hosts were away at the revocation was then refused by its number, in three runs of three on fake time, which breaks P89.
-Without a checkpoint, the shelves of an open group look the same whether a version came before the revocation or after. To tell needs a keeper's receipt beside each commit note, which has not been built.
-A note has a fixed size on the shelf, so that is a new format. Nor would it help a key that has written before it, whose true versions have no receipt either.
+That still left the revoked key's commit note to decide any number that no ancestor had, so a thief could fill those that a resume had passed over, or any of a name with no checkpoint.
+Now a revoked key's word decides no number. Its version counts only as an ancestor of the keepers' head, of a checkpoint, or of an unrevoked key's version, which a reader with no head searches for.
+Any other is in doubt, and is read as `NAME@N.ROOT`. With no keeper, `ls` lists the highest version that is trusted so. If there is none, its error says that a revoked key signed what hosts have, and gives the root.
+
+## What was tried
+- To sign the highest number that the keepers have found refused a true version whose hosts were away at the revocation, in three runs of three on fake time. It also vouches for no root.
+- To skip a revoked key's versions in the search for the highest hid its successor's: the search asks for numbers ever further apart, and so missed version 41 after 40 revoked ones. It now climbs over them.
+- A keeper's receipt beside each commit note would tell versions before the revocation from those after. It is a new format, would not help versions that are stored already, and was not built.
+
+## The promise
+P89 was: "An acknowledged `NAME@N` never changes, and can be read with no keeper."
+It now adds: "**Scope:** if its key has been revoked, and neither the keepers' head, a checkpoint nor an unrevoked key's version follows from it, it is read as the `NAME@N.ROOT` that the error gives."
 
 ## Cost
+- True versions that nothing trusted follows from lose their bare numbers ([B2010](b2010-a-revocation-voided-true-versions.md)). That takes a revocation, and a name that needs a resume or was resumed without them. The new key's resume gives its ancestors their numbers back.
 - A revoked key's `NAME@N` takes one small read for each version between N and the checkpoint, 64 at a time. `NAME@N.ROOT` takes none.
 - While names are `unavailable` for want of witnesses, revoking a key that has names exits 4, and must be run again.
 - A network has room for 3,000 checkpoints.
@@ -34,4 +40,4 @@ A reader that reaches only the thief's hosts sees just what it would if the key 
 ## Tests
 `TestAVersionThatAKeySignedAfterItsRevocationIsNotRead` in `internal/keeper`. Without the fix the thief's version was the highest, and an acknowledged number changed.
 `TestAKeeperThatHasJustRestartedLeavesNoNameOutOfARevocation` is there too.
-`TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint` is expected to fail.
+So are `TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint`, which was an expected failure, and `TestASuccessorsVersionIsFoundBeyondARevokedKeysWithNoCheckpoint`.
