@@ -78,6 +78,12 @@ func testObjects(t *testing.T, a, b server) {
 			b.want(t, 412, method+" /objects/a", "", `If-Match: "other"`)
 		}
 	}
+	for sent, want := range map[string]string{"aws-chunked": "", "gzip, aws-chunked": "gzip", "aws-chunked, deflate, gzip": "deflate, gzip"} {
+		a.want(t, 200, "PUT /objects/a", "not in chunks", "Content-Encoding: "+sent)
+		if got := b.want(t, 200, "HEAD /objects/a", "").header.Get("Content-Encoding"); got != want {
+			t.Errorf("what was sent as %q has the encoding %q", sent, got)
+		}
+	}
 	a.want(t, 204, "DELETE /objects/a", "")
 	b.want(t, 404, "GET /objects/a", "")
 	b.want(t, 200, "HEAD /objects/copy", "")

@@ -3,10 +3,14 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
@@ -72,9 +76,39 @@ func testPrivateACLs(t *testing.T, a, b server) {
 		a.want(t, 501, "PUT /secrets", "", header)
 	}
 	b.want(t, 404, "GET /acl/a", "")
+
+	acl, err := b.sdk().GetBucketAcl(t.Context(), &s3.GetBucketAclInput{Bucket: new("acl")})
+	check(t, err)
+	var grants []string
+	for _, g := range acl.Grants {
+		grants = append(grants, fmt.Sprint(g.Grantee.Type, " ", aws.ToString(g.Grantee.ID)+aws.ToString(g.Grantee.URI), " ", g.Permission))
+	}
+	if want := []string{"CanonicalUser " + *acl.Owner.ID + " FULL_CONTROL", "Group http://acs.amazonaws.com/groups/global/AllUsers READ"}; !slices.Equal(grants, want) {
+		t.Errorf("the grants are %q, want %q", grants, want)
+	}
+	for param, want := range map[string]string{"acl": "AllUsers", "policy": `"Principal":"*"`, "policyStatus": "<IsPublic>true", "location": "LocationConstraint"} {
+		if got := b.want(t, 200, "GET /acl?"+param, "").body; !strings.Contains(got, want) {
+			t.Errorf("the %s is %s", param, got)
+		}
+		b.want(t, 404, "GET /missing?"+param, "")
+	}
+	b.want(t, 200, "HEAD /acl?acl", "")
 }
 
 func testConditions(t *testing.T, a, b server) {
+	a.want(t, 200, "PUT /if/source", "")
+	u := a.begin(t, "/if/missing")
+	a.want(t, 200, "PUT "+u+"&partNumber=1", "one")
+	const header = `If-Match: "other"`
+	for _, got := range []answer{
+		a.do("PUT /if/missing", "text", header), a.do("PUT /if/missing", "text", "If-Match: *"), b.do("GET /if/missing", "", header),
+		a.do("PUT /if/missing", "", header, "X-Amz-Copy-Source: if/source"), a.do("POST "+u, completion(partXML(1, "one")), header),
+	} {
+		if got.status != 404 || !strings.Contains(got.body, "NoSuchKey") {
+			t.Errorf("If-Match on a missing key: got %d: %s", got.status, got.body)
+		}
+	}
+
 	old := a.want(t, 200, "PUT /if/a", "0123456789").header.Get("ETag")
 	etag := a.want(t, 200, "PUT /if/a", "abcdefghij").header.Get("ETag")
 	date := b.want(t, 200, "HEAD /if/a", "").header.Get("Last-Modified")

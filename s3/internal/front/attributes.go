@@ -2,6 +2,7 @@ package front
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -48,8 +49,16 @@ func headersOf(o client.Object) headers {
 	for key, field := range h.standard() {
 		*field = backend.GetPtrFromString(o.Meta[key])
 	}
+	h.encoding = backend.GetPtrFromString(withoutChunks(aws.ToString(h.encoding)))
 	maps.DeleteFunc(h.user, func(key, _ string) bool { return strings.HasPrefix(key, "http:") })
 	return h
+}
+
+// withoutChunks drops aws-chunked from a Content-Encoding. It tells how a body was sent, and no stored object is in such chunks.
+func withoutChunks(encoding string) string {
+	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(encoding, ","), func(coding string) bool {
+		return strings.EqualFold(strings.TrimSpace(coding), "aws-chunked")
+	}), ","))
 }
 
 func quoted(etag string) *string { return new(`"` + etag + `"`) }

@@ -3,7 +3,6 @@ package front
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -117,21 +116,6 @@ func (f *front) ListBuckets(_ context.Context, in s3response.ListBucketsInput) (
 		out.Buckets.Bucket = append(out.Buckets.Bucket, s3response.ListAllMyBucketsEntry{Name: name.Label, CreationDate: time.Unix(0, 0).UTC()})
 	}
 	return out, f.s3Error(err)
-}
-
-// GetBucketPolicy is what lets anyone read and list, and nobody write without signing.
-func (f *front) GetBucketPolicy(_ context.Context, bucket string) ([]byte, error) {
-	const policy = `{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*",` +
-		`"Action":["s3:GetObject","s3:ListBucket","s3:GetBucketLocation"],"Resource":["arn:aws:s3:::%s","arn:aws:s3:::%[1]s/*"]}]}`
-	if _, _, err := f.open(bucket); err != nil {
-		return nil, err
-	}
-	return fmt.Appendf(nil, policy, bucket), nil
-}
-
-// GetBucketAcl grants nothing. versitygw calls it for every request, so it does not ask whether the bucket exists.
-func (f *front) GetBucketAcl(context.Context, *s3.GetBucketAclInput) ([]byte, error) {
-	return []byte("{}"), nil
 }
 
 // GetObjectLockConfiguration is called by versitygw for every write.

@@ -50,6 +50,8 @@ func (c conditions) checkWrite(current *client.Object) error {
 	var validators *conditional.Validators
 	if current != nil {
 		validators = &conditional.Validators{ETag: current.ETag(), Modified: changedAt(current, c.IfUnmodifiedSince)}
+	} else if c.IfMatch != "" {
+		return s3err.GetAPIError(s3err.ErrNoSuchKey) // as at Amazon, where RFC 9110 has 412
 	}
 	if !c.AllowsWrite(validators) {
 		return errConditionFailed
