@@ -22,6 +22,7 @@ type release struct{ commit, sha256 string }
 var (
 	format1 = release{"0f04413", "475c85cdf5f717e3b2fc632892feec84ab1141c4c49b8905e4eabce76465610c"}
 	format2 = release{"779d6422", "047c928b085e938cf018e5d806e3466cef6c8a14322980697252bdf13a01d474"}
+	format3 = release{"ba470c3f", "5d59b9b2d612240e23708385d37022c1129b3dd7d4e4c95e4925ea34f7b4194e"}
 )
 
 // Every archive has the same nodes, at the same addresses.
