@@ -1,4 +1,4 @@
-# B2285: a folder that once could not be read fails a list that is written through a pipe, until its line is deleted
+# B2285: a folder that `put` once could not find or read fails a list for as long as it has no file at all
 
 Status: partly fixed. Effect: requests.
 
@@ -9,11 +9,16 @@ A model that tested the clients made a folder unreadable for one `put --json d >
 The failure has the path `sub/.`, and only a later line with the same path cleared a failure. The same went for an argument that was missing for one run.
 
 ## Fix
-When the output is appended to a file that has lines already, a line of JSON for a file in a folder has `folder`, a hash of the argument's absolute path. The failure has `unread`, which is that and the start of the paths that it stands for. A later line that falls under it clears it.
+A line of JSON for a file in a folder has `folder`, a hash of the argument's absolute path. The failure has `unread`, which is that and the start of the paths that it stands for. A later line that falls under it clears it.
 To go by paths alone needs no new field, but another folder's `sub/` would then clear it, and `get` would exit 0 with files missing.
-A first version gave every line the field, which broke a script test that matches a whole line. The failure's line must still be deleted if 0.1.0 wrote it, if the list is written through a pipe, or if the folder is empty, has moved, or has a name that is not UTF-8.
+At first only output that was appended to a file had the field, so a pipe kept the failure. Now every such line has it.
+
+An empty subfolder, such as `lost+found`, has no line. So the last line of a run that could list all of an argument has `last`, which clears all of that argument's earlier failures to list.
+That also mends a subfolder that was deleted, or whose name is not UTF-8. A run that is killed has no such line, and clears only the folders of which it stored a file.
+
+## What is left
+An argument with no file at all has no line to carry `last`. Its failure stays until it has a file, or the line is deleted. So does that of an argument that has moved, since nothing shows that it is the same.
+A closing line for each run would mend the first. We chose against it: scripts take each line without a `code` for a file, and a job that runs `put --remove` finds its folder empty most of the time. An empty folder that was missing before is also what a disk that is not mounted looks like.
 
 ## Tests
-`TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored` in `internal/app/bulk`.
-Expected failures there: `TestAListThatIsWrittenThroughAPipeClearsAFoldersFailure`, and `TestAFolderThatTurnsOutToBeEmptyClearsItsFailure`, as for `lost+found`.
-An empty folder would need a line of its own, and 0.1.0 refuses a line that has neither an ID nor an error. That has not been tried.
+`unread_test.go` in `internal/app/bulk`, where `TestAFolderThatWasMissingAndIsEmptyClearsItsFailure` is expected to fail. `e2e/testdata/files.txtar` matches a whole line, and now has the new fields.

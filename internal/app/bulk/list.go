@@ -78,15 +78,17 @@ func RawPath(path string) []byte {
 
 // MarshalJSON returns a file's line in the JSON form of a list.
 func (r Result) MarshalJSON() ([]byte, error) {
-	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had, VerifyOnly: r.verifyOnly}
+	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had, origin: r.origin, VerifyOnly: r.verifyOnly}
 	if r.CID != (client.ContentID{}) {
 		line.CID = &r.CID
 	}
 	if r.Err != nil {
-		line.Cause, line.Unread = api.PublicCause(r.Err), r.origin.Unread
+		if line.Cause = api.PublicCause(r.Err); !line.Last {
+			line.Folder = ""
+		}
 		line.Code, line.Error = client.CodeOf(r.Err), r.Err.Error()
 	} else {
-		line.Size, line.Folder = &r.Size, r.origin.Folder
+		line.Size, line.Unread = &r.Size, ""
 	}
 	return json.Marshal(line)
 }

@@ -17,6 +17,7 @@ func (s *Store) reportUnlessSuperseded(u upload, r *Result) error {
 		return r.CID != (client.ContentID{}) && !u.isStream() && !isDescriptor(u.path) && u.hasChanged() && s.mayHaveLaterLine(u, *r)
 	}
 	outcome := "are not listed now"
+	u.origin.Last = s.unreported.isLast(u)
 	if r.origin = u.origin; !superseded() {
 		if err := s.Report(*r); err != nil || r.Err != nil || !superseded() {
 			return err

@@ -43,8 +43,6 @@ type Store struct {
 	Listed []Item
 	// List is the file that Report appends to, if there is one. Another run may be appending to it too.
 	List *ListFile
-	// AfterFailures says that the lines may follow those of a run that could not read a folder. See [folderTag].
-	AfterFailures bool
 	// Report is told of each file, one at a time. If it fails, the content ID is
 	// on no record, so the file is not removed. A file that cannot be removed is
 	// reported a second time, with the reason.
@@ -57,9 +55,10 @@ type Store struct {
 	Except   []fs.FileInfo
 	Progress Progress
 
-	publisher *publisher // nil unless the files go into a name
-	reporting sync.Mutex
-	folders   listings // see [Store.CheckSpelling]
+	publisher  *publisher // nil unless the files go into a name
+	reporting  sync.Mutex
+	unreported unreported // guarded by reporting
+	folders    listings   // see [Store.CheckSpelling]
 }
 
 type upload struct {
@@ -84,6 +83,7 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 		uploads = append(uploads, s.expand(ctx, path)...)
 	}
 	uploads = restorable(uploads, s.Listed)
+	s.unreported = unreportedOf(uploads)
 	if _, waits := ctx.Deadline(); waits && len(uploads) > 1 {
 		uploads = s.storeAll(ctx, uploads, true)
 		// Those that there is no room for then hold up only larger ones.
@@ -235,9 +235,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	}
 	walk(path, "")
 	for i := range uploads {
-		if uploads[i].top, uploads[i].named = path, info; s.AfterFailures {
-			uploads[i].origin.Folder = tag
-		}
+		uploads[i].top, uploads[i].named, uploads[i].origin.Folder = path, info, tag
 	}
 	return uploads
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -31,7 +32,7 @@ func TestAFolderThatCouldNotBeReadFailsAListUntilItIsStored(t *testing.T) {
 			ctx.looks <- err
 		}
 		close(ctx.looks)
-		(&Store{Sink: &memory{}, AfterFailures: true, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{folder})
+		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{folder})
 		if list, err := ReadList(bytes.NewReader(printed.Bytes())); err != nil || !slices.Equal(list.Unstored, unstored) {
 			t.Errorf("after %s the list lacks %q, want %q: %v", folder, list.Unstored, unstored, err)
 		}
@@ -59,13 +60,12 @@ func TestAListThatIsWrittenThroughAPipeClearsAFoldersFailure(t *testing.T) {
 	put()
 	list, err := ReadList(&printed)
 	if check(t, err); len(list.Unstored) > 0 {
-		err = fmt.Errorf("the list still lacks %q", list.Unstored)
+		t.Errorf("the list still lacks %q", list.Unstored)
 	}
-	knownbug.Shows(t, "B2285", err)
 }
 
 func TestAFolderThatTurnsOutToBeEmptyClearsItsFailure(t *testing.T) {
-	t.Chdir(tree{"a/1": "1"}.write(t))
+	t.Chdir(tree{"a/1": "1", "a/2": "2"}.write(t))
 	check(t, os.Mkdir("a/lost+found", 0o700))
 	ctx := failsOnce{t.Context(), make(chan error, 2)}
 	ctx.looks <- nil
@@ -73,7 +73,23 @@ func TestAFolderThatTurnsOutToBeEmptyClearsItsFailure(t *testing.T) {
 	close(ctx.looks)
 	var printed bytes.Buffer
 	for range 2 {
-		(&Store{Sink: &memory{}, AfterFailures: true, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{"a"})
+		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(ctx, []string{"a"})
+	}
+	lines := strings.SplitAfter(printed.String(), "\n")
+	for count, want := range map[int][]string{3: {"lost+found/."}, 4: {"lost+found/."}, 5: nil} { // A run that is killed clears nothing.
+		list, err := ReadList(strings.NewReader(strings.Join(lines[:count], "")))
+		if check(t, err); !slices.Equal(list.Unstored, want) {
+			t.Errorf("its first %d lines lack %q, want %q", count, list.Unstored, want)
+		}
+	}
+}
+
+func TestAFolderThatWasMissingAndIsEmptyClearsItsFailure(t *testing.T) {
+	t.Chdir(t.TempDir())
+	var printed bytes.Buffer
+	for range 2 {
+		(&Store{Sink: &memory{}, Report: func(r Result) error { return json.NewEncoder(&printed).Encode(r) }}).Run(t.Context(), []string{"a"})
+		check(t, os.MkdirAll("a", 0o700))
 	}
 	list, err := ReadList(&printed)
 	if check(t, err); len(list.Unstored) > 0 {

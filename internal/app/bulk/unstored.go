@@ -26,6 +26,34 @@ func folderTag(path string) string {
 type origin struct {
 	Folder string `json:"folder,omitempty"` // the tag of the folder that a file was found in
 	Unread string `json:"unread,omitempty"` // of a failure to list files: the tag, a slash, and how their paths would start
+	// Last ends the lines of a run that could list all of the folder. So each of its files has a line, and no part of it is unread.
+	Last bool `json:"last,omitempty"`
+}
+
+// unreported has the paths that have no line yet, for the tag of each folder that was listed whole.
+type unreported map[string]map[string]bool
+
+func unreportedOf(uploads []upload) unreported {
+	left := unreported{}
+	for _, u := range uploads {
+		if left[u.origin.Folder] == nil {
+			left[u.origin.Folder] = map[string]bool{}
+		}
+		left[u.origin.Folder][u.name] = true
+	}
+	delete(left, "")
+	for _, u := range uploads {
+		tag, _, _ := strings.Cut(u.origin.Unread, "/")
+		delete(left, tag)
+	}
+	return left
+}
+
+// isLast notes that a file gets its line, and reports whether that is the [origin.Last].
+func (left unreported) isLast(u upload) bool {
+	names, isWhole := left[u.origin.Folder]
+	delete(names, u.name)
+	return isWhole && len(names) == 0
 }
 
 // unstored has the failures of a list that no later line has made good.
@@ -34,13 +62,22 @@ type unstored struct {
 	folders map[string]string // by Unread, the path
 }
 
+// endFolder forgets what could not be read of a folder before a run that read all of it. That part may since be empty, or gone.
+func (u unstored) endFolder(o origin) {
+	if o.Last {
+		maps.DeleteFunc(u.folders, func(unread, _ string) bool { return strings.HasPrefix(unread, o.Folder+"/") })
+	}
+}
+
 func (u unstored) fail(item Item) {
+	u.endFolder(item.origin)
 	if u.files[item.Path] = item.origin.Unread; item.origin.Unread != "" {
 		u.folders[item.origin.Unread] = item.Path
 	}
 }
 
 func (u unstored) store(item Item) {
+	u.endFolder(item.origin)
 	delete(u.folders, u.files[item.Path]) // An argument that was missing has turned out to be a file.
 	delete(u.files, item.Path)
 	for rest := item.origin.Folder + "/" + item.Path; len(u.folders) > 0 && strings.Contains(rest, "/"); {

@@ -91,7 +91,7 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 // reportStores has a job's files reported while run carries it out.
 func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bool, run func() error) error {
 	stdout := regularFile(cmd.OutOrStdout())
-	job.Except, job.AfterFailures = append(job.Except, stdout), stdout != nil && stdout.Size() > 0
+	job.Except = append(job.Except, stdout)
 	var list *bulk.ListFile
 	if listPath != "" {
 		err := job.CheckSpelling(listPath)
