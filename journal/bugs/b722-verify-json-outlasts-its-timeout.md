@@ -24,7 +24,11 @@ A second of the timeout for each 100,000 files.
 ## Attacked
 By a model that did not write it, on real processes, with lists of up to 1.5 million files. Written to a file, the output had a line for each, and the exit status was 4.
 A pipe has only ten seconds after the timeout ([B372](b372-a-steady-pipe-outlasted-the-timeout.md)): through `cat`, all of 300,000 lines came, but only 1,452,410 of 1.5 million.
-The exit status is then 4 as well. Standard error says that a pipe was waited for, and nothing in the list shows that it is short.
+The exit status is then 4 as well. Standard error says that a pipe was waited for, and nothing in the list showed that it was short. So `get --list` of it exited 0 with files missing, which is a wrong answer.
+
+## A list shows that it is cut short
+With a timeout, each line has `nth` and `of`. A list whose lines run in order from the first and stop early has a bad line, so its files are restored and the command fails (`TestAListThatATimeoutCutShortShowsIt`).
+A closing line would not do: a list that lacks it looks like an old one. An opening line would be taken for a file by scripts. Lines that were picked with `grep` pass, unless they are just the first few.
 
 ## Reopened
 A model that wrote none of the fix showed that at 20 ms a write, 1,000 lines ended 20 s late. The lines that follow the timeout now go in writes of 16 KiB (`TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk`).
@@ -32,4 +36,5 @@ An output can still be slower than the 10 µs allow for. No program can foresee 
 
 ## What is left
 A model that wrote none of the fix reopened this. It need not be foreseen: the command could stop at the timeout and fail, as it does for a pipe, or write the unverified lines first. So P18 can be kept.
+We still finish a list that goes to a slow disk. It may replace the only one, and to be late loses nothing. What is left is that lateness.
 The same test has the expected failure, with an output that takes 20 ms for each line.

@@ -65,6 +65,7 @@ type record struct {
 	Error   string            `json:"error,omitempty"`
 	Cause   string            `json:"cause,omitempty"`
 	origin
+	Position
 	VerifyOnly bool `json:"verify_only,omitempty"`
 }
 
@@ -102,8 +103,9 @@ type Item struct {
 	// VerifyOnly means that CID is something that a name needs, such as a pack, and not the file at Path.
 	VerifyOnly bool
 
-	origin origin
-	named  *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
+	origin   origin
+	position Position
+	named    *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
 }
 
 // List is what a list says.
@@ -128,6 +130,7 @@ type BadLine struct {
 func ReadList(r io.Reader) (list List, err error) {
 	lines := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxLine)
 	failed := unstored{map[string]string{}, map[string]string{}}
+	var run numberedRun
 	for n := 1; err == nil; n++ {
 		var line []byte
 		if line, err = lines.ReadSlice('\n'); err == bufio.ErrBufferFull {
@@ -148,6 +151,9 @@ func ReadList(r io.Reader) (list List, err error) {
 		if bad == nil && !whole && text[0] != '{' { // A line of JSON shows its own end.
 			bad = errCut
 		}
+		if bad == nil || errors.Is(bad, errUnstored) {
+			list.Bad = append(list.Bad, run.advance(n, item.position)...)
+		}
 		switch {
 		case bad == nil:
 			list.Items = append(list.Items, item)
@@ -163,7 +169,7 @@ func ReadList(r io.Reader) (list List, err error) {
 	if len(list.Items) > 0 && len(list.EndInBlanks) == len(list.Items) {
 		return List{}, rpc.Errorf(rpc.Usage, "from line %d on, every line of the list ends in a space or a tab: %s", list.EndInBlanks[0], BlankAdvice)
 	}
-	list.Unstored = failed.paths()
+	list.Unstored, list.Bad = failed.paths(), append(list.Bad, run.advance(0, Position{})...)
 	return list, nil
 }
 
@@ -216,7 +222,7 @@ func parseRecord(line string) (Item, error) {
 	} else if err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path, Root: r.Root, VerifyOnly: r.VerifyOnly, origin: r.origin}
+	item := Item{Path: r.Path, Root: r.Root, VerifyOnly: r.VerifyOnly, origin: r.origin, position: r.Position}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

@@ -35,7 +35,10 @@ full, and shown under the first path in it. The listing's own files are verified
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable". A path whose last line
 in the list records a failed store is "failed" too. The exit status is that of the
-worst failure.`,
+worst failure.
+
+With --json and --timeout, each line has its number in "nth" and their count in "of".
+If slow output is cut off, "get --list" and "verify --list" then fail for what is missing.`,
 		Example: `  holdfast verify --list old-blocks.list`,
 	}
 	config := addConfigFlag(cmd)
@@ -103,7 +106,9 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	for i, item := range items {
 		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
 	}
-	if deadline, ok := ctx.Deadline(); ok && wantsJSON(cmd) {
+	var at bulk.Position
+	deadline, isTimed := ctx.Deadline()
+	if isTimed && wantsJSON(cmd) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Duration(len(items))*lineTime))
 		defer cancel()
@@ -121,13 +126,16 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	total, slots := int64(len(items))+files.Failed(), 0
 	for verdict := range c.Verify(ctx, stored, depth) {
 		path, untried := items[0].Path, errors.Is(verdict.Err, client.ErrUnverified) && verdict.N == 0
+		if isTimed {
+			at = bulk.Position{Nth: at.Nth + 1, Of: len(stored)}
+		}
 		if client.CodeOf(verdict.Err) == client.Denied {
 			return failed.stoppedBy(verdict.Err) // The same for every file.
 		} else if errors.Is(verdict.Err, context.Canceled) {
 			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
 		} else if (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
-		} else if err := printVerdict(cmd, items[0], verdict); err != nil {
+		} else if err := printVerdict(cmd, items[0], at, verdict); err != nil {
 			return failed.stoppedBy(err)
 		} else if ctx.Err() == nil && out.Flush() != nil {
 			return nil // The deferred flush gives the error.
@@ -144,14 +152,15 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	return failed.err(total)
 }
 
-func printVerdict(cmd *cobra.Command, item bulk.Item, v client.Verdict) error {
+func printVerdict(cmd *cobra.Command, item bulk.Item, at bulk.Position, v client.Verdict) error {
 	line := struct {
 		Path       string `json:"path"`
 		RawPath    []byte `json:"raw_path,omitempty"`
 		VerifyOnly bool   `json:"verify_only,omitempty"`
 		client.Verdict
 		*failure
-	}{Path: item.Path, RawPath: bulk.RawPath(item.Path), VerifyOnly: item.VerifyOnly, Verdict: v}
+		bulk.Position
+	}{Path: item.Path, RawPath: bulk.RawPath(item.Path), VerifyOnly: item.VerifyOnly, Verdict: v, Position: at}
 	word, details := "ok", ""
 	if v.Err != nil {
 		line.failure, word = new(failureOf(v.Err)), "FAILED"

@@ -40,6 +40,31 @@ func TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted(t *testing.T) {
 	}
 }
 
+// B722
+func TestAListThatATimeoutCutShortShowsIt(t *testing.T) {
+	files, cmd := bulk.List{}, new(cobra.Command)
+	for i := range 5 {
+		files.Items = append(files.Items, bulk.Item{Path: fmt.Sprint(i), CID: client.ContentID{1}})
+	}
+	var out strings.Builder
+	cmd.PersistentFlags().Bool("json", true, "")
+	cmd.SetOut(&out)
+	cmd.SetErr(io.Discard)
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	_ = verify(ctx, cmd, new(client.Client), files, client.ProofsOnly)
+	lines := strings.SplitAfter(out.String(), "\n")
+	for kept, wantBad := range map[string]int{"01234": 0, "0123401234": 0, "0": 1, "0123": 1, "0101234": 1, "0123401": 1, "13": 0, "02": 0, "34": 0} {
+		var text string
+		for _, digit := range kept {
+			text += lines[digit-'0']
+		}
+		if list, err := bulk.ReadList(strings.NewReader(text)); err != nil || len(list.Items) != len(kept) || len(list.Bad) != wantBad {
+			t.Errorf("the lines %s have %d files, and the faults %v (%v)", kept, len(list.Items), list.Bad, err)
+		}
+	}
+}
+
 // slowDisk takes that long over each write.
 type slowDisk time.Duration
 
