@@ -26,6 +26,8 @@ var (
 	ListSuccessor = rpc.Call[SuccessorRequest, group.List]{Path: "/v1/successor/slots", Class: rpc.Read, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// AskSuccessor returns the offsets of the places at which it has no such slot.
 	AskSuccessor = rpc.Call[SuccessorRequest, []int64]{Path: "/v1/successor/lacks", Class: rpc.Read}
+	// AskOtherShelves returns which of the places it keeps on its other shelves of the group.
+	AskOtherShelves = rpc.Call[SuccessorRequest, []OtherSlots]{Path: "/v1/successor/others", Class: rpc.Read, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// ProveSuccessor challenges it for those places. It syncs before it answers.
 	ProveSuccessor = rpc.Call[SuccessorRequest, Answer]{Path: "/v1/successor/prove", Class: rpc.Read, Limit: 16 << 20, RequestLimit: rpc.SmallMessage}
 )
@@ -39,6 +41,32 @@ type Drop struct {
 	Successor *rpc.Peer `cbor:"2,keyasint"`
 	// Voucher is the successor's. A shelf of an invited seat is handed to no guest.
 	Voucher identity.Voucher `cbor:"3,keyasint,omitempty"`
+	// Holders are the hosts of the group's seats, by index. If the successor also keeps a file's slot of
+	// another seat, that seat's holder must prove it too, or the drop would leave the file on one host fewer.
+	Holders []rpc.Peer `cbor:"4,keyasint,omitempty"`
+}
+
+// WithHolders returns the drop with its [Drop.Holders]. They get half of a [SuccessorRequest], in equal shares. A host
+// whose names are too long for its share is left out, which can happen only in groups of over 50.
+func (d Drop) WithHolders(holders []rpc.Peer) Drop {
+	const keyAndFraming = 48
+	d.Holders = make([]rpc.Peer, len(holders))
+	for i, peer := range holders {
+		if keyAndFraming+len(peer.Addr)+len(peer.Alt) <= rpc.SmallMessage/2/len(holders) {
+			d.Holders[i] = peer
+		}
+	}
+	return d
+}
+
+// HolderOf returns the host that the drop names for a seat, or nil.
+func (d Drop) HolderOf(index int) *rpc.Peer {
+	if index == d.Label.Shelf.Index {
+		return d.Successor
+	} else if index < 0 || index >= len(d.Holders) || d.Holders[index].Addr == "" {
+		return nil
+	}
+	return &d.Holders[index]
 }
 
 // Purpose implements [identity.Statement].
@@ -64,6 +92,14 @@ type SuccessorRequest struct {
 	Drop   identity.Signed[Drop] `cbor:"1,keyasint"`
 	Places group.List            `cbor:"2,keyasint"` // at most MaxChallenge
 	Seed   slot.Seed             `cbor:"3,keyasint"` // for ProveSuccessor
+	// OtherSeat, if set, puts the request to the holder of that seat, and not to the successor.
+	OtherSeat *int `cbor:"4,keyasint,omitempty"`
+}
+
+// OtherSlots are the offsets of some slots on the shelf of an index.
+type OtherSlots struct {
+	Index   int     `cbor:"1,keyasint"`
+	Offsets []int64 `cbor:"2,keyasint"`
 }
 
 // ErrHandingOver is a shelf's answer to every read, challenge and write while its

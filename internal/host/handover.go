@@ -176,7 +176,7 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	if ho.unnamed, err = h.store.Unnamed(id, func() (group.List, error) { return ho.successorsSlots(ctx, h.deadline().Move()) }); err != nil {
 		return api.DropReply{}, refusal(err)
 	}
-	if err = ho.askSuccessor(ctx, kept, h.deadline().Move()); err == nil {
+	if err = h.askAhead(ctx, ho, kept); err == nil {
 		err = h.checkWaiver(ho) // here too, so that an old purge does not use up the turn
 	}
 	if err == nil {
@@ -244,14 +244,18 @@ func (ho handover) successorFailed(err error) error {
 	return rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
 }
 
-// askSuccessor returns nil if the successor says that it has all the kept slots.
-func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// askAhead returns nil if the successor says that it has all the kept slots, and the holders say so too of those that it keeps for other seats.
+func (h *Host) askAhead(ctx context.Context, ho handover, kept group.List) error {
+	ctx, cancel := context.WithTimeout(ctx, h.deadline().Move())
 	defer cancel()
-	return ho.inParts(kept, func(places group.List) (lacking group.List, _ error) {
-		offsets, err := api.AskSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed, Places: places})
-		return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return !slices.Contains(offsets, p.Offset) }), err
+	return h.inParts(ctx, ho, kept, func(index int, places group.List) (group.List, error) {
+		offsets, err := askHolder(ctx, h, ho, api.AskSuccessor, h.askSuccessor, index, api.SuccessorRequest{Places: places})
+		return atOffsets(places, offsets), err
 	})
+}
+
+func atOffsets(places group.List, offsets []int64) group.List {
+	return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return !slices.Contains(offsets, p.Offset) })
 }
 
 // challengeSuccessor returns nil once the successor has proved all the kept slots, at our own index and against our own
@@ -260,22 +264,30 @@ func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout ti
 func (h *Host) challengeSuccessor(ctx context.Context, ho handover, kept group.List) error {
 	var seed slot.Seed
 	rand.Read(seed[:])
-	return ho.inParts(kept, func(places group.List) (group.List, error) {
+	return h.inParts(ctx, ho, kept, func(index int, places group.List) (group.List, error) {
 		if err := h.checkSigner(ho); err != nil {
 			return nil, err
 		}
 		bytes := api.SuccessorProofBytes(places[0].Entry.Code, len(places))
-		ctx, cancel := context.WithTimeout(ctx, h.deadline().Move()+settings.TransferAllowance(bytes))
-		defer cancel()
-		for {
-			answer, err := api.ProveSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed, Places: places, Seed: seed})
-			if err == nil {
-				return checkAnswer(answer, ho.Label.Shelf.Index, seed, places)
-			} else if rpc.CodeOf(err) != rpc.Failed || !pause.For(ctx, h.deadline().Beat()) {
-				return nil, err
-			}
+		answer, err := retryFor(ctx, h.deadline().Move()+settings.TransferAllowance(bytes), h.deadline().Beat(), func(ctx context.Context) (api.Answer, error) {
+			return askHolder(ctx, h, ho, api.ProveSuccessor, h.proveSuccessor, index, api.SuccessorRequest{Places: places, Seed: seed})
+		})
+		if err != nil {
+			return nil, err
 		}
+		return checkAnswer(answer, index, seed, places)
 	})
+}
+
+// retryFor repeats a call that fails for no stated reason, until a time limit.
+func retryFor[Reply any](ctx context.Context, limit, gap time.Duration, call func(context.Context) (Reply, error)) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		if reply, err := call(ctx); err == nil || rpc.CodeOf(err) != rpc.Failed || !pause.For(ctx, gap) {
+			return reply, err
+		}
+	}
 }
 
 // checkAnswer returns the places whose loss an answer admits.
@@ -304,9 +316,12 @@ func (ho handover) checkInvited(owed group.List) error {
 	return nil
 }
 
+// holderCheck returns those of some places that the holder of a seat lacks.
+type holderCheck func(index int, places group.List) (lacking group.List, _ error)
+
 // inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
-// [lackingError] if the successor lacks any.
-func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
+// [lackingError] if the successor lacks any. Otherwise it goes on to [Host.checkOtherSeats].
+func (h *Host) inParts(ctx context.Context, ho handover, kept group.List, ask holderCheck) error {
 	owed := append(ho.unnamed.Without(kept), kept...)
 	slices.SortFunc(owed, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
 	owed = owed.Without(ho.waived)
@@ -318,8 +333,9 @@ func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.
 		return err
 	}
 	var lacking lackingError
-	for places := range slices.Chunk(owed, api.SuccessorPlaces(owed[0].Entry.Code)) {
-		part, err := ask(places)
+	parts := slices.Chunk(owed, api.SuccessorPlaces(owed[0].Entry.Code))
+	for places := range parts {
+		part, err := ask(ho.Label.Shelf.Index, places)
 		if err != nil {
 			return ho.successorFailed(err)
 		}
@@ -327,6 +343,11 @@ func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.
 	}
 	if len(lacking) > 0 {
 		return lacking
+	}
+	for places := range parts {
+		if err := h.checkOtherSeats(ctx, ho, places, ask); err != nil {
+			return ho.successorFailed(err)
+		}
 	}
 	return nil
 }

@@ -26,10 +26,16 @@ import (
 // successorOf starts another host, whose own copy of a shelf has some of its slots.
 func (r *rig) successorOf(s *shelftest.Shelf, slots ...int) *rig {
 	r.t.Helper()
+	other := r.emptyHost()
+	other.furnish(s, slots...)
+	return other
+}
+
+// emptyHost starts another host, which takes uploads from the same operator.
+func (r *rig) emptyHost() *rig {
 	other := &rig{t: r.t, network: r.network, set: r.set, keeper: r.keeper, operator: r.operator, asKeeper: r.asKeeper, asOperator: r.asOperator}
 	other.cfg = Config{Self: r.network.Anyone(), DataDir: r.t.TempDir(), Keepers: r.cfg.Keepers}
 	other.start(disk.Dir(other.cfg.DataDir))
-	other.furnish(s, slots...)
 	return other
 }
 
@@ -63,6 +69,7 @@ func (r *rig) wantDropped(s *shelftest.Shelf, successor rpc.Peer) {
 // impostor says that it has every slot, and leaves the challenge to prove.
 func (r *rig) impostor(prove func(context.Context, api.SuccessorRequest) (api.Answer, error)) rpc.Peer {
 	node := rpctest.Start(r.t, r.network.Anyone())
+	api.AskOtherShelves.Handle(node.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]api.OtherSlots, error) { return nil, nil })
 	api.AskSuccessor.Handle(node.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
 	api.ProveSuccessor.Handle(node.Server, func(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
 		return prove(ctx, req)

@@ -217,6 +217,7 @@ func (h *Host) route() {
 	api.CopySlots.Handle(h.server, h.copySlots)
 	api.ListSuccessor.Handle(h.server, h.listSuccessor)
 	api.AskSuccessor.Handle(h.server, h.askSuccessor)
+	api.AskOtherShelves.Handle(h.server, h.askOtherShelves)
 	api.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	api.Inventory.Handle(h.server, h.inventory)
 	api.Describe.Handle(h.server, h.describe)

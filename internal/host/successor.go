@@ -13,13 +13,17 @@ import (
 )
 
 // asSuccessor runs answer on our own shelf, if a keeper has named this host as the
-// successor to another's.
+// successor to another's, or as the holder of the other seat that the request is about.
 func (h *Host) asSuccessor(ctx context.Context, req api.SuccessorRequest, answer func(*shelf.Shelf) error) error {
 	drop, err := req.Drop.Open(h.cfg.Self.Trust())
-	switch {
+	id := drop.Label.Shelf
+	if req.OtherSeat != nil {
+		id.Index = *req.OtherSeat
+	}
+	switch named := drop.HolderOf(id.Index); {
 	case err != nil:
 		return rpc.Errorf(rpc.Denied, "drop: %v", err)
-	case drop.Successor == nil || drop.Successor.ID != h.cfg.Self.ID():
+	case named == nil || named.ID != h.cfg.Self.ID():
 		return rpc.Errorf(rpc.Denied, "this host is not the drop's successor")
 	case len(req.Places) > api.MaxChallenge:
 		return rpc.Errorf(rpc.Usage, "%d places: the most is %d", len(req.Places), api.MaxChallenge)
@@ -28,12 +32,12 @@ func (h *Host) asSuccessor(ctx context.Context, req api.SuccessorRequest, answer
 		return err
 	}
 	defer h.handovers.answering.leave()
-	sh, err := h.store.Get(drop.Label.Shelf)
+	sh, err := h.store.Get(id)
 	if err != nil {
 		return refusal(err)
 	}
 	defer sh.Close()
-	if h.hasOlder(sh.ID) {
+	if id == drop.Label.Shelf && h.hasOlder(id) {
 		return rpc.Errorf(rpc.Conflict, "this host has yet to hand over another shelf of that group")
 	}
 	return refusal(answer(sh))
@@ -42,15 +46,54 @@ func (h *Host) asSuccessor(ctx context.Context, req api.SuccessorRequest, answer
 func (h *Host) askSuccessor(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (lacking []int64, err error) {
 	err = h.asSuccessor(ctx, req, func(sh *shelf.Shelf) error {
 		for _, p := range req.Places {
-			if stored, err := sh.Slot(p.Offset); err != nil && !shelf.IsLoss(err) {
+			if absent, err := lacks(sh, p); err != nil {
 				return err
-			} else if err != nil || stored.Entry != p.Entry {
+			} else if absent {
 				lacking = append(lacking, p.Offset)
 			}
 		}
 		return nil
 	})
 	return lacking, err
+}
+
+// askOtherShelves leaves out only the slots that are known to be absent or lost.
+func (h *Host) askOtherShelves(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (others []api.OtherSlots, err error) {
+	err = h.asSuccessor(ctx, req, func(sh *shelf.Shelf) error {
+		for _, id := range h.store.Others(sh.ID) {
+			if offsets := h.mayKeep(id, req.Places); len(offsets) > 0 {
+				others = append(others, api.OtherSlots{Index: id.Index, Offsets: offsets})
+			}
+		}
+		return nil
+	})
+	return others, err
+}
+
+// mayKeep returns the offsets of those of some places that a shelf may have.
+func (h *Host) mayKeep(id group.ShelfID, places group.List) (offsets []int64) {
+	sh, openErr := h.store.Get(id)
+	if openErr == nil {
+		defer sh.Close()
+	}
+	for _, p := range places {
+		lacking, err := false, openErr
+		if err == nil {
+			lacking, err = lacks(sh, p)
+		}
+		if !lacking && !shelf.IsLoss(err) {
+			offsets = append(offsets, p.Offset)
+		}
+	}
+	return offsets
+}
+
+func lacks(sh *shelf.Shelf, p group.Place) (bool, error) {
+	stored, err := sh.Slot(p.Offset)
+	if err != nil && !shelf.IsLoss(err) {
+		return false, err
+	}
+	return err != nil || stored.Entry != p.Entry, nil
 }
 
 func (h *Host) listSuccessor(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (kept group.List, err error) {

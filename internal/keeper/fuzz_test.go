@@ -104,6 +104,7 @@ func (z *fuzzer) standIn(server *rpc.Server, real rpc.Peer) {
 	passOn(z, server, real, api.Rebuild, func(o *api.RebuildOrder) { o.Label, o.Seal = resigned(z, o.Label), resigned(z, o.Seal) })
 	resignDrop := func(r *api.SuccessorRequest) { r.Drop = resigned(z, r.Drop) }
 	passOn(z, server, real, api.AskSuccessor, resignDrop)
+	passOn(z, server, real, api.AskOtherShelves, resignDrop)
 	passOn(z, server, real, api.ProveSuccessor, resignDrop)
 	api.ReadShelf.Handle(server, func(ctx context.Context, _ rpc.Caller, req api.ReadRequest, w io.Writer) error {
 		reply, err := z.read(ctx, real, garbled(z, 2, req))

@@ -248,6 +248,7 @@ func (s stored) steal(key *identity.Self, id group.ID) {
 		slots[index], err = slot.Open(bytes.NewReader(disk), 0)
 		s.must(err)
 	}
+	api.AskOtherShelves.Handle(thief.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]api.OtherSlots, error) { return nil, nil })
 	api.AskSuccessor.Handle(thief.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
 	api.ProveSuccessor.Handle(thief.Server, func(_ context.Context, _ rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
 		drop, _ := req.Drop.Peek()

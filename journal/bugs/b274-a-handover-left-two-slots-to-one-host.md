@@ -15,6 +15,7 @@ the catalog's word for the seat of the successor's stray.
 ## Fix
 If the successor has a stray of the group, the holder of that stray's seat must prove its shelf too before the drop is signed (`checkSecondShelves` in `keeper/handover/handover.go`).
 The keeper asks the successor about each spare that is recorded for it, and about each seat that is in trouble.
+[B2820](b2820-a-handover-to-a-host-with-another-slot.md) has since moved this check, and its test, to the host.
 
 ## Cost
 One call to the successor for each such seat, and a proof for each stray that it has. While such a proof fails, the handover waits, and so does a purge of that shelf. No repair waits for it.

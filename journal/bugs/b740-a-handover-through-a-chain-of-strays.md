@@ -12,6 +12,7 @@ The fix of [B274](b274-a-handover-left-two-slots-to-one-host.md) went one step. 
 
 ## Fix
 `checkSecondShelves` in `keeper/handover/handover.go` follows the chain to its end, and looks at each seat once.
+[B2820](b2820-a-handover-to-a-host-with-another-slot.md) has since moved this check, and its test, to the host.
 
 ## Cost
 The calls and the proof of B274, for each further link. A handover whose successor has one shelf of the group costs nothing more. No repair waits for it: the host keeps both shelves.

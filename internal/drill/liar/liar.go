@@ -88,6 +88,7 @@ func New(config Config) *Host {
 	pass(h, api.SealShelf)
 	pass(h, api.DropShelf)
 	pass(h, api.ListSuccessor)
+	pass(h, api.AskOtherShelves)
 	pass(h, api.CopySlots)
 	pass(h, api.RestoreTrash)
 	pass(h, api.PurgeShelf)

@@ -59,6 +59,7 @@ func NewThief(c *Client, addr string, rng *rand.Rand, hosts []rpc.Peer) *Thief {
 // each challenge back to the host that sent it, and makes up an answer if that fails.
 func (t *Thief) Server() *rpc.Server {
 	server := rpc.NewServer(t.Self(), rpc.ServerOptions{})
+	api.AskOtherShelves.Handle(server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]api.OtherSlots, error) { return nil, nil })
 	api.AskSuccessor.Handle(server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
 	api.ProveSuccessor.Handle(server, func(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
 		drop, _ := req.Drop.Peek() // The thief signed it.

@@ -284,7 +284,14 @@ func (e OtherShelfError) Error() string {
 
 // HasOther reports whether the store has another shelf of a shelf's group, apart from some.
 func (s *Store) HasOther(id group.ShelfID, apartFrom ...group.ShelfID) bool {
-	return slices.ContainsFunc(s.space.shelvesOf(id.Group), func(held group.ShelfID) bool { return held != id && !slices.Contains(apartFrom, held) })
+	return slices.ContainsFunc(s.Others(id), func(held group.ShelfID) bool { return !slices.Contains(apartFrom, held) })
+}
+
+// Others returns the store's other shelves of a shelf's group, in order.
+func (s *Store) Others(id group.ShelfID) []group.ShelfID {
+	others := slices.DeleteFunc(s.space.shelvesOf(id.Group), func(held group.ShelfID) bool { return held == id })
+	slices.SortFunc(others, group.ShelfID.Compare)
+	return others
 }
 
 func (s *Store) checkOnlyShelf(id group.ShelfID) error {

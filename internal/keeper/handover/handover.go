@@ -244,8 +244,6 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	if hasSeat(rec) {
 		if err := s.checkInvited(rec, index); err != nil {
 			return api.Drop{}, err
-		} else if err := s.checkSecondShelves(ctx, rec, index, new(group.Indexes)); err != nil {
-			return api.Drop{}, err
 		} else if err := s.confirmSeat(ctx, rec, index, stray.order()); err != nil {
 			return api.Drop{}, err
 		}
@@ -266,40 +264,13 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	} else if err := s.checkInvited(rec, index); err != nil { // The seat may have changed hands.
 		return api.Drop{}, err
 	}
-	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}, nil
+	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}.WithHolders(s.PeersOf(rec)), nil
 }
 
 // checkInvited fails if a guest stands in for an invited host in a seat. The stray's host would refuse it too.
 func (s *Service) checkInvited(rec *group.Record, index int) error {
 	if holder, _ := s.Catalog.Host(rec.Seats[index].Host); !s.Self.Trust().MaySit(rec.Code, index, holder.Peer.ID, holder.Voucher) {
 		return errors.New("its seat is for an invited host, and only a guest holds it")
-	}
-	return nil
-}
-
-// checkSecondShelves fails if a seat's holder also has a stray of the group, whose own seat is not proved.
-// A handover to that host would leave the group's files on one host fewer. So it would if the holder
-// of that seat stood in for a third, and so on. checked gathers the seats that have been looked at.
-func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, index int, checked *group.Indexes) error {
-	checked.Add(index)
-	holder, _ := s.Catalog.Host(rec.Seats[index].Host)
-	v, spares := s.View(), s.Catalog.SparesIn(rec.ID)
-	if !v.Host(holder.Num).Reachable() {
-		return nil // and so it is no successor
-	}
-	for i := range rec.Seats {
-		recorded := slices.Contains(spares, catalog.Spare{Index: i, Host: holder.Num})
-		if checked.Has(i) || !seats.OwesAny(rec, i) || !recorded && !v.CountsOn(holder.Num, rec, i) {
-			continue
-		}
-		_, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), api.Describe, holder.Peer, group.ShelfID{Group: rec.ID, Index: i})
-		if rpc.CodeOf(err) == rpc.NotFound {
-			continue
-		} else if err := s.proveSeat(ctx, rec, i); err != nil {
-			return fmt.Errorf("the successor may have the last shelf of seat %d: %w", i, err)
-		} else if err := s.checkSecondShelves(ctx, rec, i, checked); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -78,58 +78,18 @@ func TestNoDropIsOrderedDuringARecoveryScan(t *testing.T) {
 	})
 }
 
-// After the drop, the successor alone would have two of the file's slots.
-func TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat(t *testing.T) {
-	for name, lose := range map[string]func(*keepertest.Claim, group.ShelfID) error{
-		"the seat is vacant": func(c *keepertest.Claim, other group.ShelfID) error {
-			c.Edit(func(rec *group.Record) { rec.Seats[other.Index] = group.Seat{} })
-			return nil
-		},
-		"the seat seems sound, and its holder proves nothing": func(c *keepertest.Claim, other group.ShelfID) error {
-			return c.Base.Catalog.AddSpare(context.Background(), c.Host.Num, other)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simtest.Run(t, func(t *testing.T) {
-				c := keepertest.NewStray(t)
-				c.EndScan()
-				if err := lose(c, group.ShelfID{Group: c.Rec.ID, Index: (shelftest.Index + 1) % len(c.Rec.Seats)}); err != nil {
-					t.Fatal(err)
-				}
-				s, stray := serviceOn(c.Swarm), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}
-				rec, _ := s.Catalog.Group(c.Rec.ID)
-				for _, described := range []error{nil, rpc.Errorf(rpc.NotFound, "no such shelf")} {
-					api.Describe.Handle(c.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
-						return api.Description{}, described
-					})
-					if _, err := s.MakeWay(t.Context(), stray, rec); c.Dropped.Load() != (described != nil) {
-						t.Fatalf("the successor has the other shelf: %v; dropped: %v (%v)", described == nil, c.Dropped.Load(), err)
-					}
-				}
-			})
-		})
-	}
-}
-
-// The successor has a stray of a seat that is proved. But that seat's holder has the last shelf of a third.
-func TestNoShelfIsHandedOverThroughAChainOfHostsThatStandIn(t *testing.T) {
+// The stray's host needs them if its successor also keeps the slots of another seat.
+func TestADropNamesTheHolderOfEverySeat(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const handed, vacant = shelftest.Index + 1, shelftest.Index + 2
 		c := keepertest.NewStray(t)
-		successor, server := c.AddHost()
-		c.Give(server, successor, 3)
-		check(t, c.Base.Catalog.AddSpare(t.Context(), successor.Num, c.Shelf.ID))
-		c.Edit(func(rec *group.Record) { rec.Seats[handed].Host, rec.Seats[vacant] = successor.Num, group.Seat{} })
-		c.Recount()
 		c.EndScan()
 		s := serviceOn(c.Swarm)
 		rec, _ := s.Catalog.Group(c.Rec.ID)
-		for _, described := range []error{nil, rpc.Errorf(rpc.NotFound, "no such shelf")} {
-			api.Describe.Handle(c.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
-				return api.Description{}, described
-			})
-			if err := s.checkSecondShelves(t.Context(), rec, handed, new(group.Indexes)); (err == nil) != (described != nil) {
-				t.Errorf("the holder has the third shelf: %v; got %v", described == nil, err)
+		drop, err := s.PrepareDrop(t.Context(), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}, rec)
+		check(t, err)
+		for i, seat := range rec.Seats {
+			if holder, _ := s.Catalog.Host(seat.Host); drop.HolderOf(i) == nil || *drop.HolderOf(i) != holder.Peer {
+				t.Errorf("seat %d is held by %v, and the drop names %v", i, holder.Peer, drop.HolderOf(i))
 			}
 		}
 	})

@@ -74,7 +74,7 @@ func (s *Shelf) Add(entry slot.Entry, size int64) {
 	var body []byte
 	entry.Code, entry.Size = s.Code, size
 	head, err := slot.EncodeAs(entry, rand.NewChaCha8([32]byte{byte(len(s.Slots))}), func(blocks [][]byte) error {
-		body = append(body, blocks[Index]...)
+		body = append(body, blocks[s.ID.Index]...)
 		return nil
 	})
 	if err != nil {
