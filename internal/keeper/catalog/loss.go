@@ -35,6 +35,13 @@ func (g Generation) showsNewLoss(m Memory) bool {
 // Its host has been away since before that loss, and its shelves are read like those of any host that comes late.
 func (g Generation) precedesLost(mark group.Mark) bool {
 	own := func(end group.Mark) bool { return end.Generation == mark.Generation }
-	lostLater := func(end group.Mark) bool { return end == wholeOf(end) && end.Generation > mark.Generation }
-	return mark.Generation < g.Number && !slices.ContainsFunc(g.Past, own) && slices.ContainsFunc(g.Past, lostLater)
+	return mark.Generation < g.Number && !slices.ContainsFunc(g.Past, own) && g.lostLater(mark)
 }
+
+// lostLater reports whether the catalog has lost writes of a generation after a mark's.
+func (g Generation) lostLater(mark group.Mark) bool {
+	return slices.ContainsFunc(g.Past, func(end group.Mark) bool { return end == wholeOf(end) && end.Generation > mark.Generation })
+}
+
+// ForgotSince reports whether the catalog may lack what was written around a mark, or at any time after it.
+func (g Generation) ForgotSince(mark group.Mark) bool { return g.Forgot(mark) || g.lostLater(mark) }

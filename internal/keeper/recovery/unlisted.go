@@ -190,9 +190,9 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 }
 
 // mayHaveForgotten reports whether the catalog may once have listed more of a shelf's files than it does.
-// To strike files out is to forget them on purpose.
+// A list can grow in any generation after that of the shelf's label. To strike files out is to forget them on purpose.
 func (s *Service) mayHaveForgotten(label group.Label) bool {
-	return s.Catalog.Generation().Forgot(label.Mark) || s.isStruck(label.Shelf.Group)
+	return s.Catalog.Generation().ForgotSince(label.Mark) || s.isStruck(label.Shelf.Group)
 }
 
 func (s *Service) isStruck(id group.ID) bool {

@@ -301,6 +301,38 @@ func TestAFileOfLostHistoryIsStillWarnedOfAfterAHandover(t *testing.T) {
 	})
 }
 
+// B2641: the catalog knows all of the label's generation, and the file was listed in a later one.
+func TestAFileOnAShelfFromBeforeLostHistoryIsWarnedOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		check(t, g.Catalog.NewGeneration(t.Context(), false))
+		counted := func(labelled group.Mark) int64 {
+			shown := seats.Shown{Label: group.Label{Shelf: group.ShelfID{Group: g.Rec.ID}, Mark: labelled}}
+			_, err := g.recordExtras(t.Context(), g.Host, &comparison{})
+			check(t, err)
+			_, err = g.recordExtras(t.Context(), g.Host, &comparison{extras: []extras{{Host: g.Host.Num, Shown: shown, Kept: g.extra}}})
+			check(t, err)
+			var r api.SwarmReport
+			report.New(g.Node, report.Deps{}).ReportUnprotected(&r)
+			return r.FilesUnprotected
+		}
+		before := g.Catalog.Mark()
+		check(t, g.Catalog.NewGeneration(t.Context(), false))
+		if got := counted(before); got != 0 {
+			t.Errorf("with nothing lost, %d files of a failed store are counted", got)
+		}
+		lost := g.Catalog.Mark()
+		lost.Revision += 1000
+		check(t, g.Catalog.CatchUp(t.Context(), catalog.Memory{Mark: lost}))
+		if got := counted(before); got != int64(len(g.extra)) {
+			t.Errorf("%d files are counted on a shelf from before the loss", got)
+		}
+		if got := counted(g.Catalog.Mark()); got != 0 {
+			t.Errorf("%d files are counted on a shelf from after the loss", got)
+		}
+	})
+}
+
 func TestAListIsTakenFromAStrayShelfThatAnInventoryFinds(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
