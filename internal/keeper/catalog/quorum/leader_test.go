@@ -88,8 +88,8 @@ func TestOneMemberWhoseLargePacketsAreDroppedStopsNoOtherMember(t *testing.T) {
 	for name, fault := range map[string]struct{ afterLeader, largest int }{
 		"leader 1200": {0, 1200}, "follower 1200": {1, 1200}, "leader 8000": {0, 8000}, "follower 8000": {1, 8000},
 	} {
-		// One at a time: on busy cores, four quorums with all their clients may never be founded.
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			paths := narrowPaths{largest: fault.largest}
 			c := quorumtest.New(t, 3)
 			members := c.Configs[0].Members // which all share
