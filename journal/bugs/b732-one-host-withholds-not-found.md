@@ -1,6 +1,6 @@
 # B732: one host can make an ID that was never stored `unavailable`
 
-Status: limit.
+Status: open. Effect: requests.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -15,17 +15,15 @@ To ask for a proof would not do, since a host can prove any slot that it has mad
 
 We had a catalog that was never lost deny a file that fewer than k hosts keep. The expected failure then passed. But k hosts could still do the same, and the keeper was denying a file that a shelf keeps, so it was not kept.
 
-## Why no fix is possible
-A host can truly put a slot of any content ID on its shelf. P17 then asks for `not_found`, and P36 forbids it. Both cannot hold, and P36 wins.
+## Why it is open
+A host can truly put a slot of any content ID on its shelf. P17 then asks for `not_found`, and P36 forbids it. With today's shelves both cannot hold, and P36 wins.
 The answer is an explicit error about a file that never existed, and no stored file is harmed. To ignore the claim would risk a false `not_found`: a slot that no list names may be the last of a file that
-a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a shelf shows that an operator ever offered the file. An operator's signature there would, but a slot whose signature is missing may be an old or a damaged one.
+a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a shelf shows that an operator ever offered the file. An operator's signature there would, so a fix is possible, and this was wrongly filed as a limit.
+It needs a new record on every shelf, and a slot with no signature may be an old or a damaged one.
 
 ## Tests
 `TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
 A second model saw it show the bug in five runs of five, and not without the false claim.
 
-## What users see
+## Known issue
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.
-
-## The argument, checked
-A model that wrote none of it tried to break it, by reading. It holds, by P36 against P17. The test's host only claims its slot, and a proof would expose that one. But a host that encodes a file of its own would pass.
