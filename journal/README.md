@@ -213,7 +213,6 @@ Today's `drill` times it with `--holdfast`.
 
 | seed | heal time | of the deadline | wire bytes a lost byte | fetch p99 against calm | restore, of its link | honest hosts that lost shelves | host memory |
 |---|---|---|---|---|---|---|---|
-| [An audit of the record of ba470c3f](an-audit-of-the-record.md) | A limit that was a bug, three breaks with no entry, and a test that had been made lighter. |
 | 4 | 1,490 s | 8.28 | 17.1 | 51× | 0.38 | 15, of 2,414 slots | 88 MiB |
 | 5 | 1,359 s | 7.55 | 16.1 | 64× | 0.37 | 8, of 1,880 slots | 76 MiB |
 | 6 | 1,112 s | 6.18 | 13.9 | 49× | 0.44 | 9, of 1,019 slots | 74 MiB |
@@ -225,7 +224,6 @@ rebuilds are abandoned, which makes more repair. So a ratio against it overstate
 
 | | store | fetch |
 |---|---|---|
-| [An audit of the record of ba470c3f](an-audit-of-the-record.md) | A limit that was a bug, three breaks with no entry, and a test that had been made lighter. |
 | small files | 575 to 637 a second, 62 to 72 CPU-seconds | 3,400 to 3,600 a second, 10.5 CPU-seconds |
 | large files | 18 to 23 CPU-seconds a GB | 6.5 to 6.9 CPU-seconds a GB |
 | the client's peak memory for 4 GiB | 57 MiB | 70 MiB |
