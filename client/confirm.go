@@ -34,7 +34,7 @@ const maxConfirmRounds = 3
 
 var (
 	errWrongProof = errors.New("its proof was wrong")
-	errGuest      = errors.New("it is a guest, and only an invited host counts in that seat")
+	errGuest      = errors.New("it is a guest or of another side, and does not count in that seat")
 )
 
 // challengesOf returns a challenge for each of a copy's hosts, by index. The caller has checked that the places have its own files' entries.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -81,22 +80,32 @@ func TestADuplicateWithAGuestInAnInvitedSeatIsStoredAgainWithoutIt(t *testing.T)
 	})
 }
 
-// One owner has all the file's hosts. Those in the guests' seats need not show its voucher.
-func TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree(t *testing.T) {
-	for name, vouched := range map[string]int{"with vouchers": testN, "as guests": lastInvitedSeat + 1} {
+// The keeper is a thief's, and offers the same hosts whatever the client avoids. Those in the guests' seats need show no voucher.
+func TestNothingIsAcknowledgedWithAHostInAnotherSidesSeat(t *testing.T) {
+	for name, c := range map[string]struct {
+		invitations []string
+		want        error
+	}{
+		"each side has its seats":       {[]string{"good", "second", "third", "second"}, nil},
+		"one invitation has all":        {[]string{"good", "good", "good", "good", "good"}, errGuest},
+		"it shows some as guests":       {[]string{"good", "good", "good", "good"}, errGuest},
+		"two of one side have them all": {[]string{"good", "third", "good", "third"}, errGuest},
+		"it has one seat too many":      {[]string{"second", "second", "good", "second"}, errGuest},
+	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := newSwarm(t, 1, testN+2)
-			c := s.clientOfClosedNetwork()
-			for invitation, hosts := range map[string][]*rpctest.Node{"good": s.hosts[:vouched], "second": {s.hosts[testN]}, "third": {s.hosts[testN+1]}} {
-				for _, host := range hosts {
-					s.showVoucher(host, s.network.Voucher(invitation, host.Peer.ID))
-				}
+			s := newSwarm(t, 1, testN)
+			s.network.Closed, s.network.Sides = true, s.network.SidesOf("second")
+			client := s.client(patient)
+			if _, err := client.trust().Adopt(s.network.Set(2, s.code, settings.DefaultDeadline)); err != nil {
+				t.Fatal(err)
 			}
-			var broken error
-			if _, err := put(t.Context(), c, randomFile(small)); err == nil {
-				broken = errors.New("the client took the keeper's word")
+			for i, invitation := range c.invitations {
+				s.showVoucher(s.hosts[i], s.network.Voucher(invitation, s.hosts[i].Peer.ID))
 			}
-			knownbug.Shows(t, "B1717", broken)
+			s.editOffers(s.keepers[0], func(*api.OfferReply) {})
+			if _, err := put(t.Context(), client, randomFile(small)); !errors.Is(err, c.want) {
+				t.Errorf("the store gave %v", err)
+			}
 		})
 	}
 }

@@ -19,12 +19,13 @@ type withNames struct {
 	lists     []string
 	resumedAt uint64            // the number that both resumes took
 	others    map[string]string // more versions, and the folders that they were made from
+	sides     []string          // that the admin must sign, if three invitations have hosts
 }
 
 var (
-	secondRelease = withNames{format2, []string{"rs.txt", "lanes.json", "lanes-open.txt"}, 1_000_000, nil}
+	secondRelease = withNames{format2, []string{"rs.txt", "lanes.json", "lanes-open.txt"}, 1_000_000, nil, nil}
 	thirdRelease  = withNames{format3, []string{"lanes.json", "lanes-open.txt"}, 6_475_507_000_000,
-		map[string]string{bobsName + "@1": "revoked-1", bobsName + "@2": "revoked"}}
+		map[string]string{bobsName + "@1": "revoked-1", bobsName + "@2": "revoked"}, []string{"default", "university", "library"}}
 )
 
 // bobsName has two versions in the third release's archive. Their signer has been revoked.
@@ -75,6 +76,9 @@ func (a withNames) goOn(t *testing.T) released {
 	for i := 2; i <= releasedHosts; i++ {
 		start(t, "host", r.host(i))
 	}
+	if a.sides != nil {
+		a.signSides(r)
+	}
 	r.awaitStoring(releasedKeepers, releasedHosts)
 	r.awaitProofs(a.lists...)
 	r.awaitFiles(a.lists...)
@@ -118,6 +122,20 @@ func (a withNames) goOn(t *testing.T) released {
 	r.awaitFiles(a.lists...)
 	a.awaitNumberedVersions(r)
 	return r
+}
+
+// signSides takes the step that an upgrade needs before it stores again. Files are read and proved without it.
+func (a withNames) signSides(r released) {
+	r.awaitProofs(a.lists...)
+	r.awaitFiles(a.lists...)
+	before(r.t, time.Now().Add(waitLimit), func() error {
+		if got := run(r.t, "status", "--config", r.config); !strings.Contains(got.String(), "the admin has yet to sign") {
+			return fmt.Errorf("status does not ask for sides: %v", got)
+		}
+		return nil
+	})
+	r.tryPut(busy, someFiles(43, 1000), "--timeout", "3s")
+	r.awaitDone(append([]string{"invitation", "sides", "--dir", r.admin("")}, a.sides...)...)
 }
 
 // awaitNumberedVersions restores each version that the archive has the originals of.

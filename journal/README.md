@@ -99,6 +99,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Seven reviews that attacked the hosts' protections](getting-round-the-hosts-guards.md) | What each review broke, and the fixes. |
 | [Attacks by hosts and operators on the rules for lists, bans and recovery](attacks-by-strangers.md) | Twelve attacks that worked, and those that did not. |
 | [Invitations and vouchers](invited-seats.md) | Keys are free, so most seats go to hosts that can show an invitation. |
+| [Signed sides](signed-sides.md) | A rule by seat, which the admin signs and clients and hosts check, keeps one invitation from taking a file. |
 | [Placing shelves on invited hosts](placing-invited-hosts.md) | The limit on one invitation, and hosts that stand in so that no repair waits. |
 | [Trying to break the four rules](breaking-the-four-rules.md) | Invited seats, `not_found`, gossip and fingerprints on real processes, and the seven bugs that showed. |
 

@@ -65,7 +65,7 @@ exit with 0 after only showing, as `purge` does: an admin could take that for a 
 - **A node knows only the newest set that it has seen.** A client that has heard from no honest keeper since a closing or a revocation can still be deceived by a stolen key. Nothing expires, since no clock
   is trusted. The same holds for a removed keeper. A network that was made closed has never had an open set.
 - **The limit on one invitation is the keepers' alone.** It applies once three are in use, and a client or a host could learn that only from a keeper. So a stolen keeper's key together with a leaked
-  invitation can still take a file.
+  invitation can still take a file. [Signed sides](signed-sides.md) have since replaced that limit.
 - **The list of hosts to invite is a keeper's word.** The admin must read it.
 - **What would stop is worked out from counts of hosts,** and not from their free space.
 

@@ -30,7 +30,12 @@ type SwarmReport struct {
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
 
 	Open bool `json:"open" cbor:"198,keyasint,omitempty"` // guests may take any seat
-	Full bool `json:"full" cbor:"120,keyasint"`           // stores are refused, and only because the swarm could not hold more or heal it in time
+	// Sides is how many keep one invitation from taking a file. With none, whoever has an invitation could.
+	Sides int `json:"sides" cbor:"276,keyasint,omitempty"`
+	// GroupsExposed counts the groups whose files one invitation could take though there are sides, or sides are awaited.
+	GroupsExposed int `json:"groups_exposed" cbor:"277,keyasint,omitempty"`
+
+	Full bool `json:"full" cbor:"120,keyasint"` // stores are refused, and only because the swarm could not hold more or heal it in time
 	// FullIn is the seconds until then, at the mean rate of the last day. It is nil if the swarm has not grown, or would last 50 years.
 	FullIn *float64 `json:"full_in_seconds,omitempty" cbor:"161,keyasint,omitempty"`
 

@@ -305,12 +305,12 @@ func checkAnswer(answer api.Answer, index int, seed slot.Seed, places group.List
 	return lacking, nil
 }
 
-// checkInvited refuses a guest as the successor for slots of an invited seat. The code comes from the slots,
+// checkInvited refuses a guest, or a host of another side, as the successor for slots of an invited seat. The code comes from the slots,
 // since a keeper writes the label.
 func (ho handover) checkInvited(owed group.List) error {
 	for _, p := range owed {
 		if !ho.trust.MaySit(p.Entry.Code, ho.Label.Shelf.Index, ho.Successor.ID, ho.Voucher) {
-			return rpc.Errorf(rpc.Denied, "successor %v is a guest, and seat %d is for an invited host", ho.Successor, ho.Label.Shelf.Index)
+			return rpc.Errorf(rpc.Denied, "successor %v is a guest or of another side, and may not have seat %d", ho.Successor, ho.Label.Shelf.Index)
 		}
 	}
 	return nil

@@ -10,13 +10,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
-func TestAKeepersKeyCannotHandAnInvitedSeatToAGuest(t *testing.T) {
+func TestAKeepersKeyCannotHandAnInvitedSeatToAGuestOrToAnotherSide(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000)
 	r.wantProofs(s, "++")
 	next := r.successorOf(s, 0)
 	first := r.host.cfg.Self.Trust().Set()
 	r.network.Closed, r.network.RevokedInvitations = true, []identity.InvitationID{r.network.InvitationID("leaked")}
+	r.network.Sides = r.network.SidesOf("good") // The shelf has an odd index.
 	must(order(r, api.AdoptSet, r.network.Set(2, first.Code, first.Deadline)))
 	must(order(r, api.AdoptSet, r.set)) // The open set is older, and changes nothing.
 
@@ -26,6 +27,7 @@ func TestAKeepersKeyCannotHandAnInvitedSeatToAGuest(t *testing.T) {
 	for _, voucher := range []identity.Voucher{
 		nil,
 		r.network.Voucher("leaked", next.peer.ID),
+		r.network.Voucher("other", next.peer.ID),
 		r.network.Voucher("good", r.peer.ID),
 		rpctest.NewNetwork().Voucher("good", next.peer.ID),
 	} {

@@ -107,24 +107,6 @@ func TestRevokingAnInvitationMovesItsSeatsAndLosesNothing(t *testing.T) {
 	})
 }
 
-func TestNoneOfThreeInvitationsHoldsMoreThanAFileCanSpare(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newClosedSwarm(t)
-		files, first := []file{s.put(1000), s.put(ownGroup)}, slices.Clone(s.hosts)
-		s.addInvited("second")
-		s.addInvited("third")
-		s.awaitGoodHosts()
-		for range 4 {
-			files = append(files, s.put(1000), s.put(ownGroup))
-		}
-		time.Sleep(time.Duration(s.deadline)) // for the first two to move
-		stop(first...)
-		for _, f := range files {
-			s.wantReadNow(f)
-		}
-	})
-}
-
 // Whoever has a leaked invitation can bring guests too. Here the guest has a seat because no other host could take it.
 func TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -146,7 +128,7 @@ func TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation(t *testing.T) {
 // The third invitation's only host is full, so at first nobody can replace the guest.
 func TestStatusWarnsWhileOneInvitationAndTheGuestsCouldTakeAFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const warning = `in 1 groups the guests and one invitation, such as "first"`
+		const warning = "in 1 groups " + exposedToFirst
 		s := startClosedSwarmOf(t, 4, 2)
 		s.addGuest()
 		s.addInvited("second")
@@ -162,25 +144,16 @@ func TestStatusWarnsWhileOneInvitationAndTheGuestsCouldTakeAFile(t *testing.T) {
 	})
 }
 
-// The second invitation has a host that is full, so it stays in use when its other one dies.
+// The admin has yet to sign sides, and the only hosts outside the first invitation have seats already.
 func TestTwoTinyInvitationsStopNoRepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newClosedSwarm(t)
-		dying, full := s.addInvited("second"), s.addInvited("second")
-		full.stop()
-		full.memory.files.SetCapacity(1)
-		s.start(full)
-		s.addInvited("third")
-		s.awaitGoodHosts()
 		f := s.put(ownGroup)
+		dying, other := s.addInvited("second"), s.addInvited("third")
+		s.await("both to have seats", func() bool { return s.seatsOn(f, []*node{dying, other}) == 2 })
 		dying.stop()
 		s.inTime("the repair", func() { s.awaitWhole(f, dying) })
-		s.awaitWarning(`one invitation, such as "first", holds more slots than a file can spare`)
-		s.wantRefusal(`a store needs 2 hosts besides those of invitation "first", and only 1 can take one now`)
-
-		full.stop() // An invitation whose hosts are all gone is not in use.
-		s.awaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing })
-		s.put(1000)
+		s.awaitWarning(exposedToFirst)
 	})
 }
 

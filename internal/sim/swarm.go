@@ -36,6 +36,8 @@ type Config struct {
 
 	// Invitations is how many the invited hosts are spread over. With none the network is open.
 	Invitations int
+	// Sides is how many the invitations are spread over. With none the admin has signed that there are none.
+	Sides int `json:",omitzero"`
 	// GuestEvery makes one host in so many a guest. Zero is for none.
 	GuestEvery int
 	// PartSize is that of a large file's parts. Zero is the default.
@@ -79,6 +81,16 @@ func Start(seed uint64, c Config) *Swarm {
 		secret, _ := identity.NewInvitation(s.Admin, fmt.Sprint("invitation-", i+1)) // The name is valid.
 		s.invitations = append(s.invitations, secret)
 	}
+	set.NoSides = c.Sides == 0
+	for side := 2; side <= c.Sides; side++ {
+		var ids []identity.InvitationID
+		for _, secret := range s.invitations {
+			if s.SideOf(secret.ID()) == side {
+				ids = append(ids, secret.ID())
+			}
+		}
+		set.Sides = append(set.Sides, slices.Sorted(slices.Values(ids)))
+	}
 	for i := range c.Keepers {
 		n := s.newNode(fmt.Sprint("keeper-", i+1), s.Admin.Issue(identity.Keeper, identity.Grant{}), address(1, i))
 		set.Keepers, n.etcd = append(set.Keepers, n.Self.ID()), s.Etcd
@@ -94,6 +106,14 @@ func Start(seed uint64, c Config) *Swarm {
 		s.AddHost()
 	}
 	return s
+}
+
+// SideOf returns an invitation's side, from 1, or zero if there are none.
+func (s *Swarm) SideOf(id identity.InvitationID) int {
+	if s.Sides == 0 {
+		return 0
+	}
+	return 1 + slices.IndexFunc(s.invitations, func(secret identity.InvitationSecret) bool { return secret.ID() == id })%s.Sides
 }
 
 // newLog writes the time since the start, which is all that a fake date says.

@@ -1,6 +1,6 @@
 # B1717: a stolen keeper's key can put a whole file on one invitation's hosts
 
-Status: open. Effect: loss.
+Status: fixed.
 
 ## How it showed
 A model that reviewed the known limits read it in the code (P93).
@@ -43,8 +43,12 @@ What would end it is a rule that one invitation and the guests *together* get at
 
 A third model looked for a check that needs no new field, and found one: a client could apply the limit whenever the group's own vouchers show three invitations. The thief chooses the group, and would show it one or two, so it was not built.
 
-## Tests
-`TestNothingIsAcknowledgedWithEverySeatUnderOneInvitationOfThree` in `client` is expected to fail. Its case with the vouchers can be mended, and the one without cannot.
+## Fix
+Those other promises: [signed sides](../signed-sides.md). The admin's set says which side each of a group's first seats belongs to, and clients and hosts check each voucher against its seat. Guests count for nothing.
+The sections above are of the rule before that.
 
-## What users see
-With a keeper's key alone, a thief can leave a new file resting on one invitation, and it is lost only if that invitation's hosts then go. With a private invitation too, the thief can destroy the file itself, so keep invitations off the keepers' machines. Remove a keeper whose key is stolen, and revoke a stolen invitation.
+## Cost
+Each side needs hosts and room for its seats, or stores are `busy`. A network has this protection only once its admin has signed sides, and `status` says when it has none.
+
+## Tests
+`TestNothingIsAcknowledgedWithAHostInAnotherSidesSeat` in `client`, and `TestAKeepersKeyCannotHandAnInvitedSeatToAGuestOrToAnotherSide` in `internal/host`.

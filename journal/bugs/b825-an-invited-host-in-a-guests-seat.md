@@ -7,7 +7,7 @@ Found by reading the planner, when stand-ins were added. `TestAnInvitedHostInAGu
 
 ## Cause
 Seats are for invited hosts by index, and a stand-in is replaced only by a host that has no seat in the group. In a swarm whose invited hosts all have one, some may sit in the last (n−k)/2.
-The group then has enough invited hosts, but not in the right seats. The same holds if the only free invited hosts are of an invitation that has its n−k seats, and some of those are guests' seats.
+The group then has enough invited hosts, but not in the right seats. The same holds for a host that stands in for another [side](../signed-sides.md), while all of that side's hosts have seats in the group.
 
 ## What was tried
 The invited host gave its seat to a guest, handed its shelf over, and then rebuilt the other (d2d907de). The test passed, but the change was undone.
@@ -17,4 +17,4 @@ It takes a seat from a host that has done no wrong, so seed 91034 of the simulat
 It was not kept. It still takes a seat from an honest host, which `not-robbed` allows only in a ring, and we did not check that those seeds make such a move. It also needs a free guest.
 
 ## Known issue
-In a closed network with fewer than n invited hosts, `status` may go on warning that guests stand in, though each group has enough invited hosts. Storing a file of such a group again makes a second copy. Add an invited host.
+In a closed network with fewer than n invited hosts, `status` may go on warning that guests stand in, though each group has enough invited hosts. Storing a file of such a group again makes a second copy. Add an invited host. With sides, the same goes for a side that has few more hosts than seats.

@@ -34,49 +34,61 @@ type Census struct {
 // censusOf counts hosts under a set that need not have been signed yet.
 func censusOf(set identity.Set, hosts []api.HostReport) Census {
 	c := Census{InvitedSeats: set.InvitedSeats(set.Code), Seats: set.Code.N}
-	var invited []placement.Host
+	invitations, onSide := map[identity.InvitationID]bool{}, map[identity.Side]int{}
 	for _, h := range hosts {
-		if !takesSeats(h) || h.Room != nil && *h.Room == 0 {
-			continue
-		} else if set.Honours(h.InvitationID) {
-			invited = append(invited, placement.Host{Invitation: h.InvitationID})
-		} else {
+		invited := set.Honours(h.InvitationID)
+		if invited {
+			invitations[h.InvitationID] = true
+		}
+		if takesSeatsNow(h) && invited {
+			c.Invited++
+			onSide[set.SideOf(h.InvitationID)]++
+		} else if takesSeatsNow(h) {
 			c.Guests++
 		}
 	}
-	if c.Invited = len(invited); c.Invited < c.InvitedSeats {
-		c.Stops = []string{
-			fmt.Sprintf("Stores would be refused: each needs %d invited hosts, and there would be %d.", c.InvitedSeats, c.Invited),
-			"Guests would stay in invited seats, with a warning, and a host in such a seat could not finish leaving.",
-		}
-	} else if most := placement.PerInvitation(set.Code, invited); set.Closed && most > 0 {
-		fillable := 0
-		for _, count := range placement.HostsPerInvitation(invited) {
-			fillable += min(count, most)
-		}
-		if fillable < c.InvitedSeats || fillable+c.Guests < c.Seats {
-			c.Stops = []string{fmt.Sprintf("Stores would be refused: with three or more invitations in use none may hold over %d seats of a group, and the others have too few hosts.", most)}
-		}
+	if c.Invited < c.InvitedSeats {
+		c.stop("each needs %d invited hosts, and there would be %d.", c.InvitedSeats, c.Invited)
+		c.Stops = append(c.Stops, "Guests would stay in invited seats, with a warning, and a host in such a seat could not finish leaving.")
 	}
-	if short := c.shelvesWithoutRoom(set, hosts); short > 0 {
-		c.Stops = append(c.Stops, fmt.Sprintf("Stores would be refused: the invited hosts lack the room for about %d of the shelves that they would have to hold.", short))
+	if set.SilentOnSides() && placement.WasLimited(set.Code, len(invitations)) {
+		c.stop("%d invitations have had hosts, so `holdfast invitation sides` must first sign sides, or that there are none.", len(invitations))
+	}
+	invited := func(h api.HostReport) bool { return set.Honours(h.InvitationID) }
+	if short := c.shelvesWithoutRoom(c.InvitedSeats, hosts, invited); short > 0 {
+		c.stop("the invited hosts lack the room for about %d of the shelves that they would have to hold.", short)
+	}
+	for _, side := range identity.EachSide(set.SidesInForce()) {
+		seats, onIt := side.Seats(set.Code), func(h api.HostReport) bool { return set.SideOf(h.InvitationID) == side }
+		if onSide[side] < seats {
+			c.stop("each needs %d hosts of side %v, and there would be %d.", seats, side, onSide[side])
+		} else if short := c.shelvesWithoutRoom(seats, hosts, onIt); short > 0 {
+			c.stop("side %v lacks the room for about %d of the shelves that it would have to hold.", side, short)
+		}
 	}
 	return c
 }
 
-// shelvesWithoutRoom returns by how many shelves the invited seats would outnumber what invited hosts can hold. It is zero if that is unknown.
-func (c Census) shelvesWithoutRoom(set identity.Set, hosts []api.HostReport) int64 {
+func (c *Census) stop(why string, args ...any) {
+	c.Stops = append(c.Stops, "Stores would be refused: "+fmt.Sprintf(why, args...))
+}
+
+// shelvesWithoutRoom returns by how many shelves some seats of each group would outnumber what the hosts that may have them can hold.
+// It is zero if that is unknown.
+func (c Census) shelvesWithoutRoom(seats int, hosts []api.HostReport, maySit func(api.HostReport) bool) int64 {
 	var all, capacity int64
 	for _, h := range hosts {
-		if all += int64(h.Shelves); !takesSeats(h) || !set.Honours(h.InvitationID) {
+		if all += int64(h.Shelves); !takesSeats(h) || !maySit(h) {
 			continue
 		} else if h.Room == nil {
 			return 0
 		}
 		capacity += int64(h.Shelves) + *h.Room
 	}
-	return all*int64(c.InvitedSeats)/int64(c.Seats) - capacity
+	return all*int64(seats)/int64(c.Seats) - capacity
 }
+
+func takesSeatsNow(h api.HostReport) bool { return takesSeats(h) && (h.Room == nil || *h.Room != 0) }
 
 func takesSeats(h api.HostReport) bool { return h.Standing == api.Good || h.Standing == api.Slow }
 

@@ -26,6 +26,7 @@ func create(dir string, r record, addrs []string) (*Network, error) {
 	if r.Members == 0 {
 		r.Members = usefulMembers(len(addrs))
 	}
+	r.NoSides = true
 	asked := r
 	for _, addr := range addrs {
 		var k keeper

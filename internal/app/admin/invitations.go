@@ -89,6 +89,11 @@ func (n *Network) AddInvitation(name string) (PrivateInvitation, error) {
 			return PrivateInvitation{}, usagef("%s exists, and would be replaced: choose another name", n.InvitationFileOf(name))
 		}
 	}
+	if err := identity.CheckInvitationName(name); err != nil {
+		return PrivateInvitation{}, usagef("%v", err)
+	} else if err := n.checkSidesChosen(); err != nil {
+		return PrivateInvitation{}, err
+	}
 	v, err := n.recordInvitation(name)
 	if err != nil {
 		return PrivateInvitation{}, err

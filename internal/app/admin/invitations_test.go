@@ -76,8 +76,7 @@ func TestACensusSaysWhenStoresWouldStop(t *testing.T) {
 		"one of just enough is full":  {slices.Concat(holding(1, 15, new(int64(100))), holding(1, 1, new(int64(0))), holding(9, 8, nil)), true},
 		"their room is unknown":       {slices.Concat(holding(1, 16, nil), holding(9, 16, nil)), false},
 		"one of two has most":         {slices.Concat(of(1, 30, api.Good), of(2, 1, api.Good)), false},
-		"one of three has most":       {slices.Concat(of(1, 30, api.Good), of(2, 4, api.Good), of(3, 3, api.Good)), true},
-		"k hosts are outside it":      {slices.Concat(of(1, 30, api.Good), of(2, 4, api.Good), of(3, 4, api.Slow)), false},
+		"a third has had a host":      {slices.Concat(of(1, 30, api.Good), of(2, 30, api.Good), of(3, 1, api.Gone)), true},
 	} {
 		for _, set.Closed = range []bool{false, true} {
 			if got := censusOf(set, c.hosts).Stops; (len(got) > 0) != (c.stops && set.Closed) {

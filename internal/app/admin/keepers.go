@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -114,6 +115,11 @@ func (r record) validate() error {
 			taken[addr] = true
 		}
 	}
-	_, err := r.Settings.Network()
-	return err
+	network, err := r.Settings.Network()
+	if err != nil {
+		return err
+	} else if r.NoSides && len(r.Sides) > 0 {
+		return errors.New("a network cannot have both sides and no_sides")
+	}
+	return checkSides(r.Sides, network.Code)
 }

@@ -49,6 +49,11 @@ type record struct {
 	RevokedInvitations []identity.InvitationID `toml:"revoked_invitations,omitempty"` // in rising order
 	Invitations        []PrivateInvitation     `toml:"invitations,omitempty"`
 	Revoking           identity.InvitationID   `toml:"revoking,omitzero"` // the last to be revoked, until the swarm has confirmed that
+
+	// Sides and NoSides are as in the set. SidesChosen means that they are the admin's choice, and not just how a network begins.
+	Sides       identity.Sides `toml:"sides,omitempty"`
+	NoSides     bool           `toml:"no_sides,omitempty"`
+	SidesChosen bool           `toml:"sides_chosen,omitempty"`
 }
 
 // MaxFileSize implements [config.Large]. A record keeps every set and every operator.

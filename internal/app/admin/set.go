@@ -48,7 +48,8 @@ func (n *Network) currentSet() identity.Set {
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
 	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline ||
-		next.Closed != last.Closed || lacksCodes(last, next) || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) {
+		next.Closed != last.Closed || lacksCodes(last, next) || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) ||
+		!next.Sides.Equal(last.Sides) || next.NoSides != last.NoSides {
 		n.signAfter(last.Number)
 	}
 }
@@ -81,6 +82,7 @@ func (n *Network) describeSet() identity.Set {
 	network, _ := n.record.Settings.Network()
 	set := identity.Set{Code: network.Code, Deadline: network.Deadline, Members: n.record.Members}
 	set.Closed, set.RevokedInvitations = n.record.Closed, n.record.RevokedInvitations
+	set.Sides, set.NoSides = n.record.Sides, n.record.NoSides
 	set.PartSize = int64(n.record.Settings.PartSize)
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)
@@ -156,7 +158,7 @@ func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identit
 }
 
 // Overrule signs this folder's keepers and settings again, under a higher number
-// than any that the keepers know of. The network stays closed if the other copy closed it, and what that revoked stays revoked.
+// than any that the keepers know of. The network stays closed if the other copy closed it, keeps that one's sides, and what that revoked stays revoked.
 func (n *Network) Overrule(ctx context.Context) error {
 	newest := n.askForSet(ctx, helloTimeout)
 	if !n.isForeign(newest) {
@@ -164,6 +166,9 @@ func (n *Network) Overrule(ctx context.Context) error {
 	}
 	n.record.Overruled = newest.Set().Number
 	n.record.Closed = n.record.Closed || newest.Set().Closed
+	if sides := newest.Set().Sides; len(sides) > 0 {
+		n.record.Sides, n.record.NoSides = sides, false
+	}
 	n.record.revoke(newest.Set().RevokedInvitations...)
 	last := max(n.record.Overruled, n.SetNumber())
 	n.keepMembersOf(newest.Set())

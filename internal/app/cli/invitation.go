@@ -27,7 +27,7 @@ So no number of guests can take a file with them when they leave.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newInvitationAdd(), newInvitationList(), newInvitationRevoke(), newInvitationHosts(), newInvitationRefresh())
+	cmd.AddCommand(newInvitationAdd(), newInvitationList(), newInvitationSides(), newInvitationRevoke(), newInvitationHosts(), newInvitationRefresh())
 	return cmd
 }
 
@@ -38,22 +38,31 @@ func newInvitationAdd() *cobra.Command {
 		Long: `Make one more private invitation, and print its ID and its file. The keepers need not be told.
 
 Whoever has the file can add any number of invited hosts, so give each organisation its own.
-With three or more in use, no one of them can hold enough seats to take a file. Each
-store then needs k hosts (8 at 8 of 24) outside the largest invitation. Together with guests,
-one still can while the others have few hosts, and status warns of that.`,
+One of them can take a file unless there are sides, so a third needs those or --no-sides:
+see ` + "`holdfast invitation sides`" + `. A new invitation is on the first side.`,
 		Example: "  holdfast invitation add --dir network university",
 		Args:    cobra.ExactArgs(1),
 	}
+	// --no-sides lets a network make its invitations before their hosts have joined. It is off because whoever has one can then
+	// destroy files, until sides are signed. See journal/signed-sides.md.
+	noSides := cmd.Flags().Bool("no-sides", false, "go on without sides, though this may be the third invitation")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		if err := network.CheckCurrent(cmd.Context()); err != nil { // An old copy would make one that has been revoked.
 			return err
+		}
+		if *noSides {
+			if err := network.AcceptNoSides(); err != nil {
+				return err
+			}
 		}
 		v, err := network.AddInvitation(args[0])
 		if err != nil {
 			return err
 		}
-		if unrevoked := slices.DeleteFunc(slices.Clone(network.Invitations()), network.IsRevoked); len(unrevoked) >= 3 && network.Closed() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Once three invitations have hosts, each store needs k hosts (8 at 8 of 24) outside the largest invitation.")
+		if unrevoked := slices.DeleteFunc(slices.Clone(network.Invitations()), network.IsRevoked); len(unrevoked) >= 3 && network.SilentOnSides() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Once three invitations have had hosts, stores wait until you sign sides, or their absence: see `holdfast invitation sides`.")
+		} else if len(network.Sides()) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "It is on side %v. `holdfast invitation sides` changes that.\n", network.SideOf(v.ID))
 		}
 		file := network.InvitationFileOf(v.Name)
 		return printResult(cmd, map[string]any{"name": v.Name, "id": v.ID, "file": file}, "%v  %s\n", v.ID, file)
@@ -93,11 +102,15 @@ count as guests. If no keeper answers, the list has no counts, and the command f
 				lines[i].Hosts, lines[i].Shelves = &count, &shelves
 			}
 		}
-		if !network.Closed() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "The network is open, so guests may take any seat. `holdfast invitation hosts --close` changes that.")
-		}
+		noteIfOpen(cmd, network)
 		return cmp.Or(printInvitations(cmd, lines), unknown)
 	})
+}
+
+func noteIfOpen(cmd *cobra.Command, network *admin.Network) {
+	if !network.Closed() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The network is open, so guests may take any seat. `holdfast invitation hosts --close` changes that.")
+	}
 }
 
 // invitationLines lists the folder's invitations, then those that only another copy of it knows, and last the guests'.

@@ -72,8 +72,10 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
 	fmt.Fprintf(table, "Hosts\t%s\n", describeHostCount(r.Hosts))
-	if name, few := largestOfFewInvitations(r.Hosts); few && !r.Open {
-		fmt.Fprintf(table, "Invitations\tunder three have hosts, so whoever has one, such as %q, could destroy files\n", name)
+	if name := largestInvitation(r.Hosts); r.Sides > 0 {
+		fmt.Fprintf(table, "Invitations\tare on %d sides; groups that one could still destroy: %d\n", r.Sides, r.GroupsExposed)
+	} else if name != "" && !r.Open {
+		fmt.Fprintf(table, "Invitations\thave no sides, so whoever has one, such as %q, could destroy files\n", name)
 	}
 	if r.Storing {
 		fmt.Fprintln(table, "Stores\tare taken")
@@ -99,8 +101,8 @@ func describeSwarm(r client.SwarmReport) string {
 	return text.String()
 }
 
-// largestOfFewInvitations reports false if no host is invited, or if enough invitations are in use for each to have a limit.
-func largestOfFewInvitations(hosts []client.HostReport) (name string, few bool) {
+// largestInvitation returns the name of the invitation that has the most hosts, if any host is invited.
+func largestInvitation(hosts []client.HostReport) (name string) {
 	sizes, most := map[identity.InvitationID]int{}, 0
 	for _, host := range hosts {
 		if host.InvitationID != 0 && isInService(host) {
@@ -109,7 +111,7 @@ func largestOfFewInvitations(hosts []client.HostReport) (name string, few bool) 
 			}
 		}
 	}
-	return name, len(sizes) == 1 || len(sizes) == 2
+	return name
 }
 
 func isInService(host client.HostReport) bool {

@@ -26,10 +26,13 @@ func TestStatusSaysWhoCouldDestroyFiles(t *testing.T) {
 	hosts := []client.HostReport{{Standing: api.Good}, {Standing: api.Gone, InvitationID: 9}}
 	for invitations := range identity.InvitationID(4) {
 		closed, open := describeSwarm(client.SwarmReport{Hosts: hosts}), describeSwarm(client.SwarmReport{Hosts: hosts, Open: true})
-		if strings.Contains(closed, "could destroy") != (invitations == 1 || invitations == 2) || !strings.Contains(open, "network is open") {
+		if strings.Contains(closed, "could destroy") != (invitations > 0) || !strings.Contains(open, "network is open") {
 			t.Errorf("with %d invitations, closed and open:\n%s\n%s", invitations, closed, open)
 		}
-		hosts = append(hosts, client.HostReport{Standing: api.Good, InvitationID: invitations + 1})
+		hosts = append(hosts, client.HostReport{Standing: api.Good, Invitation: "some", InvitationID: invitations + 1})
+	}
+	if text := describeSwarm(client.SwarmReport{Hosts: hosts, Sides: 2, GroupsExposed: 7}); !strings.Contains(text, "2 sides; groups that one could still destroy: 7") {
+		t.Errorf("with sides:\n%s", text)
 	}
 }
 

@@ -45,6 +45,7 @@ func Draw(seed uint64, named ...Kind) Simulation {
 	s := drawOriginal(seed)
 	if seed%weekEvery != 0 { // A week's swarm has no seat for a guest.
 		s.Shape.Invitations, s.Shape.GuestEvery = drawInvitations(randFor(seed, "invitations"))
+		s.Shape.Sides = drawSides(randFor(seed, "sides"), s.Shape.Invitations)
 		s.Shape.Settings.Code = drawLanes(randFor(seed, "lanes"), s.Shape.Settings.Code)
 		s.NextCode = drawNextCode(randFor(seed, "next code"), s.Shape.Settings.Code)
 	}
@@ -71,13 +72,17 @@ func (s *Simulation) drawParts(rng *rand.Rand) {
 	}
 }
 
-// drawInvitations leaves a third of the seeds open. Of the others, half have enough invitations
-// for each to be limited, and in most a quarter of the hosts are guests.
+// drawInvitations leaves a third of the seeds open. In most of the others a quarter of the hosts are guests.
 func drawInvitations(rng *rand.Rand) (invitations, guestEvery int) {
 	if invitations = pick(rng, []int{0, 0, 1, 2, 3, 4}); invitations == 0 {
 		return 0, 0
 	}
 	return invitations, pick(rng, []int{0, 4, 4, 4})
+}
+
+// drawSides gives sides to all seeds with three invitations or more, and to half of those with two. The sides are of one size.
+func drawSides(rng *rand.Rand, invitations int) int {
+	return pick(rng, [][]int{{0}, {0}, {0, 2}, {3}, {2, 2, 4}}[invitations])
 }
 
 // addedEvery gives each added kind to one seed in ten, which is about an original kind's share.

@@ -41,7 +41,8 @@ func (s *simulated) node(sn *sim.Node) *node {
 	}
 	n.noEtcd = slices.Index(s.swarm.Keepers, sn) >= s.swarm.Members
 	if len(sn.Vouchers) > 0 {
-		n.invitation = sn.Vouchers[0].Peek().Name
+		invitation := sn.Vouchers[0].Peek()
+		n.invitation, n.side = invitation.Name, s.swarm.SideOf(invitation.ID())
 	}
 	return n
 }

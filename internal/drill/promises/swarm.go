@@ -87,6 +87,7 @@ type node struct {
 	folder ledger.Folder
 
 	invitation string // see [record.Node]
+	side       int    // likewise
 
 	name string // in the record
 	disk *ledger.Disk

@@ -78,6 +78,8 @@ type Node struct {
 	Joined  Time   `json:",omitempty"` // if that was after the start
 	// Invitation is that of an invited host in a closed network. If any host has one, the others are guests.
 	Invitation string `json:",omitempty"`
+	// Side is that invitation's, from 1, if the network has sides.
+	Side int `json:",omitempty"`
 }
 
 // Outcome is how a request ended. The zero Outcome is success.

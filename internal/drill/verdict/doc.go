@@ -54,6 +54,7 @@
 //     hosts.
 //   - Each of those hosts has its slot there, and could have proved its slot during the store or a fifth of a
 //     grace before.
+//   - In a closed network, none of them is a guest in an invited seat, or a host in another side's.
 //   - Hosts that swallow slots, and clients that withhold one, make sure that only a first proof can tell.
 //
 // # Rule: true-bytes
@@ -141,8 +142,8 @@
 //     instead, and both it and the new holder have gone back to shelves that they had kept beside later ones,
 //     as when a ring is undone.
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
-//   - In a closed network, a stand-in may also lose its seat, but not to another host of its own invitation,
-//     nor a guest to a guest. standins.go says which hosts are stand-ins.
+//   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.
+//     A stand-in is a guest in an invited seat, or a host in another side's.
 //   - One file of each group is followed.
 //   - A run is too short for the one other lawful cause, a group being spread more widely.
 //
@@ -250,5 +251,6 @@
 //   - If so many stores fall wholly within times when no keeper could give an order, or fewer than n hosts were
 //     fit and prompt, that the others are too few, nine in ten of those others are acknowledged.
 //   - So are nine in ten of the last deadline's stores.
-//   - A refusal does not count among those if, throughout it, too few invited hosts were fit to fill their seats.
+//   - A refusal does not count among those if, throughout it, too few invited hosts were fit to fill their seats,
+//     or too few of one side.
 package verdict

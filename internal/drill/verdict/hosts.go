@@ -58,7 +58,7 @@ func checkNotRobbed(h *history, f *Finding) {
 	for p, seats := range h.seatsOf() {
 		for i, holdings := range p.holdings {
 			holder := -1
-			for at, s := range seats {
+			for _, s := range seats {
 				// A report that names an older holder is from a keeper that is behind, unless
 				// a lost catalog had to choose between the two, a copy of the keepers had seated that one, or a ring was undone.
 				next := newestOn(holdings, s.Hosts[i], s.To)
@@ -66,7 +66,7 @@ func checkNotRobbed(h *history, f *Finding) {
 					holder = next
 				}
 				// A stand-in may also give way to a host that had begun its shelf first.
-				if 0 <= next && next < holder && h.stoodIn(holdings[holder].host, i, seats[at-1], s) && h.changesInvitation(holdings[holder], holdings[next:next+1]) {
+				if 0 <= next && next < holder && h.gaveWay(i, holdings[holder], holdings[next:next+1]) {
 					holder = next
 				}
 				if next <= holder {
@@ -76,7 +76,7 @@ func checkNotRobbed(h *history, f *Finding) {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
 					if !h.mayLose(p, c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
-						!(h.stoodIn(c.host, i, seats[at-1], s) && h.changesInvitation(c, newer)) {
+						!h.gaveWay(i, c, newer) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}

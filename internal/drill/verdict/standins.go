@@ -1,65 +1,81 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
-// changesInvitation reports whether a shelf went to a host of another invitation, or between a guest and an invited
-// host. To replace a stand-in with another of its own kind mends nothing, so that is no excuse.
-func (h *history) changesInvitation(old *holding, newer []*holding) bool {
-	invitationOf, _ := h.invitations()
-	return slices.ContainsFunc(newer, func(c *holding) bool { return invitationOf[c.host] != invitationOf[old.host] })
+// seating is who may have which seats, by the record's nodes.
+type seating struct {
+	sideOf  map[string]int // of each invited host: from 1, or zero if there are no sides
+	seats   []int          // the side of each of the first seats, if there are sides
+	invited int            // so many of the first seats are not for guests; none in an open network
 }
 
-// invitations returns the invitation of each host that has one, and the set of them.
-func (h *history) invitations() (of map[string]string, inUse map[string]bool) {
-	of, inUse = map[string]string{}, map[string]bool{}
+// seating gives seats to each side in turn, until k are left whichever side is lost. The first side has the most.
+func (h *history) seating() seating {
+	s, sides := seating{sideOf: map[string]int{}}, 0
 	for _, node := range h.Nodes {
 		if node.Invitation != "" {
-			of[node.Name], inUse[node.Invitation] = node.Invitation, true
+			s.sideOf[node.Name], sides, s.invited = node.Side, max(sides, node.Side), h.run.N-(h.run.N-h.run.K)/2
 		}
 	}
-	return of, inUse
+	for outsideFirst := 0; sides > 1 && outsideFirst < h.run.K; {
+		if s.seats = append(s.seats, 1+len(s.seats)%sides); s.seats[len(s.seats)-1] > 1 {
+			outsideFirst++
+		}
+	}
+	if len(s.seats) > h.run.N { // So few sides cannot protect a file of this code.
+		s.seats = nil
+	}
+	s.invited = max(s.invited, len(s.seats))
+	return s
 }
 
-// invitedSeats returns how many of a group's seats a closed network keeps for invited hosts.
-func (h *history) invitedSeats() int { return h.run.N - (h.run.N-h.run.K)/2 }
+func (s seating) isInvited(host string) bool {
+	_, invited := s.sideOf[host]
+	return invited
+}
 
-// tooFewInvited returns when a closed network's fit hosts could not fill those seats. A guest stands in only for a repair.
+func (s seating) maySit(host string, index int) bool {
+	return index >= s.invited || s.isInvited(host) && (index >= len(s.seats) || s.sideOf[host] == s.seats[index])
+}
+
+// gaveWay reports whether a host was a stand-in in a seat, and a host that may have the seat took the shelf.
+// To replace one stand-in with another mends nothing, so that is no excuse.
+func (h *history) gaveWay(index int, old *holding, newer []*holding) bool {
+	s := h.seating()
+	return !s.maySit(old.host, index) && slices.ContainsFunc(newer, func(c *holding) bool { return s.maySit(c.host, index) })
+}
+
+// wantProperHosts demands that no store is acknowledged with a stand-in.
+func (h *history) wantProperHosts(a ack, s seating, f *Finding) {
+	for index, host := range a.Copy.Hosts {
+		if !s.maySit(host, index) {
+			f.violate(a.Span, "%s was acknowledged with %s in seat %d, which is not for a guest or for a host of its side", a.CID, host, index)
+		}
+	}
+}
+
+// tooFewInvited returns when a closed network's fit hosts could not fill the invited seats, or those of one side.
+// Another host stands in only for a repair.
 func (h *history) tooFewInvited() record.Spans {
-	invitationOf, _ := h.invitations()
-	var unfit []record.Spans
-	for host := range invitationOf {
-		unfit = append(unfit, h.unfit(host))
+	s := h.seating()
+	unfit, seats := map[int][]record.Spans{}, map[int]int{}
+	for host, side := range s.sideOf {
+		unfit[side] = append(unfit[side], h.unfit(host))
 	}
-	return record.AtLeast(max(len(unfit)-h.invitedSeats()+1, 1), unfit...).Prolong(h.grace)
-}
-
-// stoodIn reports whether a closed network's rules denied a host its seat, so that keepers had to move a good shelf:
-// it is a guest and the seat is an invited one, or three invitations are in use and its own had over n−k seats.
-// For a guest, the guests' seats count together with those of any one invitation.
-// before and after are the reports between which it lost the seat.
-func (h *history) stoodIn(host string, index int, before, after record.Seats) bool {
-	invitationOf, inUse := h.invitations()
-	own, spare := invitationOf[host], h.run.N-h.run.K
-	if own == "" && len(inUse) > 0 && index < h.invitedSeats() {
-		return true
+	for _, side := range s.seats {
+		seats[side]++
 	}
-	for invitation := range inUse {
-		counts := func(host string) bool {
-			return host != "" && (invitationOf[host] == own || own == "" && invitationOf[host] == invitation)
-		}
-		seats := 0
-		for i := range after.Hosts {
-			if i == index || counts(before.Hosts[i]) || counts(after.Hosts[i]) {
-				seats++
-			}
-		}
-		if len(inUse) >= 3 && seats > spare {
-			return true
-		}
+	fewerThan := func(seats int, unfit []record.Spans) record.Spans {
+		return record.AtLeast(max(len(unfit)-seats+1, 1), unfit...)
 	}
-	return false
+	spans := fewerThan(s.invited, slices.Concat(slices.Collect(maps.Values(unfit))...))
+	for side, count := range seats {
+		spans = spans.Plus(fewerThan(count, unfit[side]))
+	}
+	return spans.Prolong(h.grace)
 }

@@ -7,24 +7,35 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
-// At 2 of 4 the last seat is for guests. A host's first letter is its invitation, and "g" is a guest.
-func TestWhenAGuestMayLoseAGuestsSeat(t *testing.T) {
-	for _, c := range []struct {
-		hosts string // the first four have the seats
-		want  bool
-	}{
-		{"a1 a2 b1 g c1", true},
-		{"a1 b1 c1 g a2", false},
-		{"a1 a2 b1 g b2", false},
+// A host's first letter is its side, and "g" is a guest.
+func TestWhoMayHaveWhichSeatAtTwoOfSix(t *testing.T) {
+	for hosts, want := range map[string]string{
+		"a1 a2 g":    "a ag",
+		"a1 b1 g":    "a b a b abg",
+		"a1 b1 c1 g": "a b c abc abcg",
 	} {
-		hosts := strings.Fields(c.hosts)
-		h := &history{Record: &record.Record{}, run: record.Run{K: 2, N: 4}}
-		for _, name := range hosts {
-			h.Nodes = append(h.Nodes, record.Node{Name: name, Invitation: strings.TrimPrefix(name[:1], "g")})
+		h := &history{Record: &record.Record{}, run: record.Run{K: 2, N: 6}}
+		for _, name := range strings.Fields(hosts) {
+			node := record.Node{Name: name[:1], Invitation: strings.TrimPrefix(name[:1], "g")}
+			if node.Invitation != "" && strings.Contains(hosts, "b") {
+				node.Side = 1 + int(name[0]-'a')
+			}
+			h.Nodes = append(h.Nodes, node)
 		}
-		before, after := record.Seats{Hosts: hosts[:4]}, record.Seats{Hosts: append(hosts[:3:3], hosts[4])}
-		if got := h.stoodIn("g", 3, before, after); got != c.want {
-			t.Errorf("%s: got %v", c.hosts, got)
+		var got []string
+		for index := range h.run.N {
+			may := ""
+			for _, host := range "abcg" {
+				if strings.ContainsRune(hosts, host) && h.seating().maySit(string(host), index) {
+					may += string(host)
+				}
+			}
+			if len(got) == 0 || got[len(got)-1] != may {
+				got = append(got, may)
+			}
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s: the seats are for %v, want %s", hosts, got, want)
 		}
 	}
 }

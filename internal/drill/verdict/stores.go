@@ -7,9 +7,11 @@ import (
 )
 
 func checkPlaced(h *history, f *Finding) {
+	seating := h.seating()
 	for _, a := range h.acks {
 		f.Checked++
 		h.wantPlaced(a, f)
+		h.wantProperHosts(a, seating, f)
 		h.wantPartsAcked(a, f)
 		if a.Acked != a.CID {
 			f.violate(a.Span, "%s was acknowledged as %s", a.CID, a.Acked)

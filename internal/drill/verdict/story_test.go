@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -327,10 +328,15 @@ func (s *story) lostInTurn(second float64) {
 	s.fault("b", second, forGood, down)
 }
 
-// invited gives the first hosts these invitations, in order. The others are guests.
-func (s *story) invited(invitations ...string) *story {
-	for i, invitation := range invitations {
-		s.Nodes[i].Invitation = invitation
+// invited gives the hosts a to e, and x to z, each the invitation of its digit. That is its side too, unless all have the same. A dash is a guest.
+func (s *story) invited(invitations string) *story {
+	for i, digit := range strings.ReplaceAll(invitations, " ", "") {
+		if digit != '-' {
+			s.Nodes[i].Invitation = string(digit)
+			if strings.Trim(invitations, "1- ") != "" {
+				s.Nodes[i].Side = int(digit - '0')
+			}
+		}
 	}
 	return s
 }

@@ -710,14 +710,17 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
-	{"a guest gives an invited seat back", "", func(s *story) { s.invited("", "1", "1", "1").moved(24.5) }},
-	{"even to a host that had begun first", "", func(s *story) { s.invited("1", "1", "1", "", "1").outrunByAGuest() }},
-	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("1", "1", "1").outrunByAGuest() }},
-	{"so does one of three invitations with too many seats", "", func(s *story) { s.invited("1", "1", "2", "3").moved(24.5) }},
-	{"but not one within its limit", "not-robbed", func(s *story) { s.invited("1", "2", "3", "1").moved(24.5) }},
-	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("", "1", "1", "").moved(24.5) }},
-	{"nor one to its own invitation", "not-robbed", func(s *story) { s.invited("1", "1", "2", "1", "3").moved(24.5) }},
-	{"nor one of two", "not-robbed", func(s *story) { s.invited("1", "1", "2", "2").moved(24.5) }},
+	{"a guest gives an invited seat back", "", func(s *story) { s.invited("111-1 111").stoodIn() }},
+	{"even to a host that had begun first", "", func(s *story) { s.invited("111-1 111").outrunByAGuest() }},
+	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("111-- -11").lateOn(140, "y", "z", "b").outrunByAGuest() }},
+	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("111-- 111").stoodIn() }},
+	{"a host gives another side's seat back", "", func(s *story) { s.invited("12321 123").stoodIn() }},
+	{"but not its own side's", "not-robbed", func(s *story) { s.invited("12311 123").stoodIn() }},
+	{"nor to a host of a third side", "not-robbed", func(s *story) { s.invited("12323 123").stoodIn() }},
+	{"nor a guest to a host of the wrong side", "not-robbed", func(s *story) { s.invited("123-2 123").stoodIn() }},
+	{"no store is acknowledged with a guest in an invited seat", "placed", func(s *story) { s.invited("11-11 111") }},
+	{"nor with a host in another side's", "placed", func(s *story) { s.invited("13211 123") }},
+	{"with no sides, no invited host gives way", "not-robbed", func(s *story) { s.invited("11111 111").stoodIn() }},
 	{"a lying keeper says not_found", "", func(s *story) { s.fetch(20, failed(record.NotFound)).Via = record.ViaLiar }},
 	{"but may not get wrong bytes past its client", "true-bytes", func(s *story) {
 		f := s.fetch(20, ok)
@@ -1153,8 +1156,25 @@ func (s *story) refusedAtTheEndWith(full ...string) {
 	for _, host := range full {
 		s.fault(host, 100, forGood, record.Full)
 	}
-	s.invited("1", "1", "1", "1").store("new", "", 141, failed(record.Busy))
+	s.invited("1111").lateOn(90, "a", "b", "c").store("new", "", 141, failed(record.Busy))
 	s.store("new", "", 142, failed(record.Busy))
+}
+
+// lateOn has the late file stored at another time, and on other hosts.
+func (s *story) lateOn(t float64, hosts ...string) *story {
+	s.Stores = s.Stores[:1]
+	s.place("late", "i", t, hosts...)
+	s.store("late", "", t, ok)
+	return s
+}
+
+// stoodIn has a's seat go to d, and then to e.
+func (s *story) stoodIn() {
+	s.fault("a", 20, forGood, down)
+	s.gain("d", 0, 26)
+	s.seats(28, "d", "b", "c")
+	s.gain("e", 0, 33)
+	s.seats(34, "e", "b", "c")
 }
 
 // outrunByAGuest has a's seat go to d, then to e, which lies and had rebuilt the slot sooner, and then to x.

@@ -34,6 +34,10 @@ type Set struct {
 	// SameMembers means that a later set, and all before it, have the first set's members. An empty Former
 	// does not show that, since release 0.1.0 recorded no change.
 	SameMembers bool `cbor:"11,keyasint,omitempty"`
+	// Sides keep any one invitation from taking a file. NoSides is the admin's word that there are none.
+	// A set has at most one of the two; see [Set.SilentOnSides].
+	Sides   Sides `cbor:"12,keyasint,omitempty"`
+	NoSides bool  `cbor:"13,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
 }
@@ -131,7 +135,10 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	if len(set.RevokedInvitations) > MaxRevokedInvitations || !slices.IsSorted(set.RevokedInvitations) {
 		return Set{}, fmt.Errorf("a set lists at most %d revoked invitations, in rising order", MaxRevokedInvitations)
 	}
-	return set, set.Code.Validate()
+	if set.NoSides && len(set.Sides) > 0 {
+		return Set{}, errors.New("a set cannot have both sides and none")
+	}
+	return set, cmp.Or(set.Sides.Validate(), set.Code.Validate())
 }
 
 // Equal reports whether two signed sets are the same.

@@ -170,18 +170,23 @@ func (s Set) Honours(id InvitationID) bool {
 
 // InvitedSeats returns how many of a group's seats, from index 0, are for invited hosts. That is none in an
 // open network. Guests are left half of the slots that a file can spare, so that the other half can cover
-// ordinary losses while all the guests' seats are rebuilt.
+// ordinary losses while all the guests' seats are rebuilt. They get fewer if the sides need more.
 func (s Set) InvitedSeats(code erasure.Code) int {
 	if !s.Closed {
 		return 0
 	}
-	return code.N - (code.N-code.K)/2
+	return max(code.N-(code.N-code.K)/2, SidedSeats(code, s.Sides.Count()))
 }
 
 // MaySit reports whether a host may have a seat of a group, by the newest set. Keepers, clients and hosts
 // each check that for themselves.
 func (t *Trust) MaySit(code erasure.Code, index int, host ID, v Voucher) bool {
-	return index >= t.Set().InvitedSeats(code) || t.Invited(host, v)
+	set := t.Set()
+	if index >= set.InvitedSeats(code) {
+		return true
+	}
+	id := t.openVoucher(host, v)
+	return set.Honours(id) && set.SideOf(id).MaySit(code, index)
 }
 
 // Invited reports whether a voucher is a host's own, and of an invitation that the newest set does not revoke.

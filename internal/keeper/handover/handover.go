@@ -267,10 +267,10 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}.WithHolders(s.PeersOf(rec)), nil
 }
 
-// checkInvited fails if a guest stands in for an invited host in a seat. The stray's host would refuse it too.
+// checkInvited fails if a stand-in holds a seat. The stray's host would refuse it too.
 func (s *Service) checkInvited(rec *group.Record, index int) error {
 	if holder, _ := s.Catalog.Host(rec.Seats[index].Host); !s.Self.Trust().MaySit(rec.Code, index, holder.Peer.ID, holder.Voucher) {
-		return errors.New("its seat is for an invited host, and only a guest holds it")
+		return errors.New("only a guest, or a host of another side, holds its seat")
 	}
 	return nil
 }

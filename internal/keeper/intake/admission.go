@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -14,6 +15,10 @@ import (
 func (s *Service) Refusal(v *view.View) error {
 	if s.load.Behind(v.ProofLag) {
 		return s.behind(v)
+	}
+	if v.Swarm.AwaitsSides(s.CodeForNewFiles()) {
+		return s.busy(fmt.Sprintf("%d invitations have had hosts, and the admin has yet to sign whether sides keep each from taking a file: "+
+			"see `holdfast invitation sides`", v.Swarm.UnsignedInvitations))
 	}
 	switch full, failing := s.Catalog.WriteError(), s.Catalog.DiskError(); {
 	case errors.Is(full, catalog.ErrFull):
@@ -37,7 +42,7 @@ func (s *Service) Admit(v *view.View, span int64) error {
 			forecast.HealTime(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
 	}
 	if !v.Room.Admits(span * int64(network.Code.N)) {
-		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: the room that its hosts have left is kept for repairs; it needs more hosts or space"}
+		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: the room that its hosts have left is kept for repairs; it needs more hosts or space" + v.Room.Where()}
 	}
 	return nil
 }

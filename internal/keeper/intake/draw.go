@@ -121,8 +121,12 @@ type constraints struct {
 	// noGuests means that the operator avoids every guest too, but for those in guests.
 	noGuests bool
 	guests   []group.HostNum
-	// invited means that one seat is being filled, and it is not for a guest.
-	invited bool
+	// seat is the index of the one seat that is being filled, or nil for a whole group.
+	seat *int
+}
+
+func (w constraints) fitsSeat(h placement.Host) bool {
+	return w.seat == nil || h.MaySit(w.code, *w.seat)
 }
 
 func (w constraints) avoids(h *view.Host) bool {
@@ -161,7 +165,7 @@ func (s *Service) limitsAmongFit(v *view.View, key placement.Key, w constraints,
 	}
 	return v.Limits.LeastThatFill(w.code, func(l placement.Limits) bool {
 		_, ok := v.Pool.Choose(key, l, seated, count, func(h placement.Host) bool {
-			return s.hasRoom(v.Host(h.Num), w) && !s.hostChecks.failing(h.Num, s.Deadline) && !(h.Guest && w.invited)
+			return s.hasRoom(v.Host(h.Num), w) && !s.hostChecks.failing(h.Num, s.Deadline) && w.fitsSeat(h)
 		})
 		return ok
 	})
@@ -189,7 +193,7 @@ func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated 
 	fill := func(worst grade, limits ...placement.Limits) []placement.Host {
 		for _, l := range limits {
 			if hosts, ok := v.Pool.Choose(key, l, seated, count, func(h placement.Host) bool {
-				return s.gradeOf(v.Host(h.Num), w) <= worst && !(h.Guest && w.invited) && !slices.Contains(except, h.Num)
+				return s.gradeOf(v.Host(h.Num), w) <= worst && w.fitsSeat(h) && !slices.Contains(except, h.Num)
 			}); ok {
 				return hosts
 			}

@@ -41,7 +41,7 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 	defer cancel()
 	code, v := t.places[0].Entry.Code, s.View()
 	w := constraints{code: code, room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
-	if v.Pool.HasEnough(code) { // else that is the better thing to say
+	if v.Pool.HasEnough(code, v.Sides) { // else that is the better thing to say
 		if err := s.admitTicket(v, t); err != nil {
 			return nil, err
 		}
@@ -306,7 +306,7 @@ func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraint
 		for _, seat := range rec.Seats {
 			except = append(except, seat.Host)
 		}
-		w.invited = i < placement.InvitedSeats(rec.Code)
+		w.seat = &i
 		hosts, _ := s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, slices.Concat(except, g.passedOver))
 		if hosts == nil && g.passedOver != nil {
 			hosts, _ = s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)

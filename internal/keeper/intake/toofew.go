@@ -3,8 +3,10 @@ package intake
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -34,7 +36,7 @@ func (s *Service) checkDraw(v *view.View, hosts []placement.Host, room int64) er
 // swarm cannot meet. room is the bytes that the store needs on each host.
 func (s *Service) tooFewHosts(v *view.View, room int64) error {
 	code, members := s.CodeForNewFiles(), v.Shape()
-	invited, invitedSeats := placement.WithoutGuests(members), placement.InvitedSeats(code)
+	invited, invitedSeats := placement.WithoutGuests(members), v.InvitedSeats(code)
 	if len(members) < code.N && (len(invited) == len(members) || len(invited) >= invitedSeats) {
 		return rpc.Errorf(rpc.Busy, "a store needs %d hosts and the swarm has %d; add hosts", code.N, len(members))
 	} else if len(invited) < invitedSeats {
@@ -42,30 +44,30 @@ func (s *Service) tooFewHosts(v *view.View, room int64) error {
 			"add hosts with a private invitation, such as invitation.txt", code.N, invitedSeats, len(invited), len(members)-len(invited))
 	}
 
-	w, usable := constraints{code: s.CodeForNewFiles(), room: room}, 0
-	for _, h := range invited {
-		if s.gradeOf(v.Host(h.Num), w) != unusableHost {
-			usable++
+	w := constraints{code: s.CodeForNewFiles(), room: room}
+	usable := slices.DeleteFunc(slices.Clone(invited), func(h placement.Host) bool { return s.gradeOf(v.Host(h.Num), w) == unusableHost })
+	for _, side := range identity.EachSide(v.Sides) {
+		if have := placement.HostsPerSide(usable)[side]; have < side.Seats(code) {
+			return s.busy(fmt.Sprintf("a store needs %d hosts of side %v, and only %d can take one now; "+
+				"add hosts or room on that side, or change the sides with `holdfast invitation sides`", side.Seats(code), side, have))
 		}
 	}
-	fillsWith := func(newcomers, perInvitation int) bool {
+	fillsWith := func(newcomers int) bool {
 		lax := *v
-		lax.Limits.Newcomers, lax.Limits.PerInvitation = newcomers, perInvitation
+		lax.Limits.Newcomers = newcomers
 		hosts, _ := s.draw(&lax, placement.Key{}, w)
 		return hosts != nil
 	}
 	why := "too few hosts are answering and have room and link to spare"
 	switch limits := v.Limits; {
-	case v.Closed && usable < invitedSeats:
-		why += fmt.Sprintf(": a store needs %d invited hosts, and only %d of the %d can take one now", invitedSeats, usable, len(invited))
-	case fillsWith(limits.Newcomers, limits.PerInvitation): // Hosts have failed this one store.
-	case fillsWith(code.N, limits.PerInvitation):
+	case v.Closed && len(usable) < invitedSeats:
+		why += fmt.Sprintf(": a store needs %d invited hosts, and only %d of the %d can take one now", invitedSeats, len(usable), len(invited))
+	case fillsWith(limits.Newcomers): // Hosts have failed this one store.
+	case fillsWith(code.N):
 		why += fmt.Sprintf(": new hosts may all have one owner, so together they take at most %d slots of a file until they have been here for %v", limits.Newcomers, s.Deadline.Day())
 		if v.Generation.WentBack && v.Phase != view.Complete {
 			why += ", and a catalog that was lost takes every host for new until it has shown its shelves"
 		}
-	case limits.PerInvitation > 0 && fillsWith(code.N, 0):
-		return s.tooFewOutsideInvitation(v, w)
 	}
 	return s.busy(why)
 }
@@ -74,25 +76,4 @@ func (s *Service) tooFewHosts(v *view.View, room int64) error {
 func (s *Service) EnoughHostsButForRoom(v *view.View) bool {
 	_, worst := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), room: math.MinInt64})
 	return worst != unusableHost
-}
-
-// tooFewOutsideInvitation returns the refusal of a store that would give one invitation too many seats.
-func (s *Service) tooFewOutsideInvitation(v *view.View, w constraints) error {
-	var usable []placement.Host
-	for h := range v.All() {
-		if s.gradeOf(h, w) != unusableHost {
-			usable = append(usable, h.Host)
-		}
-	}
-	sizes, largest := placement.HostsPerInvitation(usable), placement.Host{}
-	for _, h := range usable {
-		if sizes[h.Invitation] > sizes[largest.Invitation] {
-			largest = h
-		}
-	}
-	return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Retry(), Message: fmt.Sprintf(
-		"%d invitations are in use, so none may hold over %d slots of a file: a store needs %d hosts besides those of invitation %q, and only %d can take one now; "+
-			"add guests or hosts of the other invitations, or leave only two in use with `holdfast invitation revoke`",
-		len(placement.HostsPerInvitation(v.Shape())), v.Limits.PerInvitation, s.CodeForNewFiles().N-v.Limits.PerInvitation,
-		v.Host(largest.Num).Record.Voucher.Peek().Name, len(usable)-sizes[largest.Invitation])}
 }

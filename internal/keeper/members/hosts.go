@@ -228,7 +228,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		proved -= max(0, time.Since(through))
 	}
 	set := s.Self.Trust().Set()
-	v.Closed, v.SetNumber = set.Closed, set.Number
+	v.Closed, v.Sides, v.Unsigned, v.SetNumber = set.Closed, set.SidesInForce(), set.SilentOnSides(), set.Number
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	roll := s.Catalog.Roll() // Under our lock, so that it has every host that the table has been told of.
@@ -298,7 +298,7 @@ func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
 		Newcomer: now.Sub(time.UnixMilli(firstDayMS(&h.record))) < s.Deadline.Day(),
 	}
-	if set.Closed && set.Honours(h.invitation) {
+	if state.Side = set.SideOf(h.invitation); set.Closed && set.Honours(h.invitation) {
 		state.Invitation = h.invitation
 	} else {
 		state.Guest = set.Closed

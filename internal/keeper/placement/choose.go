@@ -15,22 +15,23 @@ type Key [32]byte
 // and Choose takes the first that fit. So a host that comes, goes or is passed
 // over changes one seat, and a small change of weights seldom changes any.
 func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
+	blocks := p.blocks(l, len(seated), count)
 	for try := range fillTries {
-		all, order := slices.Clone(seated), p.rank(key, try, ok)
+		order := p.rank(key, try, ok)
 		if len(order.hosts) < count || order.older+max(0, l.Newcomers) < count { // No other order would do better.
 			break
 		}
-		// Invited seats are filled first, so that no guest uses up a region or a machine that they need.
-		fill := func(seats int, guests bool) bool {
-			for i := 0; i < len(order.hosts) && len(all) < seats; i++ {
-				if h := p.hosts[order.at(i)]; (guests || !h.Guest) && l.Admits(all, h) {
-					all = append(all, h)
+		passed := make([]int, len(blocks)) // how far down the order each block has come
+		chosen, filled := fill(blocks, seated, count, func(b int, seated []Host) (Host, bool) {
+			for ; passed[b] < len(order.hosts); passed[b]++ {
+				if h := p.hosts[order.at(passed[b])]; blocks[b].takes(h) && l.Admits(seated, h) {
+					return h, true
 				}
 			}
-			return len(all) >= seats
-		}
-		if seats := len(seated) + count; fill(min(l.InvitedSeats, seats), false) && fill(seats, true) {
-			return all[len(seated):], true
+			return Host{}, false
+		})
+		if filled {
+			return chosen, true
 		}
 	}
 	return nil, false

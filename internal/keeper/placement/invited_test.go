@@ -79,28 +79,41 @@ func TestGuestsTightenNoLimit(t *testing.T) {
 	}
 }
 
-func TestWhatOneInvitationGetsOfAGroup(t *testing.T) {
+// sided is [closed] with a side for each invitation.
+func sided(guests int, invited ...int) []Host {
+	hosts := closed(guests, invited...)
+	for i, h := range hosts {
+		hosts[i].Side = identity.Side{Number: uint8(h.Invitation), Of: uint8(len(invited))}
+	}
+	return hosts
+}
+
+func TestWhatOneInvitationAndTheGuestsGetOfAGroup(t *testing.T) {
 	thin := erasure.Code{K: 12, N: 16}
 	for name, c := range map[string]struct {
-		code             erasure.Code
-		hosts            []Host
-		most, withGuests int // seats of the first invitation; zero if no group is filled
+		code  erasure.Code
+		hosts []Host
+		most  int // zero if no group is filled
 	}{
-		"one of two":                          {code, closed(0, 1000, 8), 24, 24},
-		"one of three":                        {code, closed(0, 1000, 4, 4), 16, 16},
-		"and with its own guests":             {code, closed(100, 1000, 4, 4), 16, 16},
-		"beside two tiny ones":                {code, closed(0, 1000, 1, 1), 0, 0},
-		"beside two tiny ones and guests":     {code, closed(6, 1000, 1, 1), 16, 22},
-		"one of three that could never do":    {thin, closed(0, 1000, 4, 4), 16, 16},
-		"one of four, under that thin a code": {thin, closed(0, 1000, 4, 4, 4), 4, 4},
+		"with no sides":                       {code, closed(0, 1000, 4, 4), 24},
+		"one of two sides":                    {code, sided(0, 1000, 8), 16},
+		"one of three":                        {code, sided(0, 1000, 4, 4), 16},
+		"and with its own guests":             {code, sided(1000, 1000, 8), 16},
+		"beside one that is a host short":     {code, sided(1000, 1000, 7), 0},
+		"one of three that could never do":    {thin, sided(0, 1000, 4, 4), 16},
+		"one of four, under that thin a code": {thin, sided(100, 1000, 4, 4, 4), 4},
 	} {
-		groups, most, withGuests := drawGroups(c.code, c.hosts), 0, 0
+		groups, most := drawGroups(c.code, c.hosts), 0
 		for _, chosen := range groups {
-			seats := HostsPerInvitation(chosen)[1]
-			most, withGuests = max(most, seats), max(withGuests, seats+len(chosen)-len(WithoutGuests(chosen)))
+			most = max(most, HostsPerInvitation(chosen)[1]+len(chosen)-len(WithoutGuests(chosen)))
+			for i, h := range chosen {
+				if !h.MaySit(c.code, i) {
+					t.Fatalf("%s: seat %d went to %+v", name, i, h)
+				}
+			}
 		}
-		if most != c.most || withGuests != c.withGuests || most > 0 && len(groups) != drawn {
-			t.Errorf("%s: %d seats, and %d with the guests', in %d groups", name, most, withGuests, len(groups))
+		if most != c.most || most > 0 && len(groups) != drawn {
+			t.Errorf("%s: %d seats, in %d groups", name, most, len(groups))
 		}
 	}
 }
@@ -121,10 +134,10 @@ func TestNewInvitedHostsAreLimitedOnlyBesideOlderInvitedOnes(t *testing.T) {
 	}
 }
 
-// The older hosts may have only n−k seats, so they cannot be owed more.
-func TestTwoNewInvitationsBesideAnOldOneStopNoStore(t *testing.T) {
-	hosts := closed(0, 200, 4, 4)
-	for i := 200; i < len(hosts); i++ {
+// The older hosts cannot be owed the new side's seats, and their own side's newcomers must not use up the share that it needs.
+func TestANewSideBesideAnOldOneStopsNoStore(t *testing.T) {
+	hosts := sided(0, 200, 8)
+	for i := 160; i < len(hosts); i++ {
 		hosts[i].Newcomer = true
 	}
 	if filled := len(drawGroups(code, hosts)); filled != drawn {

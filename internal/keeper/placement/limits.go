@@ -25,6 +25,7 @@ type Host struct {
 	// A host of a closed network has one of these. In an open network it has neither, as invitations decide nothing there.
 	Invitation identity.InvitationID
 	Guest      bool
+	Side       identity.Side
 }
 
 // nowhere is a machine or region that no host is in.
@@ -51,12 +52,9 @@ type Limits struct {
 	// never changed once made.
 	Extra map[string]int
 
-	// InvitedSeats is how many of a new group's first seats are drawn without guests. It is never loosened.
-	InvitedSeats int
-	// PerInvitation is the most seats for the hosts of one invitation, or zero for any number.
-	PerInvitation int
-	// CountGuests means that the guests' seats count towards that limit, for every invitation.
-	CountGuests bool
+	// Of a new group's first seats, InvitedSeats are drawn without guests, and SidedSeats from each of
+	// the Sides in turn. That is never loosened.
+	InvitedSeats, SidedSeats, Sides int
 }
 
 // LargestRegion returns the most seats that any one region may have.
@@ -101,8 +99,11 @@ func tightest(code erasure.Code, all []Host, least int) Limits {
 	hosts := WithoutGuests(all)
 	anyGuests := len(hosts) < len(all)
 	older := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Newcomer })
-	limit := PerInvitation(code, all)
-	owed, withRoom := owedTo(code, older, limit)
+	sides := 0
+	if len(all) > 0 {
+		sides = int(all[0].Side.Of)
+	}
+	owed, withRoom := owedTo(code, older, sides)
 	if owed = max(owed, least); len(older) < code.K {
 		owed = 0 // So few could keep no file, and stores must not depend on them.
 	}
@@ -118,10 +119,10 @@ func tightest(code erasure.Code, all []Host, least int) Limits {
 	}
 	l := Limits{PerMachine: max(1, leastPerMachine(hosts, seats)), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
 	l, _ = l.loosenToFill(code, hosts, seats)
-	if l.PerInvitation = limit; anyGuests {
-		l.InvitedSeats = InvitedSeats(code)
+	if l.Sides, l.SidedSeats = sides, identity.SidedSeats(code, sides); anyGuests {
+		l.InvitedSeats = InvitedSeats(code, sides)
 	}
-	if seats == code.N && l.PerInvitation == 0 {
+	if seats == code.N && l.SidedSeats == 0 {
 		return l
 	}
 	// Those hosts may need others beside them. The fewer are counted on, the fewer have a say.
@@ -135,7 +136,7 @@ func tightest(code erasure.Code, all []Host, least int) Limits {
 
 // owedTo returns how many of a group's seats the older hosts can be relied on to fill, and how many
 // they could fill with one owner's seats on each machine.
-func owedTo(code erasure.Code, older []Host, perInvitation int) (owed, withRoom int) {
+func owedTo(code erasure.Code, older []Host, sides int) (owed, withRoom int) {
 	olderWithRoom := slices.DeleteFunc(slices.Clone(older), func(h Host) bool { return h.Full })
 	// Old keys on one machine must not be owed most of a group either.
 	spare, keys, atMost := code.N-code.K, 0, 0
@@ -145,10 +146,10 @@ func owedTo(code erasure.Code, older []Host, perInvitation int) (owed, withRoom 
 	// A third of the older hosts may be silent or busy, and a store still find enough. But the k seats
 	// that keep a file are owed to as few as n, and on few machines, up to n−k for each.
 	owed = max(withRoom*2/3, min(code.K, atMost, max(keys*2/3, keys-spare)))
-	if perInvitation > 0 { // They cannot be owed more than their invitations may have.
-		allowed := 0
-		for _, size := range HostsPerInvitation(olderWithRoom) {
-			allowed += min(size*2/3, perInvitation)
+	if sides > 0 { // They cannot be owed the seats of a side that has too few of them.
+		allowed, sizes := code.N, HostsPerSide(olderWithRoom)
+		for _, side := range identity.EachSide(sides) {
+			allowed -= max(0, side.Seats(code)-sizes[side]*2/3)
 		}
 		owed = min(owed, allowed)
 	}
@@ -191,11 +192,11 @@ func (l Limits) loosenToFill(code erasure.Code, hosts []Host, seats int) (Limits
 // that are silent or busy. While they are not, newcomers need no more than one owner's seats.
 func (l Limits) StrictFirst(code erasure.Code) []Limits {
 	if l.Newcomers <= OneOwner(code) || l.Newcomers >= code.N {
-		return l.SafestFirst()
+		return []Limits{l}
 	}
 	strict := l
 	strict.Newcomers = OneOwner(code)
-	return append(strict.SafestFirst(), l.SafestFirst()...)
+	return []Limits{strict, l}
 }
 
 // Loosen returns limits that are one step laxer for machines and regions.
@@ -256,8 +257,7 @@ func (l Limits) Admits(seated []Host, h Host) bool {
 			newcomers++
 		}
 	}
-	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers) &&
-		l.admitsInvitation(seated, h)
+	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers)
 }
 
 // extraSeats raises each region's limit to twice its share of n seats, or to all

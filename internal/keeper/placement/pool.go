@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // Pool is a set of hosts to draw from. It never changes, so it can be shared.
@@ -13,6 +14,8 @@ type Pool struct {
 	upTo    []float64 // running total of their weights
 	rounded []float64 // their weights, for [Pool.Choose]
 	guests  int
+	on      [1 + identity.MaxSides]int // hosts, by the number of their side
+	olderOn [1 + identity.MaxSides]int // those of them that are no newcomers
 }
 
 // NewPool returns a pool of those hosts that have any weight.
@@ -23,8 +26,10 @@ func NewPool(hosts []Host) *Pool {
 			total += h.Weight
 			p.hosts, p.upTo = append(p.hosts, h), append(p.upTo, total)
 			p.rounded = append(p.rounded, rounded(h.Weight))
-			if h.Guest {
+			if p.on[h.Side.Number]++; h.Guest {
 				p.guests++
+			} else if !h.Newcomer {
+				p.olderOn[h.Side.Number]++
 			}
 		}
 	}
@@ -48,9 +53,10 @@ func (p *Pool) Len() int { return len(p.hosts) }
 // HasGuests reports whether any of its hosts is a guest.
 func (p *Pool) HasGuests() bool { return p.guests > 0 }
 
-// HasEnough reports whether the pool has as many hosts as a group needs, and as many invited ones. Limits may still shut some out.
-func (p *Pool) HasEnough(code erasure.Code) bool {
-	return p.Len() >= code.N && p.Len()-p.guests >= InvitedSeats(code)
+// HasEnough reports whether the pool has as many hosts as a group needs, and as many invited ones of each side. Limits may still shut some out.
+func (p *Pool) HasEnough(code erasure.Code, sides int) bool {
+	short := func(side identity.Side) bool { return p.on[side.Number] < side.Seats(code) }
+	return p.Len() >= code.N && p.Len()-p.guests >= InvitedSeats(code, sides) && !slices.ContainsFunc(identity.EachSide(sides), short)
 }
 
 // Weight returns the sum of its hosts' weights.
@@ -94,17 +100,13 @@ const fillTries = 8
 
 // Fill returns count hosts that may all join those seated, in the order of the seats that follow theirs.
 func (p *Pool) Fill(rng *rand.Rand, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
+	blocks := p.blocks(l, len(seated), count)
 	for range fillTries {
-		all := slices.Clone(seated)
-		for len(all) < len(seated)+count {
-			h, found := p.Draw(rng, l, all, func(h Host) bool { return (!h.Guest || len(all) >= l.InvitedSeats) && (ok == nil || ok(h)) })
-			if !found {
-				break
-			}
-			all = append(all, h)
-		}
-		if len(all) == len(seated)+count {
-			return all[len(seated):], true
+		chosen, filled := fill(blocks, seated, count, func(b int, seated []Host) (Host, bool) {
+			return p.Draw(rng, l, seated, func(h Host) bool { return blocks[b].takes(h) && (ok == nil || ok(h)) })
+		})
+		if filled {
+			return chosen, true
 		}
 	}
 	return nil, false

@@ -32,7 +32,7 @@ type spreader struct {
 
 // badlyPlaced is the result of one scan.
 type badlyPlaced struct {
-	toReplace []group.ID // have stand-ins or surplus guests
+	toReplace []group.ID // have stand-ins
 	crowded   []group.ID
 }
 
@@ -52,25 +52,17 @@ func (s *Service) findMisplaced(v *view.View) {
 	}
 	s.Tasks.Start(spreadTask, nil, func(context.Context) error {
 		v := s.View()
-		var withStandIns, withSurplusGuests, crowded []group.ID
+		var withStandIns, crowded []group.ID
 		for rec := range s.Catalog.Groups() {
 			switch {
 			case !v.Ours(rec.ID):
 			case v.HasStandIn(rec):
 				withStandIns = append(withStandIns, rec.ID)
-			default:
-				if v.Guests > 0 && len(v.Swarm.SurplusGuests(rec)) > 0 {
-					withSurplusGuests = append(withSurplusGuests, rec.ID)
-				}
-				if settled && isCrowded(v, rec) {
-					crowded = append(crowded, rec.ID)
-				}
+			case settled && isCrowded(v, rec):
+				crowded = append(crowded, rec.ID)
 			}
 		}
-		crowded = sampleOf(crowded, maxSpreading)
-		// Beside small invitations most groups have surplus guests that nobody can replace, so few are tried at a time.
-		withSurplusGuests = slices.DeleteFunc(sampleOf(withSurplusGuests, maxSpreading), func(id group.ID) bool { return slices.Contains(crowded, id) })
-		s.spreader.found.Store(&badlyPlaced{append(sampleOf(withStandIns, maxReplacing), withSurplusGuests...), crowded})
+		s.spreader.found.Store(&badlyPlaced{sampleOf(withStandIns, maxReplacing), sampleOf(crowded, maxSpreading)})
 		return nil
 	})
 }

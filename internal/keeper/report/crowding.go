@@ -14,7 +14,6 @@ import (
 func (s *Service) reportPlacement(v *view.View, forNewFiles placement.Limits, r *api.SwarmReport) {
 	totals := s.countMisplaced(v)
 	totals.standIns.report(v, r)
-	totals.surplusGuests.report(v, r)
 	warnOfLooseLimits(r, "a file", s.CodeForNewFiles(), forNewFiles)
 	for _, count := range v.Codes {
 		if limits, earlier := v.EarlierLimits[count.Code]; earlier {

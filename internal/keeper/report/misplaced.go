@@ -17,8 +17,6 @@ type misplacedGroups struct {
 	cursor catalog.Cursor
 	rules  placementRules
 	found  map[group.ID]misplacement
-	// Beside small invitations most groups have surplus guests. Those with files, and nothing else wrong, are kept apart and never walked.
-	onlySurplus surplusSet
 }
 
 // misplacement is all that is wrong with where one group lies.
@@ -27,8 +25,8 @@ type misplacement struct {
 	machine, region crowd         // the largest that is over its limit
 	guests          int           // that stand in for invited hosts
 	needsGuests     bool          // its files would be lost without them
-	overInvited     group.HostNum // a host whose invitation has too many seats
-	withGuests      group.HostNum // a host whose invitation has too many, if the guests' seats count as its own
+	ofOtherSide     int           // hosts that stand in for those of another side
+	exposedTo       group.HostNum // a host whose invitation has over n−k seats, if the guests' count as its own
 }
 
 // crowd is the seats of one group that are on one machine, or in one region.
@@ -49,7 +47,6 @@ func (c crowd) worse(other crowd) crowd {
 type placementTotals struct {
 	machines, regions crowding
 	standIns          standInCounts
-	surplusGuests     surplusGuests
 }
 
 // countMisplaced brings the misplaced groups up to date, and sums them up.
@@ -59,22 +56,15 @@ func (s *Service) countMisplaced(v *view.View) (sum placementTotals) {
 	defer m.mu.Unlock()
 	for _, rec := range m.outdated(s.Catalog, newPlacementRules(v)) {
 		delete(m.found, rec.ID)
-		m.onlySurplus.remove(rec.ID)
-		switch wrong := m.rules.check(v, rec); {
-		case wrong == misplacement{rec: rec}:
-		case wrong == misplacement{rec: rec, withGuests: wrong.withGuests} && rec.Contents.Files > 0:
-			m.onlySurplus.add(rec.ID, wrong.withGuests)
-		default:
+		if wrong := m.rules.check(v, rec); wrong != (misplacement{rec: rec}) {
 			m.found[rec.ID] = wrong
 		}
 	}
-	sum.surplusGuests = m.onlySurplus.sum()
 	for _, wrong := range m.found {
 		if s.ContentsOf(wrong.rec).Files > 0 { // An open group gains files without a new record.
 			sum.machines.add(wrong.machine, wrong.rec.Code)
 			sum.regions.add(wrong.region, wrong.rec.Code)
 			sum.standIns.add(wrong)
-			sum.surplusGuests.add(wrong)
 		}
 	}
 	return sum
@@ -88,13 +78,13 @@ func (m *misplacedGroups) outdated(c *catalog.Catalog, rules placementRules) (re
 	}
 	written, all := c.ChangedGroups(&m.cursor)
 	if all {
-		m.found, m.onlySurplus = map[group.ID]misplacement{}, newSurplusSet()
+		m.found = map[group.ID]misplacement{}
 		return written
 	}
 	changed, left := rules.hostsChangedSince(old)
-	if len(m.found)+len(m.onlySurplus.hosts) > 0 { // A host that leaves adds to no crowd, so a storm does not have most groups checked.
+	if len(m.found) > 0 { // A host that leaves adds to no crowd, so a storm does not have most groups checked.
 		records = slices.DeleteFunc(c.GroupsWith(left), func(rec *group.Record) bool {
-			return m.found[rec.ID].rec == nil && m.onlySurplus.hosts[rec.ID] == group.Vacant
+			return m.found[rec.ID].rec == nil
 		})
 	}
 	return slices.Concat(written, records, c.GroupsWith(changed))

@@ -23,6 +23,7 @@ type shiftingSwarm struct {
 	rng    *rand.Rand
 	hosts  [20]view.Host
 	limits placement.Limits
+	sides  int
 	groups []group.ID
 }
 
@@ -68,13 +69,17 @@ func (s *shiftingSwarm) changeOneThing() {
 	case 5:
 		s.reseat(s.groups[s.rng.IntN(len(s.groups))])
 	default:
-		s.limits = placement.Limits{PerMachine: 1 + s.rng.IntN(2), PerRegion: 2, Extra: map[string]int{"east": s.rng.IntN(2)}, PerInvitation: 2 * s.rng.IntN(2)}
+		s.limits = placement.Limits{PerMachine: 1 + s.rng.IntN(2), PerRegion: 2, Extra: map[string]int{"east": s.rng.IntN(2)}}
+		s.sides = 2 * s.rng.IntN(2)
 	}
 }
 
 func (s *shiftingSwarm) view() *view.View {
-	v := &view.View{Closed: true, Limits: s.limits}
+	v := &view.View{Closed: true, Limits: s.limits, Sides: s.sides}
 	for _, h := range s.hosts {
+		if s.sides > 0 {
+			h.Side = identity.Side{Number: uint8(h.Invitation), Of: uint8(s.sides)}
+		}
 		v.Add(h)
 	}
 	v.Weigh()
@@ -82,7 +87,7 @@ func (s *shiftingSwarm) view() *view.View {
 }
 
 // plainCount reads every seat of every group.
-func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions, withSurplus int, standIns standInCounts) {
+func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions int, standIns standInCounts) {
 	for rec := range s.Catalog.Groups() {
 		onMachine, inRegion, machine, region := map[string]int{}, map[string]int{}, 0, 0
 		for _, seat := range rec.Seats {
@@ -99,11 +104,15 @@ func (s *shiftingSwarm) plainCount(v *view.View) (machines, regions, withSurplus
 		wrong.findStandIns(v)
 		standIns.add(wrong)
 		machines, regions = machines+machine, regions+region
-		if len(placement.HostsPerInvitation(v.Swarm.Seated(rec, -1))) > 0 {
-			withSurplus += min(1, len(v.Swarm.SurplusGuests(rec)))
+		seated := v.Swarm.Seated(rec, -1)
+		for _, held := range placement.HostsPerInvitation(seated) {
+			if v.Sides > 0 && held+len(seated)-len(placement.WithoutGuests(seated)) > rec.Code.N-rec.Code.K {
+				standIns.exposed++
+				break
+			}
 		}
 	}
-	return machines, regions, withSurplus, standIns
+	return machines, regions, standIns
 }
 
 func TestTheCountOfMisplacedGroupsFollowsEveryChange(t *testing.T) {
@@ -114,11 +123,10 @@ func TestTheCountOfMisplacedGroupsFollowsEveryChange(t *testing.T) {
 				s.changeOneThing()
 			}
 			v := s.view()
-			machines, regions, withSurplus, standIns := s.plainCount(v)
-			if got := s.countMisplaced(v); got.machines.groups != machines || got.regions.groups != regions || got.standIns != standIns {
+			machines, regions, standIns := s.plainCount(v)
+			got := s.countMisplaced(v)
+			if standIns.example = got.standIns.example; got.machines.groups != machines || got.regions.groups != regions || got.standIns != standIns {
 				t.Fatalf("step %d: counted %+v, want %d and %d crowded groups, and %+v", step, got, machines, regions, standIns)
-			} else if got.surplusGuests.groups != withSurplus {
-				t.Fatalf("step %d: counted %d groups with surplus guests, want %d", step, got.surplusGuests.groups, withSurplus)
 			}
 		}
 	})
@@ -143,15 +151,15 @@ func TestAReportChecksOnlyTheGroupsThatHaveChanged(t *testing.T) {
 	})
 }
 
-func TestAHostThatLeavesHasOnlyItsOwnGroupsWithSurplusGuestsChecked(t *testing.T) {
+func TestAHostThatLeavesHasOnlyItsOwnMisplacedGroupsChecked(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newShiftingSwarm(t)
-		s.limits.PerInvitation = 2
+		s.sides = 2
 		for i := range s.hosts {
 			s.hosts[i].Invitation, s.hosts[i].Guest = identity.InvitationID(i%2), i%2 == 0
 		}
-		if surplus := s.countMisplaced(s.view()).surplusGuests.groups; surplus < len(s.groups)*2/3 {
-			t.Fatalf("only %d groups have surplus guests", surplus)
+		if exposed := s.countMisplaced(s.view()).standIns.exposed; exposed < len(s.groups)*2/3 {
+			t.Fatalf("only %d groups are exposed", exposed)
 		}
 		s.hosts[0].Record.Standing = api.Gone
 		if got, own := len(s.misplaced.outdated(s.Catalog, newPlacementRules(s.view()))), s.Catalog.ShelfCount(1); got == 0 || got > own {

@@ -13,10 +13,11 @@ import (
 
 // placementRules is all that decides whether a group is misplaced, apart from its record.
 type placementRules struct {
-	limits  placement.Limits // for new groups
-	earlier map[erasure.Code]placement.Limits
-	closed  bool
-	hosts   []hostPlace // by number
+	limits          placement.Limits // for new groups
+	earlier         map[erasure.Code]placement.Limits
+	closed          bool
+	sides, unsigned int         // as in the planner's swarm
+	hosts           []hostPlace // by number
 
 	// The same, in tables that fit the processor's cache. Machines, regions and invitations are
 	// all domains here. They are numbered from one, and zero is no domain.
@@ -28,6 +29,7 @@ type placementRules struct {
 type hostPlace struct {
 	machine, region string
 	invitation      identity.InvitationID
+	side            identity.Side
 	guest           bool
 	present         bool // Like placement, the counts leave out hosts that are neither members nor reachable.
 	member, retired bool
@@ -35,21 +37,22 @@ type hostPlace struct {
 
 type hostDomains struct {
 	machine, region, invitation int32
+	side                        identity.Side
 	guest, present              bool
 }
 
 func newPlacementRules(v *view.View) placementRules {
 	r := placementRules{
-		limits: v.Limits, earlier: v.EarlierLimits, closed: v.Closed,
+		limits: v.Limits, earlier: v.EarlierLimits, closed: v.Closed, sides: v.Sides, unsigned: v.Swarm.UnsignedInvitations,
 		hosts: make([]hostPlace, len(v.Hosts)), domains: make([]hostDomains, len(v.Hosts)), seats: []int16{0},
 	}
 	machines, regions, invitations := map[string]int32{}, map[string]int32{}, map[identity.InvitationID]int32{}
 	for h := range v.All() {
 		member := h.Record.Standing == api.Good
 		present := member || h.Reachable()
-		r.hosts[h.Num] = hostPlace{h.Machine, h.Region, h.Invitation, h.Guest, present, member, h.Retired()}
+		r.hosts[h.Num] = hostPlace{h.Machine, h.Region, h.Invitation, h.Side, h.Guest, present, member, h.Retired()}
 		d := &r.domains[h.Num]
-		if d.guest, d.present = h.Guest, present; !present {
+		if d.side, d.guest, d.present = h.Side, h.Guest, present; !present {
 			continue
 		}
 		d.machine = domainOf(&r, machines, h.Machine)
@@ -73,9 +76,9 @@ func domainOf[Name comparable](r *placementRules, numbers map[Name]int32, name N
 
 func (r *placementRules) sameLimits(old placementRules) bool {
 	same := func(is, was placement.Limits) bool {
-		return is.PerMachine == was.PerMachine && is.PerRegion == was.PerRegion && is.PerInvitation == was.PerInvitation && maps.Equal(is.Extra, was.Extra)
+		return is.PerMachine == was.PerMachine && is.PerRegion == was.PerRegion && maps.Equal(is.Extra, was.Extra)
 	}
-	return r.closed == old.closed && same(r.limits, old.limits) && maps.EqualFunc(r.earlier, old.earlier, same)
+	return r.closed == old.closed && r.sides == old.sides && r.unsigned == old.unsigned && same(r.limits, old.limits) && maps.EqualFunc(r.earlier, old.earlier, same)
 }
 
 // hostsChangedSince returns the hosts that have changed in a way that could make a group misplaced.
@@ -109,6 +112,7 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	wrong, mayHaveStandIn := misplacement{rec: rec}, false
 	guests, largest := 0, crowd{} // of the invitations
 	limits, spare := v.Swarm.LimitsOf(rec.Code), rec.Code.N-rec.Code.K
+	awaitsSides := v.Swarm.AwaitsSides(rec.Code)
 	for i, seat := range rec.Seats {
 		d := rowOf(r.domains, seat.Host)
 		if seats := r.count(d.machine); seats > limits.PerMachine {
@@ -117,7 +121,7 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 		if seats := r.count(d.region); seats > limits.PerRegion && seats > limits.PerRegion+limits.Extra[r.hosts[seat.Host].region] {
 			wrong.region = wrong.region.worse(crowd{seats, seat.Host})
 		}
-		if limits.PerInvitation == 0 {
+		if r.sides == 0 && !awaitsSides {
 			d.invitation = 0
 		}
 		if r.seats[d.invitation]++; d.invitation != 0 {
@@ -125,7 +129,7 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 		} else if d.guest && d.present {
 			guests++
 		}
-		if d.guest && i < placement.InvitedSeats(rec.Code) || d.invitation != 0 && int(r.seats[d.invitation]) > spare {
+		if !(placement.Host{Guest: d.guest, Side: d.side}).MaySit(rec.Code, i) {
 			mayHaveStandIn = true
 		}
 	}
@@ -138,8 +142,8 @@ func (r *placementRules) check(v *view.View, rec *group.Record) misplacement {
 	if !rec.ShareWaived && rec.ChosenBy == nil && wrong.region.seats <= spare {
 		wrong.region = crowd{}
 	}
-	if guests > 0 && largest.seats+guests > spare {
-		wrong.withGuests = largest.host
+	if largest.seats+guests > spare {
+		wrong.exposedTo = largest.host
 	}
 	if mayHaveStandIn {
 		wrong.findStandIns(v)

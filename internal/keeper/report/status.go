@@ -64,7 +64,7 @@ func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
 }
 
 func (s *Service) reportOn(v *view.View) api.SwarmReport {
-	r := api.SwarmReport{Keepers: len(v.Keepers), Open: !v.Closed, Hosts: []api.HostReport{}}
+	r := api.SwarmReport{Keepers: len(v.Keepers), Open: !v.Closed, Sides: v.Sides, Hosts: []api.HostReport{}}
 	for _, total := range s.proofTotals(v) {
 		r.ProofsChecked += total
 	}

@@ -115,11 +115,15 @@ func (o *outage) startCopy(v *view.View, pool *placement.Pool, rec *group.Record
 	fits := func(h placement.Host) bool {
 		seen, isSeated := o.hosts[h.Num], slices.ContainsFunc(seated, func(other placement.Host) bool { return other.Num == h.Num })
 		key := node.HostInGroup{Group: rec.ID, Host: h.Num}
-		return seen != nil && seen.takes && seen.room >= bytes && !isSeated && rec.IndexOf(h.Num) < 0 && h.MaySit(rec.Code, shelf.Index) &&
+		return seen != nil && seen.takes && seen.room >= bytes && !isSeated && rec.IndexOf(h.Num) < 0 && (!h.Guest || h.MaySit(rec.Code, shelf.Index)) &&
 			!o.failed[key] && !o.unproved[key]
 	}
 	key := sha256.Sum256(fmt.Append(nil, shelf))
-	to, found := pool.Draw(rand.New(rand.NewChaCha8(key)), v.Swarm.LimitsOf(rec.Code), seated, fits)
+	rng, limits := rand.New(rand.NewChaCha8(key)), v.Swarm.LimitsOf(rec.Code)
+	to, found := pool.Draw(rng, limits, seated, func(h placement.Host) bool { return h.MaySit(rec.Code, shelf.Index) && fits(h) })
+	if !found { // A host of another side may stand in.
+		to, found = pool.Draw(rng, limits, seated, fits)
+	}
 	if !found {
 		return
 	}

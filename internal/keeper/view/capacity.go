@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
-	"github.com/ferrowood/holdfast/internal/keeper/placement"
 )
 
 // What stands in for a figure that a host has not given, in bytes a second.
@@ -31,7 +30,12 @@ func (v *View) Measure(forNewFiles erasure.Code) Capacity {
 	}
 	seats, ofGuests, _ := v.countSeats(codes)
 	invited, times := v.capacityOf(codes, false), float64(max(1, seats))/float64(max(1, seats-ofGuests))
-	return Capacity{min(all.Links, int64(times*float64(invited.Links))), min(all.Disks, int64(times*float64(invited.Disks)))}
+	return v.withinSides(codes, all.atMost(invited, times))
+}
+
+// atMost returns the lesser of a capacity and some times another.
+func (c Capacity) atMost(other Capacity, times float64) Capacity {
+	return Capacity{min(c.Links, int64(times*float64(other.Links))), min(c.Disks, int64(times*float64(other.Disks)))}
 }
 
 // countSeats returns how many seats have hosts, how many of them guests hold and may keep, and how many
@@ -42,27 +46,33 @@ func (v *View) countSeats(codes catalog.Codes) (all, ofGuests, surplus int64) {
 			ofGuests += int64(h.Shelves)
 		}
 	}
-	surplus = max(0, ofGuests-all*(codes.Seats()-codes.Sum(placement.InvitedSeats))/codes.Seats())
+	surplus = max(0, ofGuests-all*(codes.Seats()-codes.Sum(v.InvitedSeats))/codes.Seats())
 	return all, ofGuests - surplus, surplus
+}
+
+// mostUp is what a host's own figure for its link counts for at most: a few typical hosts.
+// A false one would let in files that the swarm could not heal.
+func (v *View) mostUp() int64 { return 4 * cmp.Or(v.Link, AssumedLink) }
+
+// addIntake adds a host's download and its disk to a sum.
+func (v *View) addIntake(sum *Capacity, h *Host) {
+	sum.Links += min(4*v.mostUp(), cmp.Or(h.Status.Down, v.Link, AssumedLink))
+	sum.Disks += min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk))
 }
 
 // capacityOf returns the capacity of the members, with or without the guests.
 func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	var holders, others Capacity // their downloads and disks
 	helpers := make([]forecast.Helper, 0, len(v.Hosts))
-	// A host's own figure counts for at most a few typical hosts, since a false one would let in
-	// files that the swarm could not heal.
-	most := 4 * cmp.Or(v.Link, AssumedLink)
 	for h := range v.All() {
 		if h.Record.Standing == api.Good && (guests || !h.Guest) {
-			up := min(most, cmp.Or(h.Status.Up, v.Link, AssumedLink))
+			up := min(v.mostUp(), cmp.Or(h.Status.Up, v.Link, AssumedLink))
 			helpers = append(helpers, forecast.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
 			sum := &holders
 			if h.Shelves == 0 {
 				sum = &others
 			}
-			sum.Links += min(4*most, cmp.Or(h.Status.Down, v.Link, AssumedLink))
-			sum.Disks += min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk))
+			v.addIntake(sum, h)
 		}
 	}
 	// Hosts with no shelf may be keys and nothing more. They add what they do to uploads: a hundredth.

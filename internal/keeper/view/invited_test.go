@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 )
@@ -64,5 +65,44 @@ func TestGuestsRoomCountsOnlyForTheirOwnShelves(t *testing.T) {
 func TestOlderGuestsDoNotMakeStoresWaitForThem(t *testing.T) {
 	if closedView(crowd{48, 48, 100, disk, link, true}, crowd{48, 48, 50, disk, link, false}).HasOlderHolders(eightOf24.K) {
 		t.Error("they count as older holders")
+	}
+}
+
+// sidedView is that of a network with two sides, in place of the invited hosts and the guests.
+func sidedView(a, b crowd) *View {
+	v := closedView(a, b)
+	for h := range v.All() {
+		if h.Side = (identity.Side{Number: 1, Of: 2}); h.Guest {
+			h.Side.Number, h.Guest = 2, false
+		}
+	}
+	v.Sides = 2
+	v.Weigh()
+	v.Room, v.Capacity = v.MeasureRoom(eightOf24), v.Measure(eightOf24)
+	return v
+}
+
+func TestEachSideNeedsRoomForItsOwnSeatsAndTheirRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		shelves int
+		free    int64
+		admits  bool
+	}{
+		"it has its third and its reserve": {50, 1000, true},
+		"it is nearly full":                {50, 400, false},
+		"it has yet to take its seats":     {0, 3000, false},
+		"and has room for them":            {0, 4000, true},
+	} {
+		v := sidedView(crowd{48, 48, 100, 1e9, link, false}, crowd{48, 48, c.shelves, c.free, link, false})
+		if v.Room.Admits(2400) != c.admits || !c.admits && v.Room.Where() != " on side B" {
+			t.Errorf("%s: %+v admits a file: %v", name, v.Room, !c.admits)
+		}
+	}
+}
+
+func TestASmallSideLimitsWhatCanBeHealed(t *testing.T) {
+	v := sidedView(crowd{480, 480, 100, disk, link, false}, crowd{8, 8, 100, disk, link, false})
+	if most := int64(3 * 8 * link); v.Capacity.Links > most || v.Capacity.Links < most-1 {
+		t.Errorf("the links carry %d, and a third of that must reach 8 hosts of %v", v.Capacity.Links, link)
 	}
 }

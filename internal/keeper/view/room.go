@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
@@ -23,6 +24,8 @@ type Room struct {
 	// Short is by how many bytes the swarm's free space is below what repairs may need. It is
 	// negative if some is left for stores.
 	Short int64
+	// ShortSide is the side whose own room decides that, if one does.
+	ShortSide identity.Side
 	// Reserve is the bytes that must stay free in the swarm for each byte that it holds. It is
 	// zero with n hosts or fewer, as a shelf then has nowhere to go.
 	Reserve float64
@@ -53,7 +56,7 @@ func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 			sum.owed += shelves * r.Shelf
 		case !h.StatusAt.IsZero():
 			members, sum.held, most = members+1, sum.held+shelves*r.Shelf, max(most, shelves)
-			sum.free += min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) // Only whole shelves count.
+			sum.free += r.freeOn(h)
 			sum.trash += int64(h.Status.Trashed) * r.Shelf
 		}
 	}
@@ -63,9 +66,13 @@ func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 		r.Trash = min(invited.trash, int64(maxTrashShare*float64(invited.held)))
 		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free-r.Trash) +
 			max(0, short(min(guests.held, guestSeats*r.Shelf), guests.owed, guests.free))
+		v.keepRoomOnSides(&r, codes)
 	}
 	return r
 }
+
+// freeOn returns a host's room. Only whole shelves count.
+func (r Room) freeOn(h *Host) int64 { return min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) }
 
 // maxFree keeps the sum of what hosts claim from overflowing.
 const maxFree = 1 << 44

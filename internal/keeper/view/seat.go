@@ -58,7 +58,7 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.holderWillDo(rec, index)
 }
 
-// holderWillDo reports whether a seat's holder is in reach, is not gone, and is no guest in an invited seat.
+// holderWillDo reports whether a seat's holder is in reach, is not gone, and may have the seat.
 func (v *View) holderWillDo(rec *group.Record, index int) bool {
 	h := v.Host(rec.Seats[index].Host)
 	return h.Reachable() && v.Holder(h.Num).Presence != seats.Gone && h.MaySit(rec.Code, index)

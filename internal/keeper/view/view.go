@@ -52,6 +52,8 @@ type View struct {
 	Own       []group.HostNum  // the hosts that this keeper looks after
 	Limits    placement.Limits // for new groups
 	Closed    bool             // most seats are for invited hosts
+	Sides     int              // how many are in force
+	Unsigned  bool             // see [identity.Set.SilentOnSides]
 	SetNumber uint64           // of the signed set by which guests were told from invited hosts
 	Guarded   bool             // see [View.HasOlderHolders]; for new groups
 	Limited   time.Duration    // when the limits were worked out
@@ -234,6 +236,7 @@ func (v *View) Weigh() {
 	v.Pool = placement.NewPool(hosts)
 
 	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
+	v.Swarm.Sides, v.Swarm.UnsignedInvitations = v.Sides, v.unsignedInvitations()
 	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {

@@ -19,3 +19,11 @@ func (n Network) Voucher(invitation string, host identity.ID) identity.Voucher {
 func (n Network) InvitationID(invitation string) identity.InvitationID {
 	return n.Voucher(invitation, identity.ID{}).Peek().ID()
 }
+
+// SidesOf returns the sides after the first, each with the one invitation of a name.
+func (n Network) SidesOf(invitations ...string) (sides identity.Sides) {
+	for _, name := range invitations {
+		sides = append(sides, []identity.InvitationID{n.InvitationID(name)})
+	}
+	return sides
+}

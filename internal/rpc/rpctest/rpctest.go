@@ -26,6 +26,8 @@ type Network struct {
 	Closed             bool
 	PartSize           int64
 	RevokedInvitations []identity.InvitationID
+	Sides              identity.Sides
+	NoSides            bool
 	Former             []identity.FormerMembers
 }
 
@@ -49,6 +51,7 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 // give, less those removed.
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
 	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize, Former: n.Former}
+	set.Sides, set.NoSides = n.Sides, n.NoSides
 	set.RevokedInvitations = slices.Sorted(slices.Values(n.RevokedInvitations))
 	for _, keeper := range n.keepers {
 		if !slices.Contains(removed, keeper.ID()) {

@@ -71,7 +71,7 @@ type Move struct {
 	portions   int           // of the shelf, that its host has claimed so far
 	bottleneck group.HostNum // the source that it has to itself, if any
 
-	toGuest  bool      // the host is a guest, and the seat is for invited hosts
+	standsIn bool      // the rules on invitations deny the host the seat
 	released bool      // the host has finished its part
 	lowRisk  bool      // no acknowledged slot depends on the move
 	due      time.Time // the end of the move's turn
@@ -92,10 +92,10 @@ type Move struct {
 }
 
 // Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,
-// or if a lost holder has come back with only holes to fill. Nor does a guest stand in for a good shelf.
+// or if a lost holder has come back with only holes to fill. Nor does any host stand in for a good shelf.
 // A stand-in is replaced whatever holes it reports.
 func (mv *Move) Meets(now seats.Need) bool {
-	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.toGuest && !lacksSlots(now) {
+	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.standsIn && !lacksSlots(now) {
 		return false
 	}
 	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder || mv.StandIn)

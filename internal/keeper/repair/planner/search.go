@@ -86,7 +86,7 @@ func (s *search) inPlace() *Move {
 // fill its holes, but has no first claim to rebuild a whole shelf.
 func (s *search) holderMayRepair() bool {
 	holder, reason := s.host(s.need.Holder), s.need.Reason
-	return holder.answering() && (reason == seats.Holed || reason == seats.Lost && s.inTier(holder.Host))
+	return holder.answering() && (reason == seats.Holed || reason == seats.Lost && s.tier(holder.Host))
 }
 
 func (s *search) holderCanRepair() bool {
@@ -104,7 +104,7 @@ func (s *search) rebuildsInGroup(num group.HostNum) bool {
 }
 
 func (s *search) hasRoom(h placement.Host) bool {
-	if !s.inTier(h) {
+	if !s.tier(h) {
 		return false
 	} else if s.need.Reason == seats.Misplaced && h.Newcomer {
 		return false // A good shelf can wait until the host has been here for a day.
@@ -146,7 +146,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 
 // mayComplete reports whether a host that may have some of the shelf can be asked for the rest, whatever room it has.
 func (s *search) mayComplete(h Host) bool {
-	return !h.Shedding && s.inTier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
+	return !h.Shedding && s.tier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 
 // preferred reports whether a host is not slow, not in a failing region, not backed off, and not wanted for another seat.
@@ -164,7 +164,7 @@ func (s *search) preferred(h placement.Host) bool {
 // is busy, a first move waits, so that load alone does not worsen a group's placement. An extra move takes a
 // worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
-	need, limits := s.need, s.tier.limits
+	need, limits := s.need, s.LimitsOf(s.rec.Code)
 	fits := func(h placement.Host) bool {
 		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
 	}

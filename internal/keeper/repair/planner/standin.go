@@ -12,66 +12,85 @@ import (
 )
 
 // A stand-in is a host in a seat that the rules on invitations would deny it: a guest in an invited seat, or
-// a host beyond its invitation's limit. At worst it deletes its shelf, which leaves the seat as empty as it
+// a host in another side's seat. At worst it deletes its shelf, which leaves the seat as empty as it
 // was. So a repair takes a stand-in rather than miss its deadline, and the stand-in is replaced as soon as
 // a proper host can be found. Until then the group acknowledges no store.
 
-// StandIns returns the indexes of a group's seats that stand-ins hold. Of an invitation with too many seats,
-// those are the last, since guests may take them over too.
+// StandIns returns the indexes of a group's seats that stand-ins hold.
 func (s Swarm) StandIns(rec *group.Record) (indexes []int) {
 	if !s.Closed {
 		return nil
 	}
-	held, most := map[identity.InvitationID]int{}, s.LimitsOf(rec.Code).PerInvitation
 	for i, seat := range rec.Seats {
-		h := s.host(seat.Host)
-		if most > 0 && h.Invitation != 0 && (h.Member || h.Reachable) {
-			if held[h.Invitation]++; held[h.Invitation] > most {
-				indexes = append(indexes, i)
-			}
-		} else if !h.MaySit(rec.Code, i) {
+		if !s.host(seat.Host).MaySit(rec.Code, i) {
 			indexes = append(indexes, i)
 		}
 	}
+	if s.AwaitsSides(rec.Code) {
+		return slices.Compact(slices.Sorted(slices.Values(append(indexes, s.overLimit(rec)...))))
+	}
 	return indexes
 }
 
-// SurplusGuests returns the guests' seats by which the guests and the largest invitation together hold more than a file
-// can spare. Whoever has a leaked invitation can bring guests too. Such guests are no stand-ins, and stop no
-// store, but they give way once a host of another invitation is free.
-func (s Swarm) SurplusGuests(rec *group.Record) (indexes []int) {
-	if s.LimitsOf(rec.Code).PerInvitation == 0 {
-		return nil
+// Replacements returns a need for each of a group's stand-ins that can safely give way now, and whose seat has none
+// among the group's other needs.
+func (s Swarm) Replacements(rec *group.Record, others []seats.Need) (needs []seats.Need) {
+	standIns := slices.DeleteFunc(s.StandIns(rec), func(i int) bool {
+		return !seats.OwesAny(rec, i) || slices.ContainsFunc(others, func(n seats.Need) bool { return n.Shelf.Index == i })
+	})
+	for _, i := range s.safeToReplace(rec, standIns, others) {
+		need := needToMove(rec, i, seats.Departing)
+		need.StandIn = true
+		needs = append(needs, need)
 	}
-	together := 0
-	for _, held := range placement.HostsPerInvitation(s.Seated(rec, -1)) {
-		together = max(together, held)
+	return needs
+}
+
+// safeToReplace returns those of some stand-ins that may give way together, in any order, and leave the file no more dependent on one side.
+// To replace a host of side B in a seat of side A takes one from the k seats that must survive the loss of A. So it waits until there
+// is one to spare, which the opposite moves bring about.
+//
+// If each side has just enough, no move can go first. One seat of each side then moves at once, provided that
+// the group needs no repair and all those seats have successors. The old shelves cover the time between the swaps.
+func (s Swarm) safeToReplace(rec *group.Record, standIns []int, others []seats.Need) (safe []int) {
+	sided := identity.SidedSeats(rec.Code, s.Sides)
+	if sided == 0 || len(standIns) == 0 {
+		return standIns
 	}
+	held, sound := map[identity.Side]int{}, map[identity.Side]int{} // seats, and those of them that are neither lost nor at risk
+	allSound := 0
+	others = slices.DeleteFunc(slices.Clone(others), func(n seats.Need) bool { return n.Reason != seats.Lost && n.Reason != seats.AtRisk })
 	for i, seat := range rec.Seats {
-		if h := s.host(seat.Host); h.Guest && (h.Member || h.Reachable) {
-			if together++; together > rec.Code.N-rec.Code.K {
-				indexes = append(indexes, i)
+		if h := s.host(seat.Host); h.present() && !h.Guest {
+			if held[h.Side]++; !slices.ContainsFunc(others, func(n seats.Need) bool { return n.Shelf.Index == i }) {
+				sound[h.Side]++
+				allSound++
 			}
 		}
 	}
-	return indexes
-}
-
-// Replacements returns a need for each of a group's stand-ins, or else of its surplus guests, whose seat has none
-// among the group's other needs.
-func (s Swarm) Replacements(rec *group.Record, others []seats.Need) (needs []seats.Need) {
-	indexes := s.StandIns(rec)
-	if len(indexes) == 0 {
-		indexes = s.SurplusGuests(rec)
-	}
-	for _, i := range indexes {
-		if seats.OwesAny(rec, i) && !slices.ContainsFunc(others, func(n seats.Need) bool { return n.Shelf.Index == i }) {
-			need := needToMove(rec, i, seats.Departing)
-			need.StandIn = true
-			needs = append(needs, need)
+	var tied []int
+	taken, isTied := map[identity.Side]int{}, map[identity.Side]bool{}
+	for _, i := range standIns {
+		side, guest := identity.SideOfSeat(i, s.Sides), s.host(rec.Seats[i].Host).Guest
+		switch outside := allSound - sound[side] - taken[side]; {
+		case i >= sided:
+			safe = append(safe, i)
+		case guest && held[side] < rec.Code.N-rec.Code.K:
+			safe = append(safe, i)
+			held[side]++
+		case !guest && outside > rec.Code.K:
+			safe = append(safe, i)
+			held[side]++
+			taken[side]++
+		case !guest && !isTied[side]:
+			tied, isTied[side] = append(tied, i), true
 		}
 	}
-	return needs
+	lacksSuccessor := func(i int) bool { return !s.hasReadySuccessor(rec, i) }
+	if len(safe) == 0 && len(tied) > 1 && len(others) == 0 && !slices.ContainsFunc(tied, lacksSuccessor) {
+		return tied
+	}
+	return safe
 }
 
 // needToMove returns the need to move a good shelf to a better host. It goes last in the queue.
@@ -82,61 +101,46 @@ func needToMove(rec *group.Record, index int, reason seats.Reason) seats.Need {
 	}
 }
 
-// limitsFor returns the limits for a seat's next host. A good shelf never takes an invitation over its limit.
-// But if it is departing from one that is over already, it may go to another host of the same.
-func (s Swarm) limitsFor(rec *group.Record, index int, departing bool) placement.Limits {
-	limits, held := s.LimitsOf(rec.Code), 0
-	if limits.PerInvitation == 0 {
-		return limits
-	}
-	if invitation := s.host(rec.Seats[index].Host).Invitation; departing && invitation != 0 {
-		held = 1 + placement.HostsPerInvitation(s.Seated(rec, index))[invitation]
-	}
-	limits.PerInvitation = max(held, limits.PerInvitation)
-	return limits
-}
-
 // HasSuccessor reports whether the rules on invitations would let any member take over a departing shelf.
 func (s Swarm) HasSuccessor(rec *group.Record, index int) bool {
-	limits, seated := s.limitsFor(rec, index, true).Anywhere(rec.Code), s.Seated(rec, index)
-	return slices.ContainsFunc(s.Hosts, func(h Host) bool {
-		return h.Member && h.MaySit(rec.Code, index) && rec.IndexOf(h.Num) < 0 && limits.Admits(seated, h.Host)
-	})
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.maySucceed(rec, index) })
+}
+
+// hasReadySuccessor is [Swarm.HasSuccessor] among the hosts that answer and have room.
+func (s Swarm) hasReadySuccessor(rec *group.Record, index int) bool {
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.Reachable && h.Free >= rec.Contents.Span && h.maySucceed(rec, index) })
+}
+
+func (h Host) maySucceed(rec *group.Record, index int) bool {
+	return h.Member && h.MaySit(rec.Code, index) && rec.IndexOf(h.Num) < 0
 }
 
 // A tier is the hosts that one pass of a search may take, as far as invitations go.
-type tier struct {
-	limits placement.Limits // before any loosening for machines, regions and newcomers
-	guests bool
-}
+type tier func(placement.Host) bool
+
+func anyHost(placement.Host) bool      { return true }
+func anyInvited(h placement.Host) bool { return !h.Guest }
 
 // tiers returns the tiers to search, the best first. An open network has one.
-func (s *search) tiers() (tiers []tier) {
+func (s *search) tiers() []tier {
 	if !s.Closed {
-		return []tier{{limits: s.LimitsOf(s.rec.Code)}}
+		return []tier{anyHost}
 	}
-	need, code := s.need, s.rec.Code
-	limits := s.limitsFor(s.rec, need.Shelf.Index, need.Reason == seats.Departing && !need.StandIn)
-	unlimited := limits
-	unlimited.PerInvitation = 0
-	guestSeat := need.Shelf.Index >= placement.InvitedSeats(code)
-	if need.StandIn && guestSeat && s.host(need.Holder).Guest { // A surplus guest moves only if that makes the group safer.
-		return []tier{{limits: limits.SafestFirst()[0]}}
-	}
-
 	// Guests, or a leaked invitation, can offer one host after another that never finishes.
 	// So a repair that hosts have held up for long is no longer steered towards them.
 	if s.overdue() && len(s.triedHosts) > 0 {
-		return []tier{{unlimited, false}, {unlimited, true}}
+		return []tier{anyInvited, anyHost}
 	}
-	for _, l := range limits.SafestFirst() {
-		tiers = append(tiers, tier{l, guestSeat})
+	code, index := s.rec.Code, s.need.Shelf.Index
+	tiers := []tier{func(h placement.Host) bool { return h.MaySit(code, index) }}
+	if s.AwaitsSides(code) {
+		tiers = s.withinLimit(tiers[0])
 	}
-	if limits.PerInvitation > 0 && lacksSlots(need) {
-		tiers = append(tiers, tier{unlimited, guestSeat})
+	if index < identity.SidedSeats(code, s.Sides) && lacksSlots(s.need) {
+		tiers = append(tiers, anyInvited)
 	}
-	if !guestSeat && lacksSlots(need) {
-		tiers = append(tiers, tier{unlimited, true})
+	if index < placement.InvitedSeats(code, s.Sides) && lacksSlots(s.need) {
+		tiers = append(tiers, anyHost)
 	}
 	return tiers
 }
@@ -161,11 +165,9 @@ func (s *search) overdue() bool {
 // worthWaiting reports whether the present tier has a host that may yet meet the need: one that is
 // busy, or is rebuilding the shelf now, and has not failed it.
 func (s *search) worthWaiting() bool {
-	limits := s.tier.limits.Anywhere(s.rec.Code)
-	hopeful := func(h placement.Host) bool { return s.inTier(h) && !s.tried(h.Num) && limits.Admits(s.seated, h) }
+	limits := s.LimitsOf(s.rec.Code).Anywhere(s.rec.Code)
+	hopeful := func(h placement.Host) bool { return s.tier(h) && !s.tried(h.Num) && limits.Admits(s.seated, h) }
 	return s.holderMayRepair() && !s.tried(s.need.Holder) ||
 		slices.ContainsFunc(s.history.moves, func(mv *Move) bool { return hopeful(s.host(mv.To).Host) }) ||
 		s.exists(limits, func(h placement.Host) bool { return s.hasRoom(h) && !s.tried(h.Num) })
 }
-
-func (s *search) inTier(h placement.Host) bool { return !h.Guest || s.tier.guests }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // closedWorld is a world with one group, in which no host is gone.
 type closedWorld struct {
 	*world
-	perInvitation int
+	sides, unsigned int // as in the swarm
 }
 
 // guest stands for no invitation.
@@ -36,8 +37,21 @@ func (w *closedWorld) invite(num int, id identity.InvitationID) {
 
 func (w *closedWorld) swarm() Swarm {
 	s := w.world.swarm()
-	s.Closed, s.Limits.PerInvitation = true, w.perInvitation
+	s.Closed, s.Sides, s.UnsignedInvitations = true, w.sides, w.unsigned
 	return s
+}
+
+// newSidedWorld has two sides. Its hosts are given by their letters, or g for a guest. The first 24 have the seats.
+func newSidedWorld(hosts string) *closedWorld {
+	hosts = strings.ReplaceAll(hosts, " ", "")
+	w := newClosedWorld(make([]identity.InvitationID, len(hosts)-24)...)
+	w.sides = 2
+	for i, letter := range hosts {
+		side := 1 + strings.IndexRune("AB", letter)
+		w.invite(1+i, identity.InvitationID(side))
+		w.hosts[1+i].Side = identity.Side{Number: uint8(side), Of: 2}
+	}
+	return w
 }
 
 // need returns a need of a seat that begins now. The holder of a lost shelf is gone.
@@ -75,7 +89,7 @@ func TestWhenARepairTakesAStandIn(t *testing.T) {
 		// A guest for an invited seat, and a 17th host of invitation 1 for another seat.
 		for index, standIn := range map[int]identity.InvitationID{0: guest, 20: 1} {
 			w := newClosedWorld(3, standIn)
-			w.perInvitation = 16
+			w.unsigned = 3
 			c.proper(&w.hosts[25])
 			if took := w.timeUntil(w.need(index, c.reason), 26); took < c.from || took > c.to {
 				t.Errorf("%s: seat %d had a stand-in after %v", name, index, took)
@@ -87,7 +101,7 @@ func TestWhenARepairTakesAStandIn(t *testing.T) {
 func TestHostsThatNeverFinishCannotKeepARepairFromTheOtherInvitation(t *testing.T) {
 	for _, stallers := range []identity.InvitationID{guest, 3} {
 		w := newClosedWorld(append([]identity.InvitationID{1}, slices.Repeat([]identity.InvitationID{stallers}, 1000)...)...)
-		if w.perInvitation = 16; stallers != guest {
+		if w.unsigned = 3; stallers != guest {
 			w.hosts[25].Weight = 1000 // Invited hosts are drawn by weight, and this one stands for the honest half.
 		}
 		if took := w.timeUntil(w.need(20, seats.Lost), 25); took > 20*time.Minute {
@@ -122,7 +136,7 @@ func TestAStandInIsReplacedOnlyByAProperHost(t *testing.T) {
 		"a 17th host": {map[int]identity.InvitationID{20: 1}, 19},
 	} {
 		w := newClosedWorld(1, 3)
-		w.perInvitation, w.hosts[26].Newcomer, w.hosts[26].Member = 16, true, false
+		w.unsigned, w.hosts[26].Newcomer, w.hosts[26].Member = 3, true, false
 		for num, id := range c.holders {
 			w.invite(num, id)
 		}
@@ -144,5 +158,49 @@ func TestAStandInCannotCancelItsReplacementByReportingHoles(t *testing.T) {
 	moves, _ := w.Dispatch(w.now, w.swarm(), w.swarm().Replacements(w.groups[group.ID{}], nil))
 	if len(moves) != 1 || !moves[0].Meets(w.need(0, seats.Holed)) {
 		t.Errorf("the moves are %+v", moves)
+	}
+}
+
+func TestARepairTakesItsOwnSideThenAnotherThenAGuest(t *testing.T) {
+	for free, want := range map[string]group.HostNum{"gAB": 27, "gA": 26, "g": 25} {
+		w := newSidedWorld("ABABABABABABABAB gggggggg " + free)
+		moves, _ := w.Dispatch(w.now, w.swarm(), []seats.Need{w.need(1, seats.Lost)})
+		if len(moves) != 1 || moves[0].To != want {
+			t.Errorf("with %s free, the moves are %+v", free, moves)
+		}
+	}
+	w := newSidedWorld("ABABABABABABABAB gggggggg gA")
+	if moves, _ := w.Dispatch(w.now, w.swarm(), []seats.Need{w.need(1, seats.Departing)}); len(moves) > 0 {
+		t.Errorf("a good shelf of side B moves to host %d", moves[0].To)
+	}
+}
+
+func TestNoMoveToTheRightSideLeavesAFileMoreDependentOnOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts string
+		lost  []int
+		want  []int
+	}{
+		"side A has too many":                   {"BAAAABABABABABAB gggggggg AB", nil, []int{1}},
+		"side A has all that it may":            {"BABAABABABABABAB AAAAAAAA AB", nil, []int{1, 3}},
+		"side B has one to spare":               {"BABAABABABABABAB BAAAAAAA AB", nil, []int{0, 1, 3}},
+		"but has lost it":                       {"BABAABABABABABAB BAAAAAAA AB", []int{16}, []int{1, 3}},
+		"a guest would make it one too many":    {"gAAAABABABABABAB AAAAAAAA AB", nil, []int{1, 3}},
+		"each has just enough":                  {"BABAABABABABABAB gggggggg AB", nil, []int{0, 1}},
+		"and only one of them has a free host":  {"BABAABABABABABAB gggggggg AA", nil, nil},
+		"or the group is waiting for a rebuild": {"BABAABABABABABAB gggggggg AB", []int{20}, nil},
+	} {
+		w := newSidedWorld(c.hosts)
+		var others []seats.Need
+		for _, index := range c.lost {
+			others = append(others, w.need(index, seats.Lost))
+		}
+		var got []int
+		for _, need := range w.swarm().Replacements(w.groups[group.ID{}], others) {
+			got = append(got, need.Shelf.Index)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: seats %v move, want %v", name, got, c.want)
+		}
 	}
 }

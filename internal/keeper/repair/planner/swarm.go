@@ -17,7 +17,10 @@ type Swarm struct {
 	Pool   *placement.Pool  // the hosts that are answering
 	Limits placement.Limits // for new groups; see [Swarm.LimitsOf]
 	Closed bool             // most seats are for invited hosts
+	Sides  int              // how many are in force
 	Link   int64            // of a typical host, in bytes a second
+	// UnsignedInvitations is how many have had hosts, if the set is silent on sides; see [Swarm.AwaitsSides].
+	UnsignedInvitations int
 	// EarlierLimits has the limits for the groups that are under another code than new ones.
 	EarlierLimits map[erasure.Code]placement.Limits
 	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
@@ -41,16 +44,6 @@ func (s Swarm) LimitsOf(code erasure.Code) placement.Limits {
 		return limits
 	}
 	return s.Limits
-}
-
-// LimitsInvitations reports whether the groups of any code have a limit on each invitation.
-func (s Swarm) LimitsInvitations() bool {
-	for _, limits := range s.EarlierLimits {
-		if limits.PerInvitation > 0 {
-			return true
-		}
-	}
-	return s.Limits.PerInvitation > 0
 }
 
 // Host is what a [Planner] knows of a host.
@@ -88,6 +81,7 @@ func (o Order) StandsIn(rec *group.Record) bool {
 }
 
 func (h Host) answering() bool { return h.Member && h.Reachable }
+func (h Host) present() bool   { return h.Member || h.Reachable }
 func (h Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
 func (h Host) helps() bool     { return h.answering() && !h.Slow }
 
@@ -111,7 +105,7 @@ func (s Swarm) host(num group.HostNum) Host {
 func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
 	hosts := make([]placement.Host, 0, len(rec.Seats))
 	for i, seat := range rec.Seats {
-		if h := s.host(seat.Host); i != except && (h.Member || h.Reachable) {
+		if h := s.host(seat.Host); i != except && h.present() {
 			hosts = append(hosts, h.Host)
 		}
 	}
