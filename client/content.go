@@ -184,6 +184,8 @@ func (c *Client) copyPacked(ctx context.Context, p piece, w io.Writer, from, to 
 	return err
 }
 
+var errOtherBytes = fmt.Errorf("%w: the bytes that it points at are not the file's", listing.ErrInvalid)
+
 // packedBytes returns the bytes of a piece that is packed. The caller must not change them.
 func (c *Client) packedBytes(ctx context.Context, p piece) (pack []byte, err error) {
 	switch {
@@ -201,7 +203,7 @@ func (c *Client) packedBytes(ctx context.Context, p piece) (pack []byte, err err
 	if err != nil {
 		return nil, err
 	} else if end > int64(len(pack)) || merkle.Sum(pack[p.Offset:end]) != p.Packed {
-		return nil, fmt.Errorf("%w: the bytes that it points at are not the file's", listing.ErrInvalid)
+		return nil, errOtherBytes
 	}
 	return pack[p.Offset:end], nil
 }

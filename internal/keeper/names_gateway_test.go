@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/app/gateway"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -17,7 +16,8 @@ func TestTheGatewayAsksHostsForAHeadOfASmallFile(t *testing.T) {
 	for place, count := range map[string]int{"in a version": 1, "in a pack": 3} {
 		simtest.RunNamed(t, place, func(t *testing.T) {
 			s := newSwarm(t)
-			s.write(s.name("n"), smallFiles(count))
+			files := smallFiles(count)
+			s.write(s.name("n"), files)
 			g := gateway.New(nil, gateway.Config{Names: s.client})
 			head := func(want int) error {
 				w := httptest.NewRecorder()
@@ -26,37 +26,36 @@ func TestTheGatewayAsksHostsForAHeadOfASmallFile(t *testing.T) {
 				}
 				return nil
 			}
+			s.wantContents("n", files) // The client now has them in memory.
 			s.must(head(http.StatusOK))
 			for _, h := range s.hosts {
 				h.stop()
 			}
-			knownbug.Shows(t, "B2400", head(http.StatusServiceUnavailable))
+			s.must(head(http.StatusServiceUnavailable))
 		})
 	}
 }
 
-// rclone's HTTP backend takes such a file for a deleted one.
-func TestAnIndexPageListsNoFileWhoseHeadFails(t *testing.T) {
+// B2613. rclone's HTTP backend takes a listed file whose HEAD fails for a deleted one, and a gateway may die after any page.
+func TestRcloneGetsNoIndexPage(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		s.write(s.name("n"), contents{"large": string(random(300_000))})
+		s.write(s.name("n"), contents{"a/file": "text"})
 		g := gateway.New(gateway.Through(s.client), gateway.Config{Names: s.client})
-		ask := func(method, path string) *httptest.ResponseRecorder {
-			w := httptest.NewRecorder()
-			g.ServeHTTP(w, httptest.NewRequest(method, "http://127.0.0.1/names/n/"+path, nil))
-			return w
-		}
-		list := func() error {
-			page, head := ask(http.MethodGet, ""), ask(http.MethodHead, "large")
-			if page.Code == http.StatusOK && strings.Contains(page.Body.String(), "large") && head.Code != http.StatusOK {
-				return fmt.Errorf("the page lists a file whose HEAD gives %d", head.Code)
+		ask := func(agent, path string, status int, wants ...string) {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://127.0.0.1/names/n/"+path, nil)
+			r.Header.Set("User-Agent", agent)
+			g.ServeHTTP(w, r)
+			for _, want := range wants {
+				if w.Code != status || !strings.Contains(w.Body.String(), want) {
+					t.Errorf("%s gets %d for %q: %s", agent, w.Code, path, w.Body)
+				}
 			}
-			return nil
 		}
-		s.must(list())
-		for _, h := range s.hosts {
-			h.stop()
+		for _, folder := range []string{"", "a/", "./a/"} {
+			ask("rclone/v1.60.1", folder, http.StatusForbidden, "holdfast get --name", "S3 backend")
+			ask("Wget/1.21.3", folder, http.StatusOK, "<a href")
 		}
-		knownbug.Shows(t, "B2613", list())
+		ask("rclone/v1.60.1", "a/file", http.StatusOK, "text")
 	})
 }

@@ -88,6 +88,7 @@ func TestClientsOutliveMostOfAGroup(t *testing.T) {
 		c.write(t, n, "new/"+c.name)
 		c.read(t, n, "new/"+c.name)
 	})
+	t.Run("mirror from a server that dies", func(t *testing.T) { testMirrorOutlivesItsServer(t, n) })
 }
 
 const (

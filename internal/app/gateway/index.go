@@ -20,9 +20,18 @@ type listing interface {
 	List(context.Context, client.ListOptions) iter.Seq2[client.Object, error]
 }
 
-// serveIndex lists a folder of a name on one page, as `wget -r` and rclone expect. If the listing
+// noIndexForRclone is the answer to rclone's HTTP backend. That drops any listed file whose HEAD fails, even because the gateway has died, and exits 0.
+// So no answer to a HEAD is safe, but a failed index page stops it from deleting anything.
+const noIndexForRclone = "rclone's HTTP backend takes a file that it cannot read for a deleted one, so it gets no index page. " +
+	"Mirror with `holdfast get --name NAME --replace --into DIR`, or with rclone's S3 backend and the owner's holdfast-s3"
+
+// serveIndex lists a folder of a name on one page, as `wget -r` expects. If the listing
 // fails midway it breaks the connection, so that the part cannot pass for the whole.
 func (g *Gateway) serveIndex(w http.ResponseWriter, r *http.Request, version listing, folder string) error {
+	if strings.HasPrefix(r.UserAgent(), "rclone/") {
+		refuse(w, http.StatusForbidden, client.Denied, noIndexForRclone)
+		return nil
+	}
 	links := linkPrefix(r, folder)
 	page := &indexPage{w: w, headOnly: r.Method == http.MethodHead}
 	if !r.ProtoAtLeast(1, 1) && !page.headOnly { // HTTP/1.0, which proxies speak, has no chunks: only a length shows a break.
@@ -95,6 +104,7 @@ func (p *indexPage) Write(b []byte) (int, error) {
 		h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Cache-Control", revalidate)
+		h.Set("Vary", "User-Agent")
 		if p.length > 0 {
 			h.Set("Content-Length", fmt.Sprint(p.length))
 		}

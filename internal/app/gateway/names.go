@@ -97,6 +97,9 @@ func (g *Gateway) findContent(r *http.Request, content client.Content) (File, er
 		// The listing and the swarm disagree. The read below says how, and never that the path does not exist.
 	}
 	file := contentFile{g.config.Names, content}
+	if r.Method == http.MethodHead {
+		return file, file.client.CheckEnd(r.Context(), content)
+	}
 	return file, file.CopyRange(r.Context(), io.Discard, max(file.Size()-1, 0), file.Size())
 }
 

@@ -92,6 +92,7 @@ paths:
         "302": {description: The path is a folder's. Add a slash.}
         "304": {description: The caller's copy is the latest.}
         "400": {$ref: "#/components/responses/Usage"}
+        "403": {description: "rclone asked for an index page. It would take a file that cannot be read for a deleted one."}
         "404": {description: "The swarm is sure that there is no such name, or that its latest version has no such path."}
         "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
