@@ -36,14 +36,17 @@ func (o Object) Written() time.Time {
 
 // SharesDate reports whether an earlier object of the key may have had a date, to the second, as its Modified or its
 // [Object.Written]. If so, a copy that has the date may be stale.
-func (o Object) SharesDate(date time.Time) bool { return o.earlierS != 0 && date.Unix() <= o.earlierS }
+// That goes for any date if the object's row does not say when it was written, as its writer may have kept no record of the key's past.
+func (o Object) SharesDate(date time.Time) bool {
+	if o.earlierS == 0 {
+		return o.writtenS == 0
+	}
+	return date.Unix() <= o.earlierS
+}
 
 // noteWritten records that the object now gets its key, whose dates so far go up to earlierS.
 func (o *Object) noteWritten(earlierS int64) {
-	o.writtenS, o.earlierS = 0, 0
-	if now := time.Now().Unix(); now > o.Modified.Unix() {
-		o.writtenS = now
-	}
+	o.writtenS, o.earlierS = time.Now().Unix(), 0
 	if earlierS >= o.Modified.Unix() {
 		o.earlierS = earlierS
 	}

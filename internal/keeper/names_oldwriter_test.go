@@ -1,17 +1,15 @@
 package keeper_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// These rows have only the fields that release 0.1.0 knows.
+// B2008. These rows have only the fields that release 0.1.0 knows.
 func TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
@@ -28,8 +26,12 @@ func TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared(t *testing.T) {
 		s.wantContents("n", contents{"a": "second"})
 		object, err := s.snapshotOf("n").Stat(t.Context(), "a")
 		if s.must(err); !object.SharesDate(object.Modified) {
-			err = errors.New("a reader of the first bytes would be told that they are current")
+			t.Error("a reader of the first bytes would be told that they are current")
 		}
-		knownbug.Shows(t, "B2008", err)
+		s.write(s.name("n"), contents{"b": "once"})
+		object, err = s.snapshotOf("n").Stat(t.Context(), "b")
+		if s.must(err); object.SharesDate(object.Modified) {
+			t.Error("a key that was written once can get no 304")
+		}
 	})
 }

@@ -1,6 +1,6 @@
 # B2008: a front can say 304 of a key that was replaced within a second, if release 0.1.0 wrote to the name in that second
 
-Status: partly fixed. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that tested names found it on real processes. `If-Modified-Since` with the first date still got 304 (P187).
@@ -22,13 +22,14 @@ So a model that tested the fix still got the 304 where 0.1.0 had written within 
 ## Tests
 `TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.
 
-## What is left
+## Rows that 0.1.0 wrote
 We took it that no reader could mend that case. A model that wrote none of the fix reopened it: earlier versions are kept, and show the key's earlier row. To read them is only a cost.
 
-[An attempt](../unmerged/b2008-attempt.patch) reads back until it finds another row of the key. On real processes, in a bucket of 1,000 versions by 0.1.0, the key that was replaced got 200.
+An attempt read back until it found another row of the key. On real processes, in a bucket of 1,000 versions by 0.1.0, the key that was replaced got 200.
 But the 304 of a key that was written once took 11.3 s and 20 MB instead of 9 ms, and 5.7 s when repeated. Versions have no dates, and the key may have been deleted just before, so nothing says where to stop.
 At that pace, some thousands of versions outlast a client's timeout, and each answer would need every old version to be readable. It was not kept.
-To stop early leaves the wrong 304, or else gives 200 for unchanged keys, which breaks P187 for more readers.
 
-It ends once every writer runs this release, and `If-None-Match` is always right.
-Expected failure: `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper`.
+To retire 0.1.0 does not end it, since its rows stay. So every new row now says when it was written, and a row with neither date gets no 304 by date: a needless 200 costs only traffic.
+That adds 6 bytes to a row. Rows of ba470c3f that were written within the second of their date look the same as 0.1.0's, and get the 200 too. `If-None-Match` works for all.
+P187 had no scope. It gained: "an object that ba470c3f or an earlier release wrote may get 200 where `If-Modified-Since` allows 304."
+The test is `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper`.

@@ -63,7 +63,7 @@ type Row struct {
 	Meta        map[string]string `cbor:"8,keyasint,omitempty"`
 	Checksum    string            `cbor:"9,keyasint,omitempty"` // the writer's algorithm, a colon and its value
 
-	// These are Unix times, and are left out where the row's own date makes them needless.
+	// These are Unix times. The second is left out if it is before the row's own date. Old rows may lack both.
 	WrittenS int64 `cbor:"10,keyasint,omitempty"` // when the key got the row
 	EarlierS int64 `cbor:"11,keyasint,omitempty"` // the latest date that an earlier row of the key may have had
 }
