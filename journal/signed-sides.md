@@ -43,6 +43,9 @@ Order matters. If A has 16 seats and B has 8, and a B host in one of A's seats i
 With exactly 8 on each side no move can go first. One seat of each side then moves at once, if both have a host ready and the group needs no repair.
 Between the two swaps one side has 7 seats. Its eighth slot is still on the old host, as a stray or in the trash, for a day at least. To swap both seats in one write would close that gap, and was not built.
 
+On real processes at 8 of 24, two groups lay on 24 hosts of one invitation, and a second had 9 idle hosts. Signing moved 16 shelves within 4 s, and `status` counted both groups as exposed until then.
+With all 24 killed, the six files came back whole. That was one run.
+
 ## What it costs
 - Each side needs hosts and room for its seats: 8 hosts and a third of the bytes, at 8 of 24 with two sides. Admission goes by the side that has least, in room and in links.
 - A host of the right side that has another seat of the group cannot replace a stand-in ([B825](bugs/b825-an-invited-host-in-a-guests-seat.md)). A side with barely enough hosts can therefore keep a warning.
