@@ -22,7 +22,7 @@ type Holding struct {
 }
 
 // Holdings returns each stored file that the keys with a prefix need, for [Client.Verify] and
-// [Client.StatWorst]. It also counts those keys and their bytes.
+// [Client.StatWorst]. It also counts those keys and their bytes. If the error is [Gaps], the results are for all other keys.
 func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Holding, keys, bytes int64, _ error) {
 	seen, nodes := map[Stored]bool{}, s.client.nodes(ctx)
 	add := func(h Holding) {
@@ -35,16 +35,19 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 		add(Holding{Stored: Stored{CID: cid}})
 		return nodes(cid)
 	}
-	for object, err := range s.list(noting, ListOptions{Prefix: prefix}) {
-		if err != nil {
-			return nil, 0, 0, err
+	var gaps Gaps
+	for object, err := range s.list(ctx, noting, ListOptions{Prefix: prefix}) {
+		if other := gaps.Note(err); other != nil {
+			return nil, 0, 0, other
+		} else if err != nil {
+			continue
 		}
 		keys, bytes = keys+1, bytes+object.Content.Size()
 		for _, p := range object.Content.pieces {
 			add(Holding{Stored: p.holder(), Key: object.Key, IsObject: object.Content.Stored() == p.holder(), inParts: p.Length > s.client.partSize()})
 		}
 	}
-	return holdings, keys, bytes, nil
+	return holdings, keys, bytes, gaps.Err()
 }
 
 // StatWorst is [Client.Stat] for whichever of some holdings is worst off. There must be at least one.

@@ -38,7 +38,10 @@ type Change struct {
 	Delete bool
 	// If, unless it is nil, is given what the key has just before the change, or nil. Its error stops
 	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
+	// A change with neither If nor Describe needs nothing of its key, so it can be made in a [Gap].
 	If func(current *Object) error
+	// While, unless it is nil, is a condition as If is, on anything but the key.
+	While func() error
 	// From, unless it is empty, makes the change a copy within the name: Content gives way to what that key has
 	// just before the change. If it has nothing, the error is [NotFound].
 	// If that changes the bytes, Checksum is dropped unless that key has it too.

@@ -141,9 +141,9 @@ func (c *Client) putSmallFiles(ctx context.Context, files [][]byte, t *turn, opt
 // It runs after base was read, at every try. The commit is conditional on base, so no write lands
 // over a change that began after it was last wanted.
 func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string]*Change, accepted bool) {
-	changes := map[string]*Change{}
+	changes, nodes := map[string]*Change{}, base.client.nodes(ctx)
 	for _, w := range b.writes {
-		own := overlay{base, map[string]*Change{}}
+		own := overlay{base, nodes, map[string]*Change{}}
 		before := w.mayLandIn.Swap(base.Version() + 1) // first, so that a caller who gives up either is left out or sees it
 		switch {
 		case w.ctx.Err() != nil:
@@ -166,6 +166,7 @@ func (b *versionBatch) decide(ctx context.Context, base *Snapshot) (_ map[string
 // overlay is a version with one write's changes on top.
 type overlay struct {
 	base    *Snapshot
+	nodes   listing.Source
 	changes map[string]*Change
 }
 
@@ -184,11 +185,15 @@ func (o overlay) add(ctx context.Context, changes []Change) error {
 func (o overlay) resolve(ctx context.Context, c *Change) error {
 	var source *Object
 	current, err := o.object(ctx, c.Key)
+	earlierS := o.latestDateS(c.Key, current)
+	if _, inGap := errors.AsType[*Gap](err); inGap && c.If == nil && c.Describe == nil {
+		current, earlierS, err = nil, o.base.unknownDateS(), nil
+	}
 	if err == nil && c.From != "" {
 		source, err = o.object(ctx, c.From)
 	}
 	attributes := c.Attributes
-	if source != nil {
+	if err == nil && source != nil {
 		if !slices.Equal(source.Content.Pieces(), c.Content.Pieces()) {
 			err = o.base.client.proveBorrowed(ctx, []Change{{Object: *source}})
 		}
@@ -199,6 +204,9 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 	}
 	if err == nil && c.Describe != nil {
 		attributes, err = c.Describe(source, current)
+	}
+	if err == nil && c.While != nil {
+		err = c.While()
 	}
 	if err == nil && c.If != nil {
 		err = c.If(current)
@@ -211,7 +219,7 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 		attributes.dropSumsOf(current.Attributes)
 	}
 	err = c.setAttributes(attributes)
-	c.noteWritten(o.latestDateS(c.Key, current))
+	c.noteWritten(earlierS)
 	return err
 }
 
@@ -234,7 +242,7 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 		object.Meta, object.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
 		return &object, nil
 	}
-	object, err := o.base.Stat(ctx, key)
+	object, err := o.base.stat(ctx, o.nodes, key)
 	if CodeOf(err) == NotFound {
 		return nil, nil
 	}

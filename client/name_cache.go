@@ -16,6 +16,8 @@ type nameCaches struct {
 	nodes    cache[ContentID, *listing.Node]
 	packs    cache[ContentID, []byte]
 	versions cache[Stored, []byte]
+
+	awaitedNodes sync.Map // has the ContentID of each node that has lately been waited for in vain
 }
 
 // cache keeps the values that were used last, and loads each once for all who want it meanwhile. The zero value is empty.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 
@@ -35,7 +36,9 @@ type commitOutcome struct {
 func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ error) {
 	c := n.client
 	record, err := c.settle(ctx, d.base.record.With(d.rows), d.turn)
-	if err != nil {
+	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
+		return none, fmt.Errorf("no more can be written into a gap until it is mended: %w", d.base.readFailure(ctx, gap))
+	} else if err != nil {
 		return none, err
 	}
 	record.DeletedS = max(d.base.record.DeletedS, d.deletedS)
@@ -61,14 +64,18 @@ func (c *Client) settle(ctx context.Context, record listing.Record, t *turn) (li
 	if err != nil {
 		return record, err
 	}
+	return record, c.storeNodes(ctx, nodes, t)
+}
+
+func (c *Client) storeNodes(ctx context.Context, nodes [][]byte, t *turn) error {
 	for _, b := range nodes {
 		node, err := listing.DecodeNode(b)
 		if err != nil {
-			return record, err
+			return err
 		}
 		c.names.nodes.add(merkle.Sum(b), node, nodeInMemory*len(b))
 	}
-	return record, c.putSmallFiles(ctx, nodes, t)
+	return c.putSmallFiles(ctx, nodes, t)
 }
 
 // storeVersion finds out what became of a version that is refused after a commit was tried. That commit may have

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/listing"
@@ -13,6 +14,9 @@ import (
 
 // nodeInMemory is about how many times its stored size a decoded node takes.
 const nodeInMemory = 2
+
+// awaitedLife is how often a node that cannot be read is waited for. It is still asked for at every use.
+const awaitedLife = 5 * time.Minute
 
 // snapshotAt reads one version of a name. For the zero ref it is the empty listing that comes before the first.
 func (c *Client) snapshotAt(ctx context.Context, name slot.Name, ref slot.VersionRef) (*Snapshot, error) {
@@ -61,21 +65,54 @@ func (c *Client) smallFile(ctx context.Context, cid ContentID) ([]byte, error) {
 	return b, nil
 }
 
-// nodes returns the source of listings' nodes, for calls under ctx.
+// nodes returns the source of listings' nodes, for one goroutine's calls under ctx. It tries each node once, and after
+// one has failed it waits for the hosts of no other, so that many gaps take little longer than one.
 func (c *Client) nodes(ctx context.Context) listing.Source {
+	failed := map[ContentID]error{}
 	return func(cid ContentID) (*listing.Node, error) {
+		reading := ctx
 		if ctx.Err() != nil {
 			return nil, interrupted(ctx, errUnfinished)
+		} else if failed[cid] != nil {
+			return nil, failed[cid]
+		} else if len(failed) > 0 {
+			reading = WithoutRetries(ctx)
 		}
-		return c.names.nodes.get(ctx, cid, func() (*listing.Node, int, error) {
-			b, err := c.smallFile(ctx, cid)
-			if err != nil {
-				return nil, 0, err
-			}
-			node, err := listing.DecodeNode(b)
-			return node, nodeInMemory * len(b), err
-		})
+		node, err := c.node(reading, cid)
+		if err != nil {
+			failed[cid] = err
+		}
+		return node, err
 	}
+}
+
+// node does not wait for the hosts of one that has just been waited for in vain, or each key in a gap would take that long.
+// No node gets over half of the time that is left, so that a gap leaves some for the other keys.
+func (c *Client) node(ctx context.Context, cid ContentID) (*listing.Node, error) {
+	return c.names.nodes.get(ctx, cid, func() (*listing.Node, int, error) {
+		reading := ctx
+		if deadline, ok := ctx.Deadline(); ok {
+			var cancel context.CancelFunc
+			reading, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+			defer cancel()
+		}
+		if _, failed := c.names.awaitedNodes.Load(cid); failed {
+			reading = WithoutRetries(reading)
+		}
+		b, err := c.smallFile(reading, cid)
+		if err != nil {
+			if ctx.Err() == nil && reading.Value(noRetriesKey{}) == nil {
+				c.names.awaitedNodes.Store(cid, true)
+				time.AfterFunc(awaitedLife, func() { c.names.awaitedNodes.Delete(cid) })
+			}
+			if ctx.Err() == nil && reading.Err() != nil { // The caller's own time has not run out.
+				err = rpc.Errorf(Unavailable, "node %v did not arrive: %v", cid, err)
+			}
+			return nil, 0, err
+		}
+		node, err := listing.DecodeNode(b)
+		return node, nodeInMemory * len(b), err
+	})
 }
 
 // asDependency rewords the error of a file that a name points at. That such a file is unknown says nothing of whether

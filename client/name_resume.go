@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -22,8 +23,6 @@ type Resumed struct {
 	From    uint64 `json:"from"`    // the version that it goes on from; zero if it begins empty
 	// Highest is the highest version that was found. If it is above From, those in between could not be read, and were passed over.
 	Highest uint64 `json:"highest_found"`
-	// Salvaged counts the changes since From that were kept, from a higher version whose listing is only partly lost.
-	Salvaged int `json:"changes_salvaged,omitempty"`
 }
 
 var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for hosts, which may have later versions; try again once `holdfast status` says that they are sure")
@@ -31,7 +30,7 @@ var errStillWaiting = rpc.Errorf(Unavailable, "the keepers are still waiting for
 var errHostsAway = rpc.Errorf(Unavailable, "the highest version cannot be read now, but its hosts may come back; try again once they have, or the keepers have given them up")
 
 // Resume makes a name readable and writable again after the catalog, or its latest version, was lost. It signs a version with the same
-// keys as the highest that can be read, and the changes that can still be read of a higher one that has lost nodes.
+// keys as the highest that can be read, and with the same gaps: see [Gap].
 // Any later version that turns up is kept, but changes nothing: see [Name.Skipped].
 //
 // Nobody can tell whether a label was used before the loss, so a new name must then be begun by Resume too.
@@ -70,50 +69,22 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 	}
 	n.client.trust().Revoke(revoked...)
 	next := draft{number: state.Loss.ResumeAt, abandons: state.Head, writer: n.patient.writer}
-	var damaged *Snapshot
 	if from.number > 0 {
-		next.base, next.rows, damaged, err = n.readableUpTo(ctx, from)
+		next.base, err = history{name: n}.snapshot(ctx, from)
 	} else {
-		next.base, next.rows, damaged, err = n.highestReadable(ctx, state.Loss.Found, slot.VersionRef{})
-	}
-	var salvaged []listing.Row
-	if err == nil && damaged != nil {
-		salvaged, err = n.salvage(ctx, damaged, next.base.record.With(next.rows))
+		next.base, next.rows, err = n.highestReadable(ctx, state.Loss.Found)
 	}
 	if err != nil {
 		return Resumed{}, err
-	} else if next.rows, err = n.withStoredBytes(ctx, next.base.record.With(next.rows).With(salvaged).Changes, next.base.Version()); err != nil {
+	} else if next.rows, err = n.withStoredBytes(ctx, next.base.record.With(next.rows).Changes, next.base.Version()); err != nil {
 		return Resumed{}, err
 	} else if _, err := n.publish(ctx, next); err != nil {
 		return Resumed{}, err
 	}
-	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest(), Salvaged: len(salvaged)}, nil
+	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Version(), Highest: state.Loss.Highest()}, nil
 }
 
-// salvage returns what a version has changed since an older listing, as far as its nodes that are not lost can tell.
-// Versions share their nodes, so going back to a whole one can otherwise cost every key for one old leaf.
-func (n *Name) salvage(ctx context.Context, damaged *Snapshot, older listing.Record) ([]listing.Row, error) {
-	lost := map[ContentID]bool{}
-	rows, err := damaged.record.ChangesSince(func(cid ContentID) (*listing.Node, error) {
-		if !lost[cid] {
-			if node, err := n.readNode(ctx, cid); err == nil {
-				return node, nil
-			} else if err := n.unlessLost(ctx, api.RootRequest{CID: cid}, err); err != nil {
-				return nil, err
-			}
-		}
-		lost[cid] = true
-		return nil, listing.ErrGivenUp
-	}, older)
-	if errors.Is(err, listing.ErrInvalid) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return n.withStoredBytes(ctx, rows, damaged.Version())
-}
-
-// withStoredBytes returns a resume's rows, so changed that no bytes lie in a version that it goes on from and the keepers do not list.
+// withStoredBytes returns the rows that are taken from a version, so changed that no bytes lie in that version unless the keepers list it.
 // That one's write may have been cut off. It can then be read only until its hosts free the slots that they never proved.
 func (n *Name) withStoredBytes(ctx context.Context, rows []listing.Row, version uint64) ([]listing.Row, error) {
 	rows, copies := slices.Clone(rows), map[Root]Stored{}
@@ -156,7 +127,7 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 	state, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id})
 	if err != nil || state.Loss != nil {
 		return state, err
-	} else if whole, _, err := n.readEach(ctx, state.Head.Number, []Root{state.Head.Root}); len(whole) > 0 || err != nil {
+	} else if readable, err := n.readEach(ctx, state.Head.Number, []Root{state.Head.Root}); len(readable) > 0 || err != nil {
 		return state, err
 	}
 	again, err := askOfNames(ctx, n.client, api.ReadName, api.NameRequest{Name: n.id, ToResume: true})
@@ -167,39 +138,22 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 }
 
 // checkSigners refuses to go on from a version that a revoked key has signed. Nothing says when it did, so a thief may have.
-// It advises going on from higher instead, unless that is nil.
-func (n *Name) checkSigners(r rivals, versions []*Snapshot, higher *Snapshot) error {
+func (n *Name) checkSigners(r rivals, versions []*Snapshot) error {
 	for _, s := range versions {
 		if n.client.trust().Revoked(r.signed[s.ref.Root].Signer) {
 			return rpc.Errorf(Denied, "version %d of %q was signed by a key that has been revoked. If its files are yours, go on with `holdfast name resume %s`, and else name an earlier version",
-				s.ref.Number, n.id.Label, pinByRoot(n.id, cmp.Or(higher, s).ref))
+				s.ref.Number, n.id.Label, pinByRoot(n.id, s.ref))
 		}
 	}
 	return nil
 }
 
-// readableUpTo is [Name.highestReadable] for a resume from a version that the owner has chosen.
-func (n *Name) readableUpTo(ctx context.Context, from pin) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
-	chosen, err := history{name: n}.snapshot(ctx, from)
-	if err != nil {
-		return nil, nil, nil, err
-	} else if _, partly, err := n.readEach(ctx, from.number, []Root{chosen.ref.Root}); len(partly) == 0 {
-		return chosen, nil, nil, err
-	}
-	return n.highestReadable(ctx, []uint64{from.number}, chosen.ref)
-}
-
 // highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
-// damaged is the highest version, if any, that it would have taken alone but for lost nodes.
-// If the owner has chosen the first, only its ancestors count, and no signer is checked.
-func (n *Name) highestReadable(ctx context.Context, found []uint64, chosen slot.VersionRef) (_ *Snapshot, _ []listing.Row, damaged *Snapshot, _ error) {
-	h, winner := history{name: n}, chosen
+func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Snapshot, []listing.Row, error) {
+	h, winner := history{name: n}, slot.VersionRef{}
 	for _, highest := range found {
 		for number := highest; number >= max(highest-highest%slot.ResumeStep, 1); number-- {
-			if chosen.Number > 0 && winner.Number != number {
-				break
-			}
 			r := h.rivalsAt(ctx, number)
 			roots := r.roots()
 			if winner.Number == number {
@@ -207,39 +161,37 @@ func (n *Name) highestReadable(ctx context.Context, found []uint64, chosen slot.
 			} else if noted := h.noted(ctx, r); len(noted) > 0 {
 				roots = noted
 			}
-			readable, partly, err := n.readEach(ctx, number, roots)
+			readable, err := n.readEach(ctx, number, roots)
 			if ctx.Err() != nil || errors.Is(r.err, ErrNoKeeper) {
-				return nil, nil, nil, interrupted(ctx, ErrNoKeeper)
+				return nil, nil, interrupted(ctx, ErrNoKeeper)
 			} else if err != nil {
-				return nil, nil, nil, err
+				return nil, nil, err
 			} else if len(roots) > 0 {
 				winner = r.signed[roots[0]].Parent
 			}
-			if err := n.checkSigners(r, slices.Concat(readable, partly), damaged); err != nil && chosen.Number == 0 {
-				return nil, nil, nil, err
+			if err := n.checkSigners(r, readable); err != nil {
+				return nil, nil, err
 			} else if len(readable) > 0 {
 				rows, err := n.changesOfRivals(ctx, readable, winner)
-				return readable[0], rows, damaged, err
-			} else if damaged == nil && len(roots) == 1 && len(partly) == 1 {
-				damaged = partly[0]
+				return readable[0], rows, err
 			}
 		}
 	}
-	return &Snapshot{client: n.client, name: n.id}, nil, damaged, nil
+	return &Snapshot{client: n.client, name: n.id}, nil, nil
 }
 
-// readEach returns those of some versions that are whole, and those that have lost only nodes.
-func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (readable, partly []*Snapshot, _ error) {
+// readEach returns those of some versions that are not lost themselves, whatever has become of their nodes.
+func (n *Name) readEach(ctx context.Context, number uint64, roots []Root) (readable []*Snapshot, _ error) {
 	for _, root := range roots {
-		if s, failed, err := n.readListing(ctx, slot.VersionRef{Number: number, Root: root}); err == nil {
+		reading, cancel := context.WithTimeout(ctx, n.client.timing().call)
+		s, err := n.client.snapshotAt(WithoutRetries(reading), n.id, slot.VersionRef{Number: number, Root: root})
+		if cancel(); err == nil {
 			readable = append(readable, s)
-		} else if err := n.unlessLost(ctx, failed, err); err != nil {
-			return nil, nil, err
-		} else if s != nil {
-			partly = append(partly, s)
+		} else if err := n.unlessLost(ctx, api.RootRequest{CID: n.id.Version(number).ID(), Root: root}, err); err != nil {
+			return nil, err
 		}
 	}
-	return readable, partly, nil
+	return readable, nil
 }
 
 // unlessLost returns nil if a read failed because its file is lost. Hosts that are only restarting
@@ -260,35 +212,6 @@ func (n *Name) unlessLost(ctx context.Context, failed api.RootRequest, err error
 	return interrupted(ctx, err)
 }
 
-// readListing reads a version and every node of its listing. With an error it returns the file that failed,
-// and the version too if that file is a node.
-func (n *Name) readListing(ctx context.Context, ref slot.VersionRef) (*Snapshot, api.RootRequest, error) {
-	c, last := n.client, api.RootRequest{CID: n.id.Version(ref.Number).ID(), Root: ref.Root}
-	reading, cancel := context.WithTimeout(ctx, c.timing().call)
-	defer cancel()
-	s, err := c.snapshotAt(WithoutRetries(reading), n.id, ref)
-	if err != nil {
-		return nil, last, err
-	}
-	nodes := func(cid ContentID) (*listing.Node, error) {
-		last = api.RootRequest{CID: cid}
-		return n.readNode(ctx, cid)
-	}
-	for _, err := range s.record.Rows(nodes, "") {
-		if err != nil {
-			return s, last, err
-		}
-	}
-	return s, last, nil
-}
-
-// readNode does not wait for a node's hosts to come back.
-func (n *Name) readNode(ctx context.Context, cid ContentID) (*listing.Node, error) {
-	reading, cancel := context.WithTimeout(ctx, n.client.timing().call)
-	defer cancel()
-	return n.client.nodes(WithoutRetries(reading))(cid)
-}
-
 // changesOfRivals returns what several versions changed since their parent. For a key that more than one changed, the first counts.
 // If the parent cannot be read, the result has every key that any of them has.
 func (n *Name) changesOfRivals(ctx context.Context, versions []*Snapshot, parent slot.VersionRef) ([]listing.Row, error) {
@@ -301,10 +224,21 @@ func (n *Name) changesOfRivals(ctx context.Context, versions []*Snapshot, parent
 	}
 	for _, s := range slices.Backward(versions) {
 		rows, err := s.record.ChangesSince(n.client.nodes(ctx), before)
-		if err != nil {
+		if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
+			return nil, cmp.Or(n.unlessLost(ctx, api.RootRequest{CID: gap.Node}, gap.Err), errRivalsWithGap(versions))
+		} else if err != nil {
 			return nil, s.failure(err)
 		}
 		all = all.With(rows)
 	}
 	return all.Changes, nil
+}
+
+// errRivalsWithGap leaves the choice to the owner, since a gap hides what each rival has changed.
+func errRivalsWithGap(versions []*Snapshot) error {
+	var choices []string
+	for _, s := range versions {
+		choices = append(choices, s.String())
+	}
+	return rpc.Errorf(Unavailable, "several versions have the highest number, and a gap in the listing keeps them from being merged. Choose one for `holdfast name resume`: %s", strings.Join(choices, " or "))
 }

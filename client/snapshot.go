@@ -26,11 +26,15 @@ func (s *Snapshot) Version() uint64 { return s.ref.Number }
 // String returns NAME@N.ROOT, by which [Client.OpenName] opens this version and no other.
 func (s *Snapshot) String() string { return pinByRoot(s.name, s.ref) }
 
-// Stat returns the object under a key. The error is [NotFound] only if the version has no such key.
+// Stat returns the object under a key. The error is [NotFound] only if the version has no such key, and a [Gap] if it cannot tell.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Object, error) {
-	row, found, err := s.record.Find(s.client.nodes(ctx), listing.Key(key))
+	return s.stat(ctx, s.client.nodes(ctx), key)
+}
+
+func (s *Snapshot) stat(ctx context.Context, nodes listing.Source, key string) (Object, error) {
+	row, found, err := s.record.Find(nodes, listing.Key(key))
 	if err != nil {
-		return Object{}, s.failure(err)
+		return Object{}, s.readFailure(ctx, err)
 	} else if !found {
 		return Object{}, rpc.Errorf(NotFound, "version %d of %q has no %.200q", s.ref.Number, s.name.Label, key)
 	}
@@ -46,33 +50,45 @@ type ListOptions struct {
 	Delimiter string
 }
 
-// List yields objects in the order of their keys' bytes. If it cannot yield them all, it ends with an error.
+// List yields objects in the order of their keys' bytes. They are all there are only if it yields no error.
+// After a [Gap] it goes on with the keys that are known, if the caller does. Any other error ends it.
 func (s *Snapshot) List(ctx context.Context, o ListOptions) iter.Seq2[Object, error] {
-	return s.list(s.client.nodes(ctx), o)
+	return func(yield func(Object, error) bool) { s.list(ctx, s.client.nodes(ctx), o)(yield) }
 }
 
-func (s *Snapshot) list(nodes listing.Source, o ListOptions) iter.Seq2[Object, error] {
+func (s *Snapshot) list(ctx context.Context, nodes listing.Source, o ListOptions) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
+		var last *Gap // which the walk meets again after each common prefix in its range
+		once := func(object Object, err error) bool {
+			gap, isGap := err.(*Gap)
+			if isGap && last != nil && gap.First == last.First {
+				return true
+			} else if isGap {
+				last = gap
+			}
+			return yield(object, err) && (err == nil || isGap)
+		}
 		for first := max(o.Prefix, o.After+"\x00"); first != ""; {
-			first = s.listFrom(nodes, first, o, yield)
+			first = s.listFrom(ctx, nodes, first, o, once)
 		}
 	}
 }
 
 // listFrom yields objects up to the next common prefix, and returns the first key beyond that. At the end it returns none.
-func (s *Snapshot) listFrom(nodes listing.Source, first string, o ListOptions, yield func(Object, error) bool) (next string) {
-	for row, err := range s.record.Rows(nodes, listing.Key(first)) {
+func (s *Snapshot) listFrom(ctx context.Context, nodes listing.Source, first string, o ListOptions, yield func(Object, error) bool) (next string) {
+	for row, err := range s.record.Rows(nodes, listing.Range{First: listing.Key(first), End: listing.Key(keyBeyond(o.Prefix))}) {
 		if err != nil {
-			yield(Object{}, s.failure(err))
-			break
+			if !yield(Object{}, s.readFailure(ctx, err)) {
+				break
+			}
+			continue
 		}
-		rest, within := strings.CutPrefix(string(row.Key), o.Prefix)
-		if folder, _, gathered := strings.Cut(rest, o.Delimiter); within && gathered && o.Delimiter != "" {
+		if folder, _, gathered := strings.Cut(string(row.Key)[len(o.Prefix):], o.Delimiter); gathered && o.Delimiter != "" {
 			if prefix := o.Prefix + folder + o.Delimiter; prefix <= o.After || yield(Object{Key: prefix, IsPrefix: true}, nil) {
 				return keyBeyond(prefix)
 			}
 			break
-		} else if !within || !yield(objectOf(&s.name, row), nil) {
+		} else if !yield(objectOf(&s.name, row), nil) {
 			break
 		}
 	}

@@ -63,6 +63,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Witnesses of each write](witnesses-of-each-write.md) | A few hosts save a mark before a store is acknowledged, and the catalog is believed only while enough of them answer. |
 | [Writing a lost catalog's seats together](writing-seats-together.md) | One write for each seat would take over half an hour at the target. |
 | [Names: which version is the latest](names-after-a-loss.md) | After a loss a name is unavailable until its operator resumes it. |
+| [Names: a lost node is a gap](a-lost-node-is-a-gap.md) | Its keys are unavailable, all others are read, and only the owner fills or deletes the range. |
 | [Names: how hosts can say that a version was committed](commit-notes.md) | The writer signs a note, hosts save it before the acknowledgement, and rebuilds copy it. |
 | [Reads without keepers](reads-without-keepers.md) | A reader asks every host, and finds them by signed pages. |
 

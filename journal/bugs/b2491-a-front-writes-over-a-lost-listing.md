@@ -1,6 +1,6 @@
 # B2491: a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested S3 destroyed over n−k hosts of a bucket's only node. Three later PUTs got 200. Another front could read those keys but not list them, and after `name resume` they were 404 (P90, P182).
@@ -9,10 +9,10 @@ A model that tested S3 destroyed over n−k hosts of a bucket's only node. Three
 A front keeps nodes in memory, so it does not find that one is lost. The resume gave up every version that had that node.
 
 ## Fix
-The resume keeps such keys: see [B2492](b2492-one-lost-leaf-hid-a-whole-name.md). In the rerun all three were read after it.
+[A lost node is a gap](../a-lost-node-is-a-gap.md). A listing reports the gap, and then gives the keys that were written above the lost node, so `ls` and `get --name` have them with no resume. No resume drops them.
 
-## What is left
-Until then they can be read by key, but a listing is 503 and `get --name` exits 4. To refuse the writes, a front would have to ask the keepers about each node on a key's path at every PUT, which was not built.
+## Cost
+S3 cannot say that a page has a gap, so a page that crosses one is 503 until the gap closes or is mended. Such a key is read there by its name.
 
 ## Tests
-`TestAWriteOverALostLeafIsRefusedOrCanBeListed` in `keeper` is expected to fail for the listing. It also demands that the key outlives a resume, and failed there without the fix.
+`TestAWriteIntoAGapIsListedUnlessItNeedsWhatTheKeyHad` in `internal/keeper`, and `TestAListingThatCrossesAGapIsNeverShort` in `s3/cmd/holdfast-s3`.

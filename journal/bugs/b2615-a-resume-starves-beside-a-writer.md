@@ -1,6 +1,6 @@
 # B2615: `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of [B2491](b2491-a-front-writes-over-a-lost-listing.md) destroyed some leaves, while a front that had them in memory took two PUTs a second or more.
@@ -9,11 +9,11 @@ A model that tested the fix of [B2491](b2491-a-front-writes-over-a-lost-listing.
 ## Cause
 By reading, a resume walks every version back to a whole one, and begins again whenever a write overtakes it.
 
-## Why it is open
-No fix was tried. A faster walk would still lose to a faster writer. Writers would have to be held off while it runs.
+## Fix
+[A lost node is a gap](../a-lost-node-is-a-gap.md), and needs no resume. One is needed only if the catalog or the latest version itself is lost, and it reads no node.
 
-## What to do
-Stop the name's writers for the resume.
+## Cost
+`name mend` is conditional on the version that it showed, so the writers must be stopped for it. If they are not, it fails at once and says so.
 
 ## Test
-`TestAResumeFinishesBesideAWriterThatRemembersTheLostLeaf` in `internal/keeper` is expected to fail.
+`TestAGapNeedsNoResumeBesideAWriterThatRemembersTheLostLeaf` in `internal/keeper`.

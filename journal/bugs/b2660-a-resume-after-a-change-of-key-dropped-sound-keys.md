@@ -14,9 +14,7 @@ A revoked signer is refused whether or not its version is whole, and the advice 
 A resume from a damaged `@N` follows the same rule as any other, but goes back only through N's known ancestors, and not past an earlier resume.
 It first went through every lower version. A model that tested that got back the files of a revoked key's version, which the owner had once rejected.
 
-## Cost
-A resume from `@N` reads that version's whole listing, and waits if a node's hosts are only away.
+Since [a lost node is a gap](../a-lost-node-is-a-gap.md), a resume goes on from the damaged version itself, and takes nothing from any other.
 
 ## Test
-`TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf` in `internal/keeper` failed without the fix. It replaces a test that demanded the empty name. `keeper/names_revokedleaf_test.go` has the other cases.
-In the reruns, the first case was refused with that advice, and the second kept 3,962 keys, as many as with no change of key.
+`TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf` and `TestAResumeFromADamagedVersionTakesNothingFromOneThatWasRejected` in `internal/keeper`.

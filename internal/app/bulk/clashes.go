@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -33,7 +34,7 @@ func checkRestorable(ctx context.Context, version *client.Snapshot, key string) 
 	for folder := path.Dir(key); folder != "." && other == ""; folder = path.Dir(folder) {
 		if _, err := version.Stat(ctx, folder); err == nil {
 			other = folder
-		} else if client.CodeOf(err) != client.NotFound {
+		} else if client.CodeOf(err) != client.NotFound && !isGap(err) { // A restore copes with a clash that the gap hides.
 			return err
 		}
 	}
@@ -41,6 +42,12 @@ func checkRestorable(ctx context.Context, version *client.Snapshot, key string) 
 		return fmt.Errorf("%w, since it has %.200q: rename this, or store it in another folder of the name", errClash, other)
 	}
 	return nil
+}
+
+// isGap reports whether a read of a listing failed for some of its keys only.
+func isGap(err error) bool {
+	_, ok := errors.AsType[*client.Gap](err)
+	return ok && !errors.Is(err, client.ErrNoKeeper)
 }
 
 // Moved is a file or folder that is restored under another path than its own.

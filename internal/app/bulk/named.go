@@ -15,17 +15,21 @@ import (
 var errNoPath = rpc.Errorf(rpc.Failed, "the key is not a plain path within the folder, so it is not restored: read it through the gateway")
 
 // ItemsOf returns, for a [Restore], the files of a version whose keys have a prefix. Each one's path is its whole key.
+// If the error is [client.Gaps], they are all the others.
 func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, prefix string) (items []Item, _ error) {
+	var gaps client.Gaps
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
-		if err != nil {
-			return nil, err
+		if other := gaps.Note(err); other != nil {
+			return nil, other
+		} else if err != nil {
+			continue
 		}
 		content := object.Content
 		if content.Size() > 0 || !strings.HasSuffix(object.Key, "/") { // Clients of S3 mark a folder so.
 			items = append(items, Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: &namedFile{c, content, object.Modified}})
 		}
 	}
-	return items, nil
+	return items, gaps.Err()
 }
 
 // GroupByPack puts together the items whose bytes lie in one stored file, so that a restore fetches that only once.

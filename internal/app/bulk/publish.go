@@ -239,7 +239,7 @@ func (p *publisher) check(ctx context.Context, files []*uploaded) {
 		if err != nil {
 			f.fail(err)
 		}
-		if err != nil && !errors.Is(err, errClash) {
+		if err != nil && !errors.Is(err, errClash) && !isGap(err) {
 			p.giveUp(err)
 		}
 	})

@@ -27,7 +27,8 @@ func newLs() *cobra.Command {
 A NAME is LABEL~OWNER, as "holdfast put --name" prints it. For one of your own the LABEL
 is enough. NAME@N is version N, which never changes and can be read with no keeper.
 
-If no keeper answers, the highest committed version that hosts have is listed, with a warning.`,
+If no keeper answers, the highest committed version that hosts have is listed, with a warning.
+If a part of the listing cannot be read, the rest is listed, its range is reported, and the exit is 4.`,
 		Example: `  holdfast ls
   holdfast ls mainnet-era@12/mainnet-018`,
 		Args: cobra.MaximumNArgs(1),
@@ -70,15 +71,16 @@ func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg st
 		tellSkipped(cmd, name.String(), skipped)
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout())
+	var gaps client.Gaps
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
 			err = printObject(out, version, object, wantsJSON(cmd))
 		}
-		if err != nil {
-			return cmp.Or(err, out.Flush())
+		if err := gaps.Note(err); err != nil {
+			return afterGaps(cmd, gaps, cmp.Or(err, out.Flush()))
 		}
 	}
-	return out.Flush()
+	return afterGaps(cmd, gaps, out.Flush())
 }
 
 // latestOrHighest settles for the highest version that hosts have only if no keeper runs. While some lack a quorum, others may be taking writes.

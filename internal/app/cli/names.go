@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -78,14 +79,52 @@ func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	} else if err != nil {
 		return err
 	}
-	items, err := bulk.UntilDeadline(ctx, func() ([]bulk.Item, error) { return bulk.ItemsOf(ctx, c, version, prefix) })
-	if err = cmp.Or(err, checkMatched(version, prefix, int64(len(items)))); err != nil {
-		return err
+	return restoreVersion(ctx, cmd, c, job, version, prefix, into, quiet)
+}
+
+// restoreVersion restores the files that can be listed, and only then waits for the gaps, if ctx has a deadline.
+func restoreVersion(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, version *client.Snapshot, prefix, into string, quiet bool) error {
+	var gaps client.Gaps
+	var failed error
+	tried := map[string]bool{}
+	_, err := bulk.UntilDeadline(ctx, func() (none struct{}, err error) {
+		if len(gaps) > 0 && !slices.ContainsFunc(gaps, func(g *client.Gap) bool { return !g.Persists(ctx) }) {
+			return none, gaps
+		}
+		items, err := bulk.ItemsOf(ctx, c, version, prefix)
+		found, err := splitGaps(err)
+		if err != nil {
+			return none, err
+		} else if gaps = found; len(gaps) == 0 {
+			if err := checkMatched(version, prefix, int64(len(items))); err != nil {
+				return none, err
+			}
+		}
+		if !slices.ContainsFunc(items, func(i bulk.Item) bool { return !tried[i.Path] }) && len(items)+len(gaps) > 0 {
+			return none, gaps.Err()
+		}
+		failed = cmp.Or(failed, restoreUntried(ctx, cmd, job, items, tried, into, quiet))
+		return none, gaps.Err()
+	})
+	if len(gaps) > 0 {
+		return afterGaps(cmd, gaps, failed)
 	}
+	return cmp.Or(err, failed)
+}
+
+// restoreUntried restores those of a name's items whose keys are not in tried, and adds them to it.
+func restoreUntried(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, items []bulk.Item, tried map[string]bool, into string, quiet bool) error {
+	listed := slices.Clone(items)
 	for _, moved := range bulk.SeparateClashes(items) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
 	}
-	return restoreList(ctx, cmd, job, bulk.List{Items: bulk.GroupByPack(items)}, into, quiet)
+	var untried []bulk.Item
+	for i, item := range items {
+		if key := listed[i].Path; !tried[key] {
+			untried, tried[key] = append(untried, item), true
+		}
+	}
+	return restoreList(ctx, cmd, job, bulk.List{Items: bulk.GroupByPack(untried)}, into, quiet)
 }
 
 // checkMatched keeps a mistyped prefix from passing for success.
@@ -108,6 +147,7 @@ type nameReport struct {
 	Slots []client.SlotReport `json:"slots"`
 
 	holdings []client.Holding
+	gaps     client.Gaps
 }
 
 // surveyName fills in what the listing of NAME[/PREFIX] says.
@@ -122,18 +162,21 @@ func surveyName(ctx context.Context, c *client.Client, arg string) (r nameReport
 	}
 	r.nameAndVersion = nameAndVersion{name.String(), version.Version()}
 	r.holdings, r.Files, r.Size, err = version.Holdings(ctx, prefix)
-	return r, cmp.Or(err, checkMatched(version, prefix, r.Files))
+	if r.gaps, err = splitGaps(err); err != nil || len(r.gaps) > 0 {
+		return r, err
+	}
+	return r, checkMatched(version, prefix, r.Files)
 }
 
 func pathOf(h client.Holding) string { return cmp.Or(h.Key, "(the listing)") }
 
 // holdingsOf returns the stored files that NAME[/PREFIX] needs, to be verified.
-func holdingsOf(ctx context.Context, c *client.Client, arg string) (list bulk.List, _ error) {
+func holdingsOf(ctx context.Context, c *client.Client, arg string) (list bulk.List, _ client.Gaps, _ error) {
 	r, err := surveyName(ctx, c, arg)
 	for _, h := range r.holdings {
 		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root, VerifyOnly: !h.IsObject})
 	}
-	return list, err
+	return list, r.gaps, err
 }
 
 func statName(cmd *cobra.Command, c *client.Client, arg string) error {
@@ -146,6 +189,10 @@ func statName(cmd *cobra.Command, c *client.Client, arg string) error {
 		return err
 	}
 	r.State, r.K, r.N, r.Worst, r.Slots = worst.State, worst.K, worst.N, pathOf(h), worst.Slots
-	return printResult(cmd, r, "%s@%d\n%s: %d files of %d bytes, in %d stored files. The one that is worst off has %s:\n%s",
+	if len(r.gaps) > 0 && r.State != api.FileLost { // whatever the keepers make of its slots
+		r.State = api.FileUnavailable
+	}
+	err = printResult(cmd, r, "%s@%d\n%s: %d files of %d bytes, in %d stored files. The one that is worst off has %s:\n%s",
 		r.Name, r.Version, r.State, r.Files, r.Size, len(r.holdings), printable(r.Worst), describeFile(worst, time.Now()))
+	return afterGaps(cmd, r.gaps, err)
 }

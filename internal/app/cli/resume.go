@@ -16,7 +16,7 @@ func newName() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newResume())
+	cmd.AddCommand(newResume(), newMend())
 	return cmd
 }
 
@@ -34,7 +34,10 @@ A later version that turns up afterwards changes nothing. "holdfast ls" tells of
 can be read as NAME@N. After a loss, a new label must be begun with this command too.
 
 It also goes on with a name whose latest version is lost. With @N it goes on from that
-version, which you must give if the highest was signed by a key that has been revoked.`,
+version, which you must give if the highest was signed by a key that has been revoked.
+
+A lost part of the listing needs no resume, and stays a gap through one. This command then
+reports the gap and exits 4: see "holdfast name mend".`,
 		Example: `  holdfast name resume mainnet-era`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -51,7 +54,15 @@ version, which you must give if the highest was signed by a key that has been re
 			} else if r.Highest > r.From && !name.IsPinned() {
 				fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: passed over %v, which could not be read\n", client.VersionRange{First: r.From + 1, Last: r.Highest})
 			}
-			return printResult(cmd, r, "%s is at version %d: %s.\n", r.Name, r.Version, describeResume(r))
+			if err := printResult(cmd, r, "%s is at version %d: %s.\n", r.Name, r.Version, describeResume(r)); err != nil {
+				return err
+			}
+			version, err := openVersion(ctx, c, name, fmt.Sprint(r.Version))
+			if err != nil {
+				return err
+			}
+			gaps, err := version.Gaps(ctx, "")
+			return afterGaps(cmd, gaps, err)
 		})
 	}
 	return cmd
@@ -61,8 +72,6 @@ func describeResume(r client.Resumed) string {
 	switch {
 	case !r.Resumed:
 		return "it needed no resume"
-	case r.Salvaged > 0:
-		return "part of its listing is lost, so it goes on with the rest, and may lack files or have older ones"
 	case r.From == 0:
 		return "it begins empty"
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -138,6 +139,8 @@ func adviceFor(err error) string {
 	_, reached := errors.AsType[api.KeeperRefusal](err)
 	if errors.Is(err, api.ErrNoKeeper) && !reached && !errors.Is(err, context.Canceled) && !errors.Is(err, api.ErrCatalogFull) {
 		return "\nCheck this machine's connection, and that most of the keepers in the config are running."
+	} else if _, inGap := errors.AsType[*client.Gap](err); inGap {
+		return gapAdvice
 	}
 	return ""
 }

@@ -64,8 +64,9 @@ If slow output is cut off, "get --list" and "verify --list" then fail for what i
 			return err
 		}
 		defer c.Close()
+		var gaps client.Gaps
 		if *name != "" {
-			if files, err = holdingsOf(ctx, c, *name); err != nil {
+			if files, gaps, err = holdingsOf(ctx, c, *name); err != nil {
 				return err
 			}
 		}
@@ -73,7 +74,7 @@ If slow output is cut off, "get --list" and "verify --list" then fail for what i
 		if *proofsOnly {
 			depth = client.ProofsOnly
 		}
-		return verify(ctx, cmd, c, files, depth)
+		return afterGaps(cmd, gaps, verify(ctx, cmd, c, files, depth))
 	}
 	return cmd
 }

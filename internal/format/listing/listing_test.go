@@ -58,7 +58,7 @@ func sorted(rows map[Key]Row) (list []Row) {
 }
 
 func collect(r Record, src Source, first Key) (rows []Row, _ error) {
-	for row, err := range r.Rows(src, first) {
+	for row, err := range r.Rows(src, Range{First: first}) {
 		if err != nil {
 			return rows, err
 		}

@@ -71,9 +71,9 @@ func (n *Node) rowsFor(i int, rows []Row) (from, to int) {
 // position is a node's ID, and what its parent requires of it. No leaf is empty and no ranges overlap,
 // so a hostile tree cannot have one node read twice, or show a key to a listing that a look-up would miss.
 type position struct {
-	id         slot.ContentID
-	height     int // or anyHeight
-	first, end Key // an empty end is no bound
+	Range
+	id     slot.ContentID
+	height int // or anyHeight
 }
 
 const anyHeight = -1
@@ -84,27 +84,24 @@ func (r Record) hasTree() bool { return r.Tree != slot.ContentID{} }
 
 // child returns the position of child i of n, which is the node at p.
 func (p position) child(n *Node, i int) position {
-	c := position{id: n.Children[i].Node, height: n.Height - 1, first: max(p.first, n.Children[i].First), end: p.end}
+	c := position{id: n.Children[i].Node, height: n.Height - 1, Range: Range{max(p.First, n.Children[i].First), p.End}}
 	if i+1 < len(n.Children) {
-		c.end = n.Children[i+1].First
+		c.End = n.Children[i+1].First
 	}
 	return c
 }
 
-func (p position) covers(lowest, highest Key) bool {
-	return lowest >= p.first && (p.end == "" || highest < p.end)
-}
-
+// read returns the node at p, or else its [Gap].
 func (p position) read(src Source) (*Node, error) {
 	n, err := src(p.id)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, p.gap(err)
 	case p.height != anyHeight && n.Height != p.height:
-		return nil, invalid("node %v has height %d, and not %d", p.id, n.Height, p.height)
+		return nil, p.gap(invalid("the node has height %d, and not %d", n.Height, p.height))
 	case len(n.Rows) > 0 && !p.covers(n.Rows[0].Key, n.Rows[len(n.Rows)-1].Key),
 		len(n.Children) > 1 && !p.covers(n.Children[1].First, n.Children[len(n.Children)-1].First):
-		return nil, invalid("node %v has keys outside its range", p.id)
+		return nil, p.gap(invalid("the node has keys outside its range"))
 	}
 	return n, nil
 }

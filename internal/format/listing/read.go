@@ -1,11 +1,8 @@
 package listing
 
-import (
-	"errors"
-	"iter"
-)
+import "iter"
 
-// Find returns the row of a key, and false if the listing has none.
+// Find returns the row of a key, and false if the listing has none. If it cannot tell, the error is a [Gap].
 func (r Record) Find(src Source, key Key) (_ Row, found bool, _ error) {
 	rows, at, more := r.Changes, r.top(), r.hasTree()
 	for {
@@ -24,63 +21,57 @@ func (r Record) Find(src Source, key Key) (_ Row, found bool, _ error) {
 	}
 }
 
-// ErrGivenUp is what a [Source] returns for a node that its caller will do without.
-// [Record.Rows] then leaves out the rows at and below that node, and goes on.
-var ErrGivenUp = errors.New("the node has been given up")
-
-var errStopped = errors.New("the caller wants no more rows")
-
-// Rows yields in order the rows whose keys are not below first. If it cannot yield them all, it ends with an error.
-func (r Record) Rows(src Source, first Key) iter.Seq2[Row, error] {
+// Rows yields in order the rows in a range. For a node that it cannot read it yields a [Gap], then the rows that lie above that
+// node, and goes on. Any other error is the last thing that it yields.
+func (r Record) Rows(src Source, keys Range) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		w := walk{src, first, yield}
-		if !r.hasTree() {
-			_ = w.emit(r.Changes) // which can only have been stopped
-		} else if err := w.node(r.top(), r.Changes); err != nil && err != errStopped {
-			yield(Row{}, err)
+		if w := (walk{src, keys, yield}); r.hasTree() {
+			w.node(r.top(), r.Changes)
+		} else {
+			w.emit(r.Changes)
 		}
 	}
 }
 
+// walk's methods report whether to go on.
 type walk struct {
 	src   Source
-	first Key
+	keys  Range
 	yield func(Row, error) bool
 }
 
 // node yields the rows at and below a position. newer has those of its range that lie above it.
-func (w walk) node(at position, newer []Row) error {
+func (w walk) node(at position, newer []Row) bool {
+	if at.within(w.keys).isEmpty() {
+		return true
+	}
 	n, err := at.read(w.src)
-	if errors.Is(err, ErrGivenUp) {
-		return w.emit(newer)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return w.yield(Row{}, err) && isGap(err) && w.emit(newer)
 	}
 	rows := overlay(n.Rows, newer)
 	if n.Height == 0 {
 		return w.emit(rows)
 	}
-	for i := n.childFor(w.first); i < len(n.Children); i++ {
-		from, to := n.rowsFor(i, rows)
-		if err := w.node(at.child(n, i), rows[from:to]); err != nil {
-			return err
+	for i := n.childFor(w.keys.First); i < len(n.Children); i++ {
+		if from, to := n.rowsFor(i, rows); !w.node(at.child(n, i), rows[from:to]) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-func (w walk) emit(rows []Row) error {
-	from, _ := search(rows, w.first)
+func (w walk) emit(rows []Row) bool {
+	from, _ := search(rows, w.keys.First)
 	for _, r := range rows[from:] {
-		if !r.Deleted && !w.yield(r, nil) {
-			return errStopped
+		if !w.keys.Has(r.Key) || !r.Deleted && !w.yield(r, nil) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-// ChangesSince returns the sorted rows that would make r out of an older listing. It reads all of both.
-// A key counts as unchanged if only a node that is given up could say otherwise.
+// ChangesSince returns the sorted rows that would make r out of an older listing. It reads all of both, and fails at any gap.
 func (r Record) ChangesSince(src Source, older Record) ([]Row, error) {
 	var written, deleted []Row
 	err := r.eachBeside(src, older, func(now, before Row, existed bool) {
@@ -101,14 +92,12 @@ func (r Record) ChangesSince(src Source, older Record) ([]Row, error) {
 
 // eachBeside visits each of r's rows together with another listing's row of the same key.
 func (r Record) eachBeside(src Source, other Record, visit func(ours, theirs Row, found bool)) error {
-	for ours, err := range r.Rows(src, "") {
+	for ours, err := range r.Rows(src, Range{}) {
 		if err != nil {
 			return err
 		}
 		theirs, found, err := other.Find(src, ours.Key)
-		if errors.Is(err, ErrGivenUp) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		visit(ours, theirs, found)

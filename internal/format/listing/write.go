@@ -20,6 +20,9 @@ type Shape struct {
 // full record has slots of two pages under the default code, and most have one. journal/names.md has the shapes that were tried.
 var DefaultShape = Shape{RecordBytes: 20 << 10, BufferBytes: 80 << 10, LeafBytes: 84 << 10, Children: 48}
 
+// maxHeldBytes of rows may wait in one record or node for gaps below it. With a buffer and one more row that is within [MaxSize].
+const maxHeldBytes = 1 << 20
+
 // With returns the listing with some rows added to its changes. They must be valid, and sorted with no key twice.
 func (r Record) With(rows []Row) Record {
 	r.Changes = overlay(r.Changes, rows)
@@ -31,13 +34,16 @@ func (r Record) IsSettled(shape Shape) bool { return weightOf(r.Changes) <= shap
 
 // Settle moves a record's changes into its tree, if they are more than the shape allows. It returns the same listing, and the
 // new nodes, which must be stored before any version that has it. Every extent must name its file or version.
+// Rows that would go into a gap stay above it. If they are too many for that, the error is the [Gap].
 func (r Record) Settle(src Source, shape Shape) (_ Record, nodes [][]byte, err error) {
 	if r.IsSettled(shape) {
 		return r, nil, nil
 	}
 	w, top := &writer{src: src, shape: shape}, new(Node)
 	if r.hasTree() {
-		if top, err = r.top().read(src); err != nil {
+		if top, err = r.top().read(src); isGap(err) && weightOf(r.Changes) <= maxHeldBytes {
+			return r, nil, nil
+		} else if err != nil {
 			return Record{}, nil, err
 		}
 	}
@@ -65,15 +71,21 @@ func (w *writer) rewrite(at position, n *Node, newer []Row) ([]Child, error) {
 	}
 	var children []Child
 	var kept []Row
+	held := 0
 	for i, flush := range w.chooseFlushes(n, rows) {
 		from, to := n.rowsFor(i, rows)
-		if !flush {
+		var child *Node
+		if flush {
+			var err error
+			if child, err = at.child(n, i).read(w.src); err != nil {
+				if held += weightOf(rows[from:to]); !isGap(err) || held > maxHeldBytes {
+					return nil, err
+				}
+			}
+		}
+		if child == nil {
 			children, kept = append(children, n.Children[i]), append(kept, rows[from:to]...)
 			continue
-		}
-		child, err := at.child(n, i).read(w.src)
-		if err != nil {
-			return nil, err
 		}
 		replacements, err := w.rewrite(at.child(n, i), child, rows[from:to])
 		if err != nil {

@@ -68,14 +68,7 @@ func (f *front) tryToApply(request context.Context, bucket string, changes ...cl
 		changes[i].Key = strings.Clone(changes[i].Key)
 	}
 	if len(changes) > 0 {
-		last := &changes[len(changes)-1]
-		caller, condition := callerOf(request), last.If
-		last.If = func(current *client.Object) error {
-			if err := caller.checkWaiting(); err != nil || condition == nil {
-				return err
-			}
-			return condition(current)
-		}
+		changes[len(changes)-1].While = callerOf(request).checkWaiting
 	}
 	_, err = name.Apply(f.life, changes...)
 	return err

@@ -39,11 +39,11 @@ func (f *front) list(request context.Context, bucket string, options client.List
 	escaped := len(httpOf(request).QueryArgs().Peek("encoding-type")) > 0
 	for o, err := range snapshot.List(f.life, options) {
 		switch {
-		case err != nil:
-			return page{}, f.s3Error(err)
-		case p.count == limit || p.bytes > maxPageBytes:
+		case p.count == limit || p.bytes > maxPageBytes: // A page that ends just before a gap is whole, and the next one fails.
 			p.truncated = true
 			return p, nil
+		case err != nil:
+			return page{}, f.s3Error(err)
 		case !escaped && !fitsXML(o.Key):
 			return page{}, invalidRequest(fmt.Sprintf("XML cannot hold the key %+q: list with encoding-type=url", o.Key))
 		case o.IsPrefix:

@@ -17,7 +17,11 @@ import (
 
 // writing returns the change that gives a key an object, if the request's conditions hold in the version just before.
 func writing(request context.Context, o client.Object) client.Change {
-	return client.Change{Object: o, If: conditionsOf(request, "").checkWrite}
+	change := client.Change{Object: o}
+	if given := conditionsOf(request, ""); given != (conditions{}) {
+		change.If = given.checkWrite
+	}
+	return change
 }
 
 func (f *front) PutObject(request context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, _ error) {
