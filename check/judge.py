@@ -618,7 +618,7 @@ class Judge:
             self.check_settled(call, report or {})
         if not report:
             return
-        idle = [text[:20] for text in w.setup["usual_warnings"]] + ["a surge of drops", "were declared gone"]  # which say nothing of a slot that is lost now
+        idle = [text[:20] for text in w.setup["usual_warnings"]] + ["a keeper's key may be stolen", "were declared gone"]  # which say nothing of a slot that is lost now
         idle += ["end-wait"] * bool(report.get("sure"))
         warnings = [text for text in report.get("warnings", []) if not any(words in text for words in idle)]
         oldest = lambda: "; ".join([text for (a, b, seen), text in self.oldest.items() if seen and a + w.deadline < call["t0"] < b + 1][:2])

@@ -124,7 +124,7 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	for _, f := range files {
 		before(t, time.Now().Add(waitLimit), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
 	}
-	d.awaitStatus("a surge of drops", func(r api.SwarmReport) bool {
+	d.awaitStatus("the alarm for a stolen key", func(r api.SwarmReport) bool {
 		return r.DropSurge && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
 	})
 	before(t, time.Now().Add(waitLimit), func() error {

@@ -66,7 +66,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Hosts are moving many shelves to the trash, where they are safe for only a day
+          summary: A keeper's key has sent seated shelves to the trash, where they are safe for only a day
           runbook: docs/runbook.md#a-key-is-stolen
       - alert: RepairAwaitsHandover
         expr: max(holdfast_swarm_shelves_awaiting_handover) > 0

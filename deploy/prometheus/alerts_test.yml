@@ -61,7 +61,7 @@ tests:
             exp_annotations:
               summary: No keeper has a quorum, so nothing is stored or repaired
               runbook: docs/runbook.md#a-keeper-dies
-  - name: a stolen keeper cannot hide a surge of drops
+  - name: a stolen keeper cannot hide its drops
     interval: 1m
     input_series:
       - {series: 'holdfast_swarm_drop_surge{instance="a"}', values: 0+0x4 1+0x5}
@@ -73,5 +73,5 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: Hosts are moving many shelves to the trash, where they are safe for only a day
+              summary: A keeper's key has sent seated shelves to the trash, where they are safe for only a day
               runbook: docs/runbook.md#a-key-is-stolen

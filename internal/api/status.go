@@ -53,7 +53,7 @@ type SwarmReport struct {
 	SlotsUnlisted    int64 `json:"slots_unlisted" cbor:"28,keyasint"`            // that hosts keep, though no packing list on their shelves names them
 	AwaitingHandover int64 `json:"shelves_awaiting_handover" cbor:"29,keyasint"` // lost ones, for which no host is free until it has handed another over
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
-	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // that is more than churn explains
+	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // some of those had their seats, so a key may be stolen
 
 	NamesSkipping int `json:"names_with_skipped_versions" cbor:"160,keyasint,omitempty"` // see [NameState.Skipped]
 

@@ -30,9 +30,22 @@ var (
 	// RestoreTrash returns how many shelves came back. The host then gives the order's
 	// number in its replies to pings.
 	RestoreTrash = rpc.Call[identity.Signed[UntrashOrder], int]{Path: "/v1/trash/restore", From: identity.Keeper, Class: rpc.Control}
+	// ListDrops returns the labels of the last [MaxDropsKept] shelves that the host has handed over, since it last brought back its trash.
+	ListDrops = rpc.Call[rpc.None, []group.Label]{Path: "/v1/drops", From: identity.Keeper, Class: rpc.Control}
+	// ShowDrop returns the order under which the host handed one of those over.
+	ShowDrop = rpc.Call[group.Label, ObeyedDrop]{Path: "/v1/drops/order", From: identity.Keeper, Class: rpc.Control}
 	// PurgeShelf is a Conflict if the shelf is not the one that the purge names.
 	PurgeShelf = rpc.Call[PurgeOrder, rpc.None]{Path: "/v1/shelf/purge", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 )
+
+// MaxDropsKept is how many orders a host keeps to show. Keepers ask for them after the next ping.
+const MaxDropsKept = 32
+
+// ObeyedDrop is an order that sent a shelf to the trash.
+type ObeyedDrop struct {
+	Order identity.Signed[Drop] `cbor:"1,keyasint"`
+	Mark  group.Mark            `cbor:"2,keyasint"` // the highest that the host had seen by then
+}
 
 // AskNeeded is a host's question to a keeper before it removes shelves from its trash: for each
 // of at most [InventoryPage] shelves, how much its group needs it.

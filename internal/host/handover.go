@@ -203,6 +203,7 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 		} else if err := h.checkWaiver(ho); err != nil {
 			return err
 		}
+		h.keepOrder(ho)                             // before the drop, of which the next ping tells
 		return cmp.Or(h.checkSigner(ho), ctx.Err()) // The keeper calls a drop off if the group is no longer whole.
 	})
 	if dropped {

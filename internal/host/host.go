@@ -118,6 +118,7 @@ type Host struct {
 	confirms   *confirmQueue
 	checker    *checker
 	handovers  *handovers
+	drops      *savedDrops
 	suspects   chan slotAt
 	rebuilt    chan rebuiltShelf
 	trashNeeds trashNeeds
@@ -158,6 +159,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		verifies:  newVerifyQueue(),
 		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
+		drops:     loadDrops(fsys),
 		suspects:  make(chan slotAt, maxSuspects),
 		trashDue:  make(chan struct{}, 1),
 		scrubDue:  make(chan struct{}, 1),
@@ -217,6 +219,8 @@ func (h *Host) route() {
 	api.CopySlots.Handle(h.server, h.copySlots)
 	api.ListSuccessor.Handle(h.server, h.listSuccessor)
 	api.AskSuccessor.Handle(h.server, h.askSuccessor)
+	api.ListDrops.Handle(h.server, h.drops.list)
+	api.ShowDrop.Handle(h.server, h.drops.show)
 	api.AskOtherShelves.Handle(h.server, h.askOtherShelves)
 	api.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	api.Inventory.Handle(h.server, h.inventory)

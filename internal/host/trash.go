@@ -192,6 +192,7 @@ func (h *Host) restoreTrash(_ context.Context, _ rpc.Caller, signed identity.Sig
 		h.log.Warn("cannot bring a shelf back from the trash", "error", err)
 		return restored, refusal(err)
 	}
+	_ = h.drops.clear() // Their signer has usually been removed, which voids them anyway.
 	h.state.update(func(r *state) { r.Untrashed = max(r.Untrashed, order.Number) })
 	signal(h.state.urgent)
 	return restored, nil

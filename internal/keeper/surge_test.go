@@ -1,12 +1,12 @@
 package keeper_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -28,7 +28,7 @@ func TestDropsAfterOutagesAreNoSurge(t *testing.T) {
 	})
 }
 
-// Half of the file's hosts are silent, so their shelves are rebuilt within the grace, and then are not needed.
+// B2571: half of the file's hosts are silent, so their shelves are rebuilt within the grace, and then are not needed.
 func TestDropsAfterShortOutagesAreNoSurge(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
@@ -47,10 +47,70 @@ func TestDropsAfterShortOutagesAreNoSurge(t *testing.T) {
 			time.Sleep(time.Duration(s.deadline))
 			r = s.anyStatus()
 		}
-		var falseAlarm error
 		if r.DropSurge {
-			falseAlarm = fmt.Errorf("status warns %q", r.Warnings)
+			t.Errorf("status warns %q", r.Warnings)
 		}
-		knownbug.Shows(t, "B2571", falseAlarm)
+	})
+}
+
+// robbed returns a swarm whose one group a stolen key has sent to the trash, after before has run.
+func robbed(t *testing.T, before func(stored)) (stored, *identity.Self) {
+	s := newStored(t)
+	id, key := s.shelfOf(s.f, 0).Group, s.network.Keeper()
+	for index, h := range s.holders {
+		s.awaitSealed(h, group.ShelfID{Group: id, Index: index})
+	}
+	before(s)
+	s.steal(key, id)
+	return s, key
+}
+
+func TestATheftIsWarnedOfAfterItsRepairAndARestartUntilTheAdminActs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, key := robbed(t, func(stored) {})
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitWhole(s.f)
+		stop(s.keeper)
+		s.start(s.keeper)
+		s.awaitWhole(s.f)
+		s.awaitStatus("the alarm", func(r api.SwarmReport) bool { return r.DropSurge && warns(r, key.ID().String()) })
+		s.untrash()
+		time.Sleep(time.Duration(s.deadline))
+		if r := s.anyStatus(); r.DropSurge {
+			t.Errorf("after untrash, status warns %q", r.Warnings)
+		}
+	})
+}
+
+func TestATheftWhileNoKeeperRanIsWarnedOfThoughItsHostsHaveRestarted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _ := robbed(t, func(s stored) { stop(s.keeper) })
+		stop(s.holders...)
+		for _, n := range append(s.holders, s.keeper) {
+			s.start(n)
+		}
+		s.awaitStatus("the alarm", func(r api.SwarmReport) bool { return r.DropSurge })
+	})
+}
+
+// The backup still gives the seat to the host that has handed its shelf over since.
+func TestADropThatARestoredCatalogHasForgottenIsNoTheft(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		away := s.holders[0]
+		s.awaitSealed(away, s.shelfOf(s.f, 0))
+		restore := s.backup(s.keeper)
+		away.stop()
+		s.awaitWhole(s.f, away)
+		s.start(away)
+		s.awaitTrash(1, away)
+		stop(s.keeper)
+		restore()
+		s.start(s.keeper)
+		for end := time.Now().Add(time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Move()) {
+			if r := s.anyStatus(); r.DropSurge {
+				t.Fatalf("status warns %q", r.Warnings)
+			}
+		}
 	})
 }

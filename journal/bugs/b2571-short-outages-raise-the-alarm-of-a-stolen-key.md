@@ -1,6 +1,6 @@
-# B2571: `status` suspects a stolen key after short outages or disk errors
+# B2571: `status` suspected a stolen key after short outages or disk errors
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 Found on real processes by a model that checked the promises, with 12 hosts at 2 of 6 and a grace of 10 s. Four hosts were killed for 7 s, and then four others. Of 90 shelves, 33 and 41 went to the trash, and `status` warned of a surge of drops with all well (P48).
@@ -9,11 +9,23 @@ It also warned after hosts were away while there was no quorum, and after three 
 ## Cause
 The fix to [B1904](b1904-outages-passed-for-a-theft.md) excuses only the drops of hosts that were given up as gone. Early rebuilds that are called off, stopgap copies and unreadable shelves are dropped by hosts that never were.
 
-## Why it is open
-No fix was built. Keepers would have to count the drops that they ordered, in a record that outlasts a restart and a change of keeper. A stolen key can write any such record, and must not be able to hide its own drops in it.
+## Fix
+The warning rests on evidence, and the threshold and the count of forfeited seats are deleted. Keepers sign a drop only for a label that its seat has fenced out for good. So a signed drop of a label that still has its seat was ordered by someone else.
+
+- A host keeps the last 32 orders that it obeyed, each with its highest mark at the time (`host/drops.go`). A host that trashes its own shelf has no order to show.
+- When a ping shows that its trash has changed, its keeper asks for their labels, and for the order of any that is seated (`keeper/trash/foreign.go`).
+- The finding is saved in the host's record. `status` names the signing key until `untrash`, or for a week. One shelf is enough, where it took a fifth of them.
+- An order is ignored, and so is a saved finding, if the catalog has lost history since that mark. A restored catalog may have ordered the drop itself, and so may a copy of the keepers.
+
+The first trial looked for seated shelves in the trash at each inventory. That comes once a period, and by then a repair may have moved the seat, after which the drop looks like any other.
+
+## What sets off no alarm
+A thief who first moves the seats in etcd, or erases the finding there. It could hide from the count in the same way. Also one who makes the catalog seem old by signing a mark, though the keepers then log and warn of that,
+and one who follows its drops with 32 harmless ones on each host before a keeper asks. After a lost catalog, a dishonest host that wins its old seat back can raise a false alarm with an old order.
+
+## Cost
+A file of up to 60 KB is written at each handover, and the keeper makes one small call. `drop_surge` and the alert `DropSurge` keep their names.
 
 ## Tests
-Expected failure: `TestDropsAfterShortOutagesAreNoSurge` in `internal/keeper`.
-
-## Known issue
-The warning is harmless if the keepers logged `shelf dropped` for each shelf. It ends after a day.
+In `keeper`: `TestDropsAfterShortOutagesAreNoSurge`, `TestATheftIsWarnedOfAfterItsRepairAndARestartUntilTheAdminActs`, `TestATheftWhileNoKeeperRanIsWarnedOfThoughItsHostsHaveRestarted` and `TestADropThatARestoredCatalogHasForgottenIsNoTheft`.
+In `keeper/trash`: `TestOnlyAKeepersOrderToDropASeatedShelfIsEvidenceOfATheft`. On real processes: `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash`.

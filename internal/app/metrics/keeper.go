@@ -79,7 +79,7 @@ func (r report) strays(o *api.SwarmOverview) {
 	r.gauge("swarm_shelves_stray_stuck", "Stray shelves that only a purge can free.", float64(o.Report.StuckStrays))
 	r.gauge("swarm_shelves_awaiting_handover", "Lost shelves for which no host is free until it has handed another over.", float64(o.Report.AwaitingHandover))
 	r.gauge("swarm_shelves_trashed", "Shelves that hosts have moved to the trash within a day.", float64(o.Report.Trashed))
-	r.gauge("swarm_drop_surge", "Whether that is more than churn explains.", oneIf(o.Report.DropSurge))
+	r.gauge("swarm_drop_surge", "Whether a keeper's key has ordered that for shelves that had their seats.", oneIf(o.Report.DropSurge))
 }
 
 // nodes has no label for regions: hosts choose them, and could make series without end.

@@ -61,8 +61,7 @@ func (s *Shelf) handOver(label group.Label, succeeded func(kept group.List) erro
 		return err
 	}
 	return s.underLabel(label, func() error {
-		// Failed stores leave blank shelves. In the trash they would set off a small swarm's alarm for a stolen
-		// key.
+		// Failed stores leave blank shelves, which have nothing to bring back.
 		if blank, err := isBlank(s.file, SlotsAt, 2*maxOffset); len(kept) == 0 && blank && err == nil {
 			return s.discard(permanently)
 		}

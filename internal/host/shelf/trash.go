@@ -16,7 +16,7 @@ import (
 )
 
 // Trashed returns how many shelves have gone to the trash within the last day. Those that have been given a label
-// since, and so come back, still count until [Store.Untrash]. Otherwise repair would end the alarm for a stolen key.
+// since, and so come back, still count until [Store.Untrash]. Keepers ask for the orders when this number changes.
 func (s *Store) Trashed() int { return s.space.trash.totals().recent + s.space.trash.takenOutLately() }
 
 // InTrash returns the shelves in the trash, in order.

@@ -55,8 +55,8 @@ type Host struct {
 	// Silence is [judge.Host.ConfirmedSilence] as it was at SilenceAtMS, in Unix time.
 	Silence     time.Duration `cbor:"61,keyasint,omitempty"`
 	SilenceAtMS int64         `cbor:"62,keyasint,omitempty"`
-	// Forfeited is how many seats it had when it was given up, less those that it got back, over outages that followed each other within days.
-	Forfeited int `cbor:"90,keyasint,omitempty"`
+	// ForeignDrop is the last that the host has shown. Key 90 was a count of seats, and is not to be used again.
+	ForeignDrop ForeignDrop `cbor:"91,keyasint,omitzero"`
 	// GivenUp was set by release 0f04413, if the host was away when the admin ended a wait. It is only read, at the upgrade.
 	GivenUp bool `cbor:"25,keyasint,omitempty"`
 	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.
@@ -75,12 +75,13 @@ func (h Host) HasUnread(shelf group.ShelfID) bool {
 	return len(h.UnreadTrash) >= MaxUnreadTrash || slices.Contains(h.UnreadTrash, shelf)
 }
 
-// ForfeitedLately returns [Host.Forfeited] for as long as the drops of those shelves count as recent, allowing a day for their handovers.
-func (h Host) ForfeitedLately(day time.Duration) int {
-	if h.Standing != api.Gone && time.Since(time.UnixMilli(h.SinceMS)) > 2*day {
-		return 0
-	}
-	return h.Forfeited
+// ForeignDrop is the finding that a keeper's key ordered a shelf to the trash while it had its seat.
+// The keepers of this catalog order a drop only once the seat has moved.
+type ForeignDrop struct {
+	Signer    identity.ID `cbor:"1,keyasint"`
+	Mark      group.Mark  `cbor:"2,keyasint"` // the host's at the time
+	FoundMS   int64       `cbor:"3,keyasint"` // in Unix time
+	Untrashed uint64      `cbor:"4,keyasint"` // the number of the admin's last order to untrash, when it was found
 }
 
 // BanWaits reports whether the host has earned a ban while bans were paused.

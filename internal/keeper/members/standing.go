@@ -120,9 +120,6 @@ func (s *Service) timersOf(history *judge.Host) func(*catalog.Host) {
 
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	change := func(h *catalog.Host) {
-		if h.Forfeited = h.ForfeitedLately(s.Deadline.Day()); h.Standing == api.Gone {
-			h.Forfeited = max(0, h.Forfeited-s.Catalog.ShelfCount(h.Num))
-		}
 		h.Standing, h.SinceMS, h.Share = to, sinceMS, s.ShareHeldBy(h.Num)
 	}
 	s.changeHost(h, change, "host changed standing", "standing", to)
@@ -133,7 +130,6 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host) {
 	saveTimers := s.timersOf(history)
 	change := func(h *catalog.Host) {
-		h.Forfeited = h.ForfeitedLately(s.Deadline.Day()) + s.Catalog.ShelfCount(h.Num)
 		h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.ShareHeldBy(h.Num)
 		saveTimers(h)
 	}

@@ -27,29 +27,25 @@ func (s *Service) reportStrays(v *view.View, r *api.SwarmReport) {
 	}
 }
 
-// dropSurgeShare is the share of all shelves that may go to the trash in a day without a
-// warning. A region that comes back drops a twentieth, and to destroy every file
-// takes over two thirds.
-const dropSurgeShare = 0.2
-
-// reportTrash goes by the hosts' word, since a stolen key gives its orders to them.
-// Strangers can so raise a false alarm, but cannot hide a true one.
+// reportTrash counts the trash by the hosts' word. It warns of a [catalog.ForeignDrop] until the admin has had the trash
+// brought back, or its week is over. If the catalog has since turned out to be old, it may have ordered that drop itself.
 func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
-	var seats, unexplained int64
+	var robbed []*view.Host
+	untrashed := s.Catalog.Untrash().Number
 	for h := range v.All() {
-		if seats += int64(h.Shelves); h.Reachable() {
+		if h.Reachable() {
 			r.Trashed += int64(h.Status.Trashed)
-			unexplained += int64(max(0, h.Status.Trashed-h.Record.ForfeitedLately(s.Deadline.Day())))
+		}
+		found := h.Record.ForeignDrop
+		if found.FoundMS != 0 && found.Untrashed == untrashed && !v.Generation.ForgotSince(found.Mark) && s.Age(found.FoundMS) < 7*s.Deadline.Day() {
+			robbed = append(robbed, h)
 		}
 	}
-	oneGroup := s.CodeForNewFiles().N
-	for _, count := range v.Codes {
-		oneGroup = max(oneGroup, count.Code.N)
-	}
-	if r.DropSurge = unexplained > max(int64(dropSurgeShare*float64(seats)), int64(oneGroup)); r.DropSurge {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("a surge of drops: hosts have moved %d shelves to the trash within a day, "+
-			"and the swarm has %d. Unless many hosts are leaving, have just come back, have had disk errors or have become guests, suspect a stolen keeper's key: remove it, "+
-			"and run `holdfast untrash`, before the day is out", r.Trashed, seats))
+	if r.DropSurge = len(robbed) > 0; r.DropSurge {
+		first := robbed[0].Record
+		r.Warnings = append(r.Warnings, fmt.Sprintf("a keeper's key may be stolen: %d hosts were ordered to trash shelves that had their seats, which these keepers never order. "+
+			"Keeper %v signed that for host %v. Unless a copy of the keepers has run, remove that keeper, and run `holdfast untrash`, before the day is out",
+			len(robbed), first.ForeignDrop.Signer, first.Peer.ID.Short()))
 	}
 }
 

@@ -1,5 +1,6 @@
 // Package trash takes the admin's orders about dropped shelves to the hosts: untrash,
 // which brings them back, and purge, which frees what no handover can, or strikes out files that no host has.
+// It also looks for drops that a stolen key has ordered.
 package trash
 
 import (
@@ -21,7 +22,8 @@ type Service struct {
 	handover *handover.Service
 	recovery *recovery.Service
 
-	awaited recent.Times[awaitedInventory] // since when
+	awaited  recent.Times[awaitedInventory] // since when
+	examined members.PerHost[int]           // how many shelves each host had trashed when its drops were last examined
 }
 
 // Deps are the services that this one calls.

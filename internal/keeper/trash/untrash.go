@@ -39,10 +39,16 @@ func (s *Service) lastUntrash(context.Context, rpc.Caller, rpc.None) (identity.S
 
 var untrashTask = &task.Kind{Name: "have a host bring back its trash", Limit: 256}
 
-// OnHeartbeat gives a host the admin's last order, unless it has obeyed that
+// OnHeartbeat acts on what a host says of its trash.
+func (s *Service) OnHeartbeat(beat members.Heartbeat) {
+	s.watchDrops(beat.Host)
+	s.passOnUntrash(beat)
+}
+
+// passOnUntrash gives a host the admin's last order, unless it has obeyed that
 // already. It waits until the host has been sent news, which may remove the key
 // that would drop the shelves again. It waits up to a grace for an inventory, which shows what seats to draw anew.
-func (s *Service) OnHeartbeat(beat members.Heartbeat) {
+func (s *Service) passOnUntrash(beat members.Heartbeat) {
 	order, w, record := s.Catalog.Untrash(), beat.Host.Monitor, beat.Host.Record
 	if order.Number <= beat.Untrashed || !beat.Host.HasNews {
 		return
