@@ -165,6 +165,7 @@ func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		began := time.Now().Truncate(time.Second)
+		earliest := began.Add(-time.Duration(s.deadline)) // The bound may lie before the store, but must still be of use.
 		f := s.put(1000)
 		acknowledged, silent := time.Now(), s.awaitWhole(f)[0]
 		silent.stop() // so that no new proof fills the blank
@@ -172,7 +173,7 @@ func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing
 		s.start(s.keeper)
 		var report client.FileReport
 		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), f.cid); return len(report.Slots) > 0 })
-		if slot := report.Slots[0]; slot.Host != silent.self.ID() || !slot.LastProof.IsZero() || slot.ProvedAfter.Before(began) || slot.ProvedAfter.After(acknowledged) {
+		if slot := report.Slots[0]; slot.Host != silent.self.ID() || !slot.LastProof.IsZero() || slot.ProvedAfter.Before(earliest) || slot.ProvedAfter.After(acknowledged) {
 			t.Errorf("the file was stored between %v and %v, and its slot is %+v", began, acknowledged, slot)
 		}
 	})

@@ -1,6 +1,6 @@
-# B2133: if a keeper's clock was fast, `stat` can give too late a bound for a proof that the keepers have forgotten
+# B2133: if a keeper's clock was fast, `stat` could give too late a bound for a proof that the keepers have forgotten
 
-Status: partly fixed. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that read `stat` found it (P25, P74). On fake time, a proof was dated an hour ahead, which would also hide that the next was overdue. It was not run on real processes.
@@ -13,14 +13,15 @@ Each keeper also tells its time, and the one that was asked corrects the dates t
 
 A second model tried that on real processes, with one keeper an hour fast, and found two more ways.
 - A client did not correct the answers of the fast keeper itself. A report now has its keeper's time, in an optional field, and the client corrects the dates to its own clock.
-- `proved_after` came from the date in the group's ID, which the fast keeper gave it, and even displaced a known proof. That date is now left out if it is in the future, or over three beats after a known proof (`openedAt`).
+- `proved_after` came from the date in the group's ID, which the fast keeper gave it, and even displaced a known proof. That date is no longer used.
 
 ## Tests
 `TestAnotherKeepersWrongClockChangesNoLastProof` and `TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture` in `keeper/lookup`, and `TestStatDatesProofsByTheClientsClock` in `client`.
 
-## What is left
-Once the fast keeper's date has passed, and if no keeper remembers an earlier proof, `proved_after` can be that date until the slot's next proof. It is then too late, though not in the future.
-The last case of the second test is expected to fail.
+## What was tried
+The group's date was first left out only if it was in the future, or over three beats after a known proof. Once it had passed, and with no proof known, the bound was still too late.
+No rule can tell that case apart: a keeper whose clock was put right finds the same date on its disk as one that stored the file that much later.
 
-We tried leaving the group's date out altogether. That case then passed, but `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` failed: the bound lay 13 s before the file existed, which is true, but what B1446 forbade.
-No rule passes both. A keeper that is stopped and has its clock put right finds the same date on its disk as one that stored the file that much later. We kept the older test.
+## Cost
+`proved_after` can lie up to a period before the file was stored. That is true, but B1446's test forbade it, and now allows a deadline.
+After a lost catalog, a slot of a young group is `suspect` until its first proof, like that of an old one.

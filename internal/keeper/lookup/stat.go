@@ -95,10 +95,10 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	code, counts := c.record.Code, map[string]int{}
 	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
-	states, opened := s.slotStates(ctx, v, c), s.openedAt(c.record.ID, proved)
+	states := s.slotStates(ctx, v, c)
 	for i, peer := range s.PeersOf(c.record) {
 		state, after := states[i], time.Time{}
-		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record, opened)
+		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
 		if seats.Lacks(c.record, i, c.place.Offset) {
 			proved[i] = time.Time{} // The shelf's proofs leave this slot out.
 		} else if proved[i].IsZero() && state != view.Lost || proved[i].Before(since) && state == view.Held {
@@ -179,24 +179,15 @@ func (c copyOf) stateIfProved(v *view.View, index int, file string) string {
 	return state
 }
 
-// provedSince returns the earliest that a slot's last proof can have been, for when
-// the keeper that checked it has restarted. Each slot was proved when it was stored,
-// and each shelf in the period before its host's time.
-func (s *Service) provedSince(h *view.Host, rec *group.Record, opened time.Time) time.Time {
+// provedSince returns the earliest that a slot's last proof can have been, or zero, for when the keeper that checked it has
+// restarted. Each shelf was proved in the period before its host's time, which is by this keeper's clock. The bound
+// may lie before the file was stored. The date in the group's ID would be tighter, but another clock gave it.
+func (s *Service) provedSince(h *view.Host, rec *group.Record) time.Time {
 	turn := time.Now().Add(h.Status.Proved - s.SteadyTime() - s.Settings.ProofPeriod()).UnixMilli()
-	if rec.RecoveredMS != 0 && turn < max(rec.RecoveredMS, h.Record.SinceMS) {
-		turn = 0 // The shelf may have taken a vacant seat since, which needs no proof.
+	if turn <= 0 || rec.RecoveredMS != 0 && turn < max(rec.RecoveredMS, h.Record.SinceMS) {
+		return time.Time{} // The shelf may have taken a vacant seat since, which needs no proof.
 	}
-	return time.UnixMilli(max(turn, opened.UnixMilli())).UTC()
-}
-
-// openedAt returns when a group was opened, or zero if the present or one of its proofs shows that its keeper's clock was ahead of ours.
-func (s *Service) openedAt(id group.ID, proved []time.Time) time.Time {
-	isEarlier := func(t time.Time) bool { return !t.IsZero() && id.Made().Sub(t) > s.Deadline.LateTick() } // A proof has the date of the last tick.
-	if time.Now().Before(id.Made()) || slices.ContainsFunc(proved, isEarlier) {
-		return time.Time{}
-	}
-	return id.Made()
+	return time.UnixMilli(turn).UTC()
 }
 
 // bestOfEachRoot returns the healthiest copy of each root, in the order in which they were found.

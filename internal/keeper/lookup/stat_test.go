@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -195,6 +194,6 @@ func TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture(t *testing.T) {
 		}
 	})
 	simtest.RunNamed(t, "and no proof is known", func(t *testing.T) {
-		knownbug.Shows(t, "B2133", provedBy(statOfFastGroup(t, wait/2, wait, false), time.Now().Add(-wait)))
+		check(t, provedBy(statOfFastGroup(t, wait/2, wait, false), time.Now().Add(-wait)))
 	})
 }
