@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -142,4 +145,39 @@ func (s stored) returnUnseenFor(span time.Duration) error {
 	time.Sleep(s.deadline.Grace() * 4 / 5)
 	s.start(host)
 	return s.keepsSeat(s.f, host, s.deadline.Grace())
+}
+
+// B175: the loss is young by its date, but a clock that was ahead would have given the same one.
+func TestStatusWarnsOfALossFromBeforeATimeWithNoKeeper(t *testing.T) {
+	const inherited = "when the keepers started"
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		f := s.put(1000)
+		host := s.awaitWhole(f)[0]
+		lose := func() {
+			time.Sleep(s.deadline.Grace())
+			host.stop()
+			time.Sleep(s.deadline.Grace() + s.deadline.Move())
+			if r := s.anyStatus(); r.SlotsLost == 0 || warns(r, inherited) {
+				t.Errorf("the keeper has run throughout, %d slots are lost, and status warns of %q", r.SlotsLost, r.Warnings)
+			}
+		}
+		lose()
+		second := s.addKeeper()
+		time.Sleep(s.deadline.Move())
+		r, err := api.Status.Do(t.Context(), rpctest.Client(t, s.operator), second.peer(), rpc.None{})
+		if s.must(err); r.SlotsLost == 0 || warns(r, inherited) {
+			t.Errorf("a keeper that has joined a running one counts %d slots, and warns of %q", r.SlotsLost, r.Warnings)
+		}
+		stop(s.keeper, second)
+		s.start(s.keeper)
+		time.Sleep(s.deadline.Grace() + s.deadline.Move())
+		if r := s.anyStatus(); !warns(r, inherited) || warns(r, "oldest loss") {
+			t.Errorf("after a restart status warns of %q", r.Warnings)
+		}
+		s.start(host)
+		s.awaitAllWell(f)
+		time.Sleep(s.deadline.Day()) // which ends the host's spell of absences
+		lose()
+	})
 }

@@ -1,6 +1,6 @@
-# B175: a keeper's wrong clock hides the age of a loss, so `status` does not warn
+# B175: a keeper's wrong clock hid the age of a loss, so `status` did not warn
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 The documents say that no clock need be right (P74), and that `status` warns of an old loss whatever the cause (P47). With real processes at 6f841ff, a keeper's clock was an hour ahead
@@ -19,28 +19,27 @@ Each keeper notes, by its steady clock, when it first saw a date (`KnownFor` in 
 It saves those times on its disk, and tells them to a keeper that has just started (`node/dates.go`).
 `status` warns at once of a loss whose date is still to come. A gone host's unlisted files are forgotten only once the keeper has itself known for a day that it is gone.
 
-## What is left, and why
-Time in which no keeper runs is measured only by the wall clock. If that was ahead when a loss was dated, and is put right while every keeper is down, the age is short by the lesser of the error and that downtime.
-No fix is possible for that: a keeper that starts sees the same disks and the same clock as after a shorter downtime with a clock that was always right. Hosts' clocks are no better, and strangers set them.
-The same holds if all keepers lose their saved times. Each restart of them all also loses up to an eighth of a grace since the last save.
+## Time with no keeper
+Only the wall clock measures that. If it was ahead when a loss was dated, and is put right while every keeper is down, the age is short by the lesser of the error and that downtime.
+No keeper can know: it sees the same disks and the same clock as after a shorter downtime with a clock that was always right. We first called that unfixable. But only the age cannot be known, and `status` can say so.
+
+So `status` warns of every loss that was there when the keepers started, until it is repaired (`precedesRestart` in `report/ages.go`). Keepers time their own unbroken run just as they time a loss's date, but never save that,
+and a loss that they have known for about as long, or longer, is from before. That compares no dates. A keeper that starts beside running ones learns both times from them, and so does not warn.
+`oldest_loss_seconds` can still be short in that case, and a clock that is behind makes it long. A clock in the catalog would not end the first, since it too stands still with no keeper.
 
 We tried a warning for any loss that keepers had timed for two graces less than its date says. That covered a clock 15 minutes fast, and not one 25 minutes fast, so it was not kept.
 
 The order of repairs still goes by the wall clock. A host's age and its offences are [B1941](b1941-a-fast-clock-kept-hosts-new.md).
 
 ## Cost
-Up to 131,072 dates in a keeper's memory. While there is a loss, it writes a file of up to 20 KiB eight times in a grace. Gossip has a new field, which an earlier version ignores.
+Up to 131,072 dates in a keeper's memory. While there is a loss, it writes a file of up to 20 KiB eight times in a grace. A restart of all keepers warns even of a young loss. Gossip has a new field, which an earlier version ignores.
 
 ## Tests
 In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` and `TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce`. In `recovery`, `TestAHostsWordOutlastsItByAWeek`.
-In `keeper`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
+In `keeper`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. For time with no keeper, `TestALossIsWarnedOfByAKeeperThatSeesItLate` and `TestStatusWarnsOfALossFromBeforeATimeWithNoKeeper`, neither on real processes.
 
 ## Attacked
 A model that wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.
 The author of the saved times restarted a lone keeper on real processes, with its clock put back by 45 s. A loss of 56 s showed as 54 s old, with the warning. Without the saved times it showed as 11 s old, with none.
 
 Another model ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
-
-## Known issue
-If a keeper's clock is ahead when it finds a loss, and is later put right, time in which every keeper was down may be missing from the age that `status` shows. The warning of a late repair
-then comes that much late. A clock that is behind raises that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.

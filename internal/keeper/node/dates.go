@@ -22,6 +22,8 @@ const (
 	agesFile = "ages"
 	// maxAges keeps the file under 20 KiB. Reports go by the oldest.
 	maxAges = 1024
+	// watchBegan is timed like a date, and told to other keepers, but never saved.
+	watchBegan = -1
 )
 
 // knownDates is safe for concurrent use.
@@ -47,6 +49,9 @@ func (n *Node) KnownFor(unixMS int64) (known time.Duration) {
 	}
 	return known
 }
+
+// WatchedFor returns for how long some keeper has been running without a break, and asking this.
+func (n *Node) WatchedFor() time.Duration { return n.KnownFor(watchBegan) }
 
 // Age returns the time since a date that any keeper may have written. It grows even if that keeper's clock was ahead.
 func (n *Node) Age(unixMS int64) time.Duration {
@@ -88,7 +93,8 @@ func (n *Node) SaveAges() error {
 	ages := d.asked.oldest()
 	d.asked, d.saved = Ages{}, ages
 	d.mu.Unlock()
-	if len(ages) == 0 {
+	ages = maps.Clone(ages)
+	if delete(ages, watchBegan); len(ages) == 0 {
 		return nil
 	}
 	return disk.WriteFile(n.Files(), agesFile, codec.MustMarshal(ages))

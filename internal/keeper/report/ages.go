@@ -69,8 +69,14 @@ func (s *Service) isUndated(v *view.View, sinceMS int64) bool {
 	return sinceMS == 0 || future || behind != 0 && sinceMS < behind+time.Duration(s.Deadline).Milliseconds()
 }
 
+// precedesRestart reports whether a loss was there when the keepers started, allowing a move for them to hear their hosts.
+// Only wall clocks have measured the time in which none ran, so the loss may be of any age.
+func (s *Service) precedesRestart(sinceMS int64, watchedFor time.Duration) bool {
+	return s.KnownFor(sinceMS) > watchedFor-s.Deadline.Move()
+}
+
 // warnOfLosses warns of the losses that cannot wait to grow old.
-func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
+func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves, inheritedShelves int) {
 	if unreadableGroups > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d groups have files with fewer than k slots in reach of the keepers. "+
 			"Unless others can reach those hosts, the files can be neither read nor repaired. Bring back any hosts that can be", unreadableGroups))
@@ -78,6 +84,10 @@ func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
 	if undatedShelves > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves lack slots, perhaps since before the catalog was lost or restored, "+
 			"or dated by a keeper's wrong clock, so their repair may be past the deadline", undatedShelves))
+	}
+	if inheritedShelves > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves already lacked slots when the keepers started. "+
+			"No keeper has timed all of that loss, so their repair may be past the deadline", inheritedShelves))
 	}
 }
 

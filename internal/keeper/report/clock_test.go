@@ -1,13 +1,11 @@
 package report
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -61,14 +59,12 @@ func TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce(t *testing.T) {
 }
 
 // The keeper first sees the loss a deadline after it happened, as when every keeper has been down meanwhile. Its date has passed by then.
-func TestALossHasItsAgeAtAKeeperThatSeesItLate(t *testing.T) {
+func TestALossIsWarnedOfByAKeeperThatSeesItLate(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := serviceOn(datedLoss(t, time.Duration(settings.DefaultDeadline)/2))
 		time.Sleep(time.Duration(k.Deadline))
-		var err error
 		if r := k.losses(); r.OldestLoss <= k.Deadline.LossLimit().Seconds() && len(r.Warnings) == 0 {
-			err = fmt.Errorf("after a deadline the oldest loss is %v s old, so nothing warns of it", r.OldestLoss)
+			t.Errorf("after a deadline the oldest loss is %v s old, so nothing warns of it", r.OldestLoss)
 		}
-		knownbug.Shows(t, "B175", err)
 	})
 }

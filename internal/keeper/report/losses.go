@@ -12,6 +12,7 @@ import (
 // countLosses reads only the groups that have needs, and keeps none of those: a storm has over a million.
 func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	copies, unreadable, undated := s.repair.NewCopySearch(), 0, 0
+	inherited, watchedFor := 0, s.WatchedFor()
 	shelvesSince := map[int64]int{} // by the date of their loss, which all of a host's share
 	var leftMS int64                // the oldest of those that is only when a holder left
 	for rec, needs := range s.repair.Needs(v) {
@@ -44,10 +45,12 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	for sinceMS, shelves := range shelvesSince {
 		if s.noteLoss(r, sinceMS); s.isUndated(v, sinceMS) {
 			undated += shelves
+		} else if s.precedesRestart(sinceMS, watchedFor) {
+			inherited += shelves
 		}
 	}
 	if !s.RepairsWait(v) { // Until then most seats only seem lost, and there is a warning of the wait.
-		warnOfLosses(r, unreadable, undated)
+		warnOfLosses(r, unreadable, undated, inherited)
 		s.warnOfEarlierLoss(r, leftMS)
 	}
 	for h := range v.All() {
