@@ -44,6 +44,8 @@ type (
 	PartReport = api.PartReport
 	// SlotReport is the health of one of a file's slots.
 	SlotReport = api.SlotReport
+	// FullRead says when a slot was last read in full, and whose word that is.
+	FullRead = api.FullRead
 	// SwarmReport is the health of the swarm.
 	SwarmReport = api.SwarmReport
 	// HostReport is what the keepers make of one host.

@@ -66,6 +66,9 @@ func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, Fi
 	report, err := ask(ctx, c, call, req)
 	report.UseOurClock(asked)
 	report.Genuine, report.Parts = nil, nil // Only this client can say.
+	for i := range report.Slots {
+		report.Slots[i].FullRead = nil // It is no keeper's to tell.
+	}
 	if err != nil || report.State != api.FileUnavailable || !c.canRead(ctx, report) {
 		return report, err
 	}

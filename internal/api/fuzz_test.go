@@ -29,7 +29,7 @@ func typesOf(call any) []reflect.Type {
 
 var calls = []any{
 	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, DiscardSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
-	DropShelf, CopySlots, ListSuccessor, AskSuccessor, AskOtherShelves, ProveSuccessor, RestoreTrash, ListDrops, ShowDrop, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
+	DropShelf, CopySlots, ListSuccessor, AskSuccessor, AskOtherShelves, ProveSuccessor, RestoreTrash, SinceScrub, ListDrops, ShowDrop, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
 	ListSeeds, SaveRoster, ShowRoster, Locate,
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,

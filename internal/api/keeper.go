@@ -44,9 +44,9 @@ var (
 	Complain = rpc.Call[Complaint, rpc.None]{Path: "/v1/complain", Class: rpc.Control}
 	// Stat reports on one file. A keeper cannot tell which of several roots is
 	// the file's, so it lists them, and reports on the one that is worst off.
-	Stat = rpc.Call[slot.ContentID, FileReport]{Path: "/v1/stat", Class: rpc.Control}
+	Stat = rpc.Call[slot.ContentID, FileReport]{Path: "/v1/stat", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// StatRoot is Stat for a caller who knows which root to report on.
-	StatRoot = rpc.Call[RootRequest, FileReport]{Path: "/v1/stat/root", Class: rpc.Control}
+	StatRoot = rpc.Call[RootRequest, FileReport]{Path: "/v1/stat/root", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// Status reports on the swarm.
 	Status = rpc.Call[rpc.None, SwarmReport]{Path: "/v1/status", Class: rpc.Control, Limit: 64 << 20, RequestLimit: rpc.SmallMessage}
 	// LastStatus is for when no keeper gives a [Status]. One without a session

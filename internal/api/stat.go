@@ -3,8 +3,10 @@ package api
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // RootRequest names one of the roots under a content ID.
@@ -99,7 +101,28 @@ type SlotReport struct {
 	WrittenOff bool `json:"written_off,omitempty" cbor:"5,keyasint"`
 	// ProvedAfter is the earliest that the last proof can have been, if LastProof is not known.
 	ProvedAfter time.Time `json:"proved_after,omitzero" cbor:"6,keyasint,omitzero"`
+	// FullRead is added by a client that has asked the host. It is nil if that is not known.
+	FullRead *FullRead `json:"full_read" cbor:"22,keyasint,omitempty"`
+	// Peer and At say whom to ask, and about what.
+	Peer rpc.Peer    `json:"-" cbor:"20,keyasint,omitzero"`
+	At   SlotOnShelf `json:"-" cbor:"21,keyasint,omitzero"`
 }
+
+// FullRead says when every byte of a slot last matched its root. A proof samples only a few cells.
+type FullRead struct {
+	Time time.Time `json:"time" cbor:"1,keyasint"` // by the client's clock
+	// WordOf is "host": the time is that of the host's own scrub, and nobody has checked it.
+	WordOf string `json:"word_of" cbor:"2,keyasint"`
+}
+
+// SlotOnShelf names one slot on a host.
+type SlotOnShelf struct {
+	Shelf  group.ShelfID `cbor:"1,keyasint"`
+	Offset int64         `cbor:"2,keyasint"`
+}
+
+// SinceScrub asks a host how long ago its scrub last found a slot whole. It is NotFound if the host does not know.
+var SinceScrub = rpc.Call[SlotOnShelf, time.Duration]{Path: "/v1/scrubbed", Class: rpc.Control}
 
 // ProvedSince returns a time at or after which the slot has passed a proof, or zero.
 func (r SlotReport) ProvedSince() time.Time {

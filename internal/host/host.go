@@ -219,6 +219,7 @@ func (h *Host) route() {
 	api.CopySlots.Handle(h.server, h.copySlots)
 	api.ListSuccessor.Handle(h.server, h.listSuccessor)
 	api.AskSuccessor.Handle(h.server, h.askSuccessor)
+	api.SinceScrub.Handle(h.server, h.sinceScrub)
 	api.ListDrops.Handle(h.server, h.drops.list)
 	api.ShowDrop.Handle(h.server, h.drops.show)
 	api.AskOtherShelves.Handle(h.server, h.askOtherShelves)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
@@ -97,6 +98,14 @@ func (h *Host) scrub(ctx context.Context) {
 			h.scrubShelf(ctx, sample(damaged, 1)[0])
 		}
 	}
+}
+
+// sinceScrub answers from memory.
+func (h *Host) sinceScrub(_ context.Context, _ rpc.Caller, at api.SlotOnShelf) (time.Duration, error) {
+	if age, known := h.store.SinceScrub(at.Shelf, at.Offset); known && !slices.Contains(h.store.DamageOn(at.Shelf), at.Offset) {
+		return age, nil
+	}
+	return 0, rpc.Errorf(rpc.NotFound, "no scrub since this host started has found that slot whole")
 }
 
 // orderScrub saves the order with the host's state, since a keeper gives it only once.

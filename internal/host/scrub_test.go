@@ -32,6 +32,31 @@ func TestAKeeperCanHaveAShelfScrubbedAtOnce(t *testing.T) {
 	})
 }
 
+func TestAHostKnowsOnlyOfScrubsThatFoundASlotWhole(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour) // The host's own scrub is ten minutes off.
+		s := r.open(5000, 6000, 7000, 8000)
+		want := func(when string, known ...int) {
+			t.Helper()
+			for i, sl := range s.Slots {
+				age, err := api.SinceScrub.Do(t.Context(), r.asOperator, r.peer, api.SlotOnShelf{Shelf: s.ID, Offset: sl.Offset})
+				if (err == nil) != slices.Contains(known, i) || err == nil && (age-time.Minute).Abs() > time.Second {
+					t.Errorf("%s, slot %d was read %v ago: %v", when, i, age, err)
+				}
+			}
+		}
+		for _, i := range []int{0, 2, 3} {
+			r.want("", r.put(s, s.Slots[i]))
+		}
+		want("before any scrub")
+		r.rot(s, 2)
+		must(order(r, api.ScrubShelf, s.ID))
+		time.Sleep(time.Minute)
+		r.want("", r.put(s, s.Slots[1]))
+		want("a minute after one", 0, 3)
+	})
+}
+
 // rotUnread has a slot lose a byte just after its scrub, and nobody reads it. It fails if a deadline passes before that is found.
 func rotUnread(t *testing.T, deadline settings.Deadline, size int64, after time.Duration) error {
 	r := newRig(t, time.Duration(deadline))

@@ -21,6 +21,8 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
   It complains of the bad stripe, so the keeper has the shelf rebuilt. A host so reads each slot twice, and one that lies can make `verify` download about eight times the file.
 - Once a week each group's keeper compares the fingerprints of its shelves (`audit/compare.go`). It reads against the roots any shelf whose fingerprint is odd or missing, and the host's keeper judges the bad stripe as a complaint.
   A group's turn follows from its ID. One that no keeper is there for, within a deadline, waits for the next week, and so does a shelf that is away or has holes.
+- `stat` says when each slot was last read in full. The client asks the slot's host for the age of the last scrub that found it whole, so no two clocks are compared, and labels that as the host's word.
+  It is unknown for a slot that came after that scrub or failed it, for a host that does not answer, and after a restart: a saved date would rest on the wall clock. It costs `stat` one round trip, and a host 8 bytes for each slot.
 
 ## What can still go unseen
 With m cells, a contiguous share p of a slot, under 1/m, is found with a chance of p × m in each period. An honest host does a little better, as it reads
@@ -72,6 +74,7 @@ A host's saved state has a new field, and is written after each round of the scr
 ## Tests
 `slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestVerifyFindsOneByteOfDamageThatAHostHides`, `TestTheWeeklyComparisonFindsOneByteOfDamageThatAHostHides`, `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
 `host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, `TestOneRottenByteIsFoundWithinADeadline`, `TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly`, and
+`TestAHostKnowsOnlyOfScrubsThatFoundASlotWhole`. `keeper`: `TestStatSaysWhenEachHostLastReadItsSlotInFull`. In `host` too,
 `TestOneRottenByteOnALargeHostIsFoundWithinADeadline`, which is expected to fail.
 
 ## Attacked
@@ -81,6 +84,6 @@ A third model, which wrote none of the scrub, found on fake time that a host whi
 A model overwrote 512 bytes at the same place in three slots of a 4 MiB file, one after another, on real processes. Each damaged slot was gone within four seconds, at a deadline of 30 s, and the file was read afterwards.
 
 ## Known issue
-Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
+Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. It also gives each slot's last full read, by its host's word. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
 a day at 150 GB, and a week at most, and keepers look once a week for damage that a host hides. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` checks
 every byte of a file now, hidden damage included, and what it finds is repaired.

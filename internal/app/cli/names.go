@@ -188,6 +188,7 @@ func statName(cmd *cobra.Command, c *client.Client, arg string) error {
 	if err != nil {
 		return err
 	}
+	c.AddFullReads(cmd.Context(), worst.Slots)
 	r.State, r.K, r.N, r.Worst, r.Slots = worst.State, worst.K, worst.N, pathOf(h), worst.Slots
 	if len(r.gaps) > 0 && r.State != api.FileLost { // whatever the keepers make of its slots
 		r.State = api.FileUnavailable

@@ -26,6 +26,10 @@ if over n-k of its slots are. A file of over 256 MiB is in parts, each with slot
 its own. They are listed, and its state and slots are those of the worst. A part's ID
 may be given too.
 
+A proof samples a few cells, so small damage can last until the host next reads the slot
+in full. When it last did is the host's own word, and is not known after it restarts.
+"holdfast verify" checks every byte now.
+
 Anyone who may store can claim a content ID for other bytes. If an ID has several
 roots, each is listed, and they are read in full until the file's own is found.
 So is an only root that seems readable, unless it was stored or read with this config.
@@ -61,7 +65,7 @@ With --name it reports on the worst off of the files that the name needs, its li
 		}
 		var failed failures
 		for _, id := range ids {
-			if err := stat(cmd, report, id); err != nil {
+			if err := stat(cmd, c, report, id); err != nil {
 				failed.tell(cmd.ErrOrStderr(), id, err, int64(len(ids)))
 			}
 		}
@@ -70,7 +74,7 @@ With --name it reports on the worst off of the files that the name needs, its li
 	return cmd
 }
 
-func stat(cmd *cobra.Command, reportOn func(context.Context, client.ContentID) (client.FileReport, error), id string) error {
+func stat(cmd *cobra.Command, c *client.Client, reportOn func(context.Context, client.ContentID) (client.FileReport, error), id string) error {
 	var report client.FileReport
 	cid, err := client.ParseContentID(id)
 	if err == nil {
@@ -78,6 +82,7 @@ func stat(cmd *cobra.Command, reportOn func(context.Context, client.ContentID) (
 	}
 	switch {
 	case err == nil:
+		c.AddFullReads(cmd.Context(), report.Slots)
 		return printResult(cmd, report, "%s", describeFile(report, time.Now()))
 	case wantsJSON(cmd):
 		return errors.Join(err, printJSON(cmd, struct {
@@ -98,16 +103,20 @@ func describeFile(r client.FileReport, now time.Time) string {
 	}
 	describeParts(&text, r.Parts)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "  SLOT\tHOST\tSTATE\tLAST PROOF")
+	fmt.Fprintln(table, "  SLOT\tHOST\tSTATE\tLAST PROOF\tLAST READ IN FULL")
+	ago := func(t time.Time) string { return fmt.Sprintf("%v ago", max(now.Sub(t), 0).Round(time.Second)) }
 	for _, s := range r.Slots {
-		proved := "not known"
+		proved, read := "not known", "not known"
 		if !s.LastProof.IsZero() {
-			proved = fmt.Sprintf("%v ago", max(now.Sub(s.LastProof), 0).Round(time.Second))
+			proved = ago(s.LastProof)
+		}
+		if s.FullRead != nil {
+			read = ago(s.FullRead.Time) + ", says the " + s.FullRead.WordOf
 		}
 		if s.WrittenOff {
 			s.State += ", written off"
 		}
-		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved)
+		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved, read)
 	}
 	table.Flush()
 	if len(r.Roots) > 0 {

@@ -91,6 +91,7 @@ func New(config Config) *Host {
 	pass(h, api.AskOtherShelves)
 	pass(h, api.CopySlots)
 	pass(h, api.RestoreTrash)
+	pass(h, api.SinceScrub)
 	pass(h, api.ListDrops)
 	pass(h, api.ShowDrop)
 	pass(h, api.PurgeShelf)

@@ -196,6 +196,7 @@ func (s *Shelf) Recheck(offset int64) (err error) {
 // Scrub reads all that a sealed shelf should hold, or that an open one does, and notes any damage. It
 // calls pace before each read, and gives up if that fails.
 func (s *Shelf) Scrub(pace func(n int) error) error {
+	ended := s.store.scrubs.begin(s.ID)
 	s.measure()
 	l, logErr := s.checkedLog() // for repairLog. The slots must be read even if this fails.
 	var places group.List
@@ -209,11 +210,15 @@ func (s *Shelf) Scrub(pace func(n int) error) error {
 		places = l.places()
 	}
 	s.Plan(SlotsAt, SlotsAt+maxOffset)
+	var whole []int64
 	for _, place := range places {
-		if err := s.check(pacedReader{s.file, pace}, place); err != nil && !IsLoss(err) {
+		if err := s.check(pacedReader{s.file, pace}, place); err == nil {
+			whole = append(whole, place.Offset)
+		} else if !IsLoss(err) {
 			return explain(s.ID, err)
 		}
 	}
+	ended(whole)
 	if err == nil && len(places) > 0 {
 		err = s.markClean(pacedReader{s.file, pace})
 	}

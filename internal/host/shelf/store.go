@@ -86,6 +86,7 @@ type Store struct {
 
 	index     index
 	summaries summaries
+	scrubs    lastScrubs
 	nonces    purgeNonces
 	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
 	transit pause.Mutex
@@ -397,6 +398,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	s.nonces.forget(id)
 	s.index.forget(id)
 	s.summaries.forget(id)
+	s.scrubs.forget(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)

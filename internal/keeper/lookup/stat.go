@@ -111,6 +111,7 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		slots = append(slots, api.SlotReport{
 			Index: i, Host: peer.ID, State: state, LastProof: proved[i], ProvedAfter: after,
 			WrittenOff: seats.WrittenOff(c.record, i, c.place.Offset),
+			Peer:       peer, At: api.SlotOnShelf{Shelf: group.ShelfID{Group: c.record.ID, Index: i}, Offset: c.place.Offset},
 		})
 	}
 	return slots, fileState(v, code, counts[view.Held], counts[view.Lost])
