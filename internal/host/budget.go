@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -13,16 +14,19 @@ import (
 type monthMeter struct {
 	mu       sync.Mutex
 	month    traffic.Month
-	up, down int64 // this run's totals, when they were last added
+	up, down int64     // this run's totals, when they were last added
+	added    time.Time // zero before the first time
 }
 
-// month returns the traffic of the month so far. A crash forgets up to a grace of it.
+// month returns the traffic of the last month of running time. A crash forgets up to a grace of it.
 func (h *Host) month() traffic.Month {
 	m := &h.monthMeter
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	up, down := h.totals()
-	m.month, m.up, m.down = m.month.Plus(time.Now(), up-m.up, down-m.down), up, down
+	now := time.Now()
+	ran := now.Sub(cmp.Or(m.added, now)) // by the monotonic clock
+	m.month, m.up, m.down, m.added = m.month.Plus(now, ran, up-m.up, down-m.down), up, down, now
 	return m.month
 }
 
@@ -54,7 +58,7 @@ type taken struct {
 func (h *Host) roomInBudget(slots int64) int64 {
 	t := &h.taken
 	budget := traffic.Budget{Bytes: h.cfg.Traffic, RepairCost: h.cfg.Self.Trust().Set().MostRepairCost(), Slots: t.counted + t.added + slots}
-	return budget.Room(time.Now(), h.month(), h.store.Used()) - t.arriving - h.rebuilder.Owed()
+	return budget.Room(h.month(), h.store.Used()) - t.arriving - h.rebuilder.Owed()
 }
 
 // spend refuses slots that do not fit the budget. Keepers go by the host's last answer, and

@@ -20,7 +20,7 @@ func TestAHostOverItsBudgetOffersNoRoomAndGoesOnServing(t *testing.T) {
 	}
 
 	r.host.monthMeter.mu.Lock()
-	r.host.monthMeter.month = traffic.Month{}.Plus(time.Now(), 0, r.cfg.Traffic)
+	r.host.monthMeter.month = traffic.Month{}.Plus(time.Now(), 0, 0, r.cfg.Traffic)
 	r.host.monthMeter.mu.Unlock()
 	r.restart()
 	if reply := r.reply(); reply.Free != 0 || reply.Shed != 0 || reply.Leaving {

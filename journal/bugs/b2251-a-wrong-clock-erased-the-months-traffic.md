@@ -1,25 +1,26 @@
-# B2251: if a host's clock strays into the next month and returns, that month's traffic is counted too high
+# B2251: a wrong clock gave a wrong count of a host's traffic
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 **Found by** a model that tested the core. A host that had used its `--traffic` started with its clock 60 days slow for two seconds, and then offered room again (P96).
 
 **Cause.** `Month.Plus` began a new count whenever the clock showed any other month.
 
-**Fix.** The host also keeps the month that its clock has left, and takes that up if the clock returns to it. A clock that goes back ends no month.
-A first fix dropped what had moved while the clock was wrong, as a second model found. That is now added.
-
-**Test.** `TestAWrongClockErasesNoTraffic`.
-
-## What is left
-A clock that strays into the next month and returns makes that month's count begin too high (P74, P96), so the host takes fewer shelves than it could.
-Expected failure: `TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero`.
-
-A later model showed that two different wrong months in a row still erase the count, since only one is remembered. Expected failure: `TestTwoWrongMonthsInARowEraseNoTraffic`.
-
 ## What was tried
-A month was made to begin at zero if the clock ran into it within an hour of the last one's end. That mended the first case for a running host.
-But a clock that was set back from February into January, and ran on, then erased February's count: 1 byte of 911 was left (`TestASlowClockThatRunsBackIntoTheMonthErasesNoTraffic`). It was not kept.
+The host also kept the month that its clock had left, and took that up if the clock returned. A clock that strayed into the next month then made that month begin too high, and two wrong months in a row still erased the count.
+A month was then made to begin at zero if the clock ran into it within an hour of the last one's end. But a clock that was set back from February into January, and ran on, erased February's count: 1 byte of 911 was left.
+In both cases the clock shows January, February, January and February, so no rule that goes by it gets both right.
 
-In both cases the clock shows January, February, January and February, so no rule that goes by it alone gets both right. A fix needs another clock, such as the keepers'.
-Until then the count errs high, which is also why the second fix stays. Too high a count costs the swarm one host's new shelves for a month at most, and too low a one can cost the volunteer money.
+## Fix
+No date decides anything. The host counts its traffic for each day of running time, by the monotonic clock, and keeps the last 31 and the one under way. It offers the room that keeps that sum within the budget on every day to come.
+A fixed period of 30 days was the other choice. But a calendar month would straddle two of those, and could so take more than the budget. Any calendar month lies within the moving window.
+The totals that an earlier release saved are shared out over the days since their date.
+
+P96 said "`host status` shows the month so far, across restarts". It now says "`host status` shows its last 31 days of running time, across restarts, whatever its clock says".
+
+## Cost
+The count never drops to zero, so a host that went over its budget waits up to 31 days for room, and not for the first of the month. One that is often off keeps to less than its budget in a calendar month.
+The date in `since` is only shown, and is as wrong as the clock was. The saved state grows by up to 1 KB.
+
+## Tests
+In `host/traffic`: `TestAWrongClockChangesNeitherTheCountNorTheRoom`, `TestTrafficCountsForAMonthOfRunningTime` and `TestTheCountOfAnEarlierReleaseIsKeptForAMonth`.

@@ -1,54 +1,65 @@
 package traffic
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Month is a host's traffic in one calendar month, by UTC.
+// Month is a host's traffic in the last 31 days for which it ran, and in the day under way. That covers any calendar
+// month of a host that stays on. No date decides what is counted, so a wrong clock can neither erase traffic nor add any.
 type Month struct {
-	Since time.Time `json:"since" cbor:"1,keyasint"` // the month's start, or the host's if that was later
+	Since time.Time `json:"since" cbor:"1,keyasint"` // what the clock showed when the first of those days began; only for display
 	Up    int64     `json:"up" cbor:"2,keyasint"`
 	Down  int64     `json:"down" cbor:"3,keyasint"`
 
-	Left leftMonth `json:"-" cbor:"4,keyasint,omitzero"`
+	// Key 4 had the calendar month that the clock had left.
+	Days  []dayOfTraffic `json:"-" cbor:"5,keyasint,omitempty"` // the oldest first; never changed in place
+	Today time.Duration  `json:"-" cbor:"6,keyasint,omitempty"` // how much of the last one the host has run
 }
 
-// leftMonth is the month that the clock showed before. The clock may be wrong now, and return to it.
-// Up and Down are then added to the count.
-type leftMonth struct {
-	Since time.Time `cbor:"1,keyasint"`
+type dayOfTraffic struct {
+	Began time.Time `cbor:"1,keyasint"`
 	Up    int64     `cbor:"2,keyasint"`
 	Down  int64     `cbor:"3,keyasint"`
 }
 
-// Plus adds some traffic, to a new month if now is in another.
-func (m Month) Plus(now time.Time, up, down int64) Month {
-	if start := startOfMonth(now); m.Since.IsZero() {
-		m = Month{Since: now.UTC().Truncate(time.Second)}
-	} else if !start.Equal(startOfMonth(m.Since)) {
-		m = m.turnTo(start)
+// Plus adds the traffic of some running time, which ended when the clock showed now.
+func (m Month) Plus(now time.Time, ran time.Duration, up, down int64) Month {
+	now = now.UTC().Truncate(time.Second)
+	days := slices.Clone(m.Days)
+	if len(days) == 0 {
+		days = m.spreadOverDays(now)
 	}
-	m.Up, m.Down = m.Up+up, m.Down+down
+	for m.Today += ran; m.Today >= day; m.Today -= day {
+		days = append(days, dayOfTraffic{Began: now})
+	}
+	m.Days = days[max(0, len(days)-1-monthDays):]
+	today := &m.Days[len(m.Days)-1]
+	today.Up, today.Down = today.Up+up, today.Down+down
+	m.Since, m.Up, m.Down = m.Days[0].Began, 0, 0
+	for _, d := range m.Days {
+		m.Up, m.Down = m.Up+d.Up, m.Down+d.Down
+	}
 	return m
 }
 
-// turnTo begins the count anew only if a month can have ended.
-func (m Month) turnTo(start time.Time) Month {
-	next := Month{Since: start}
-	if start.Equal(startOfMonth(m.Left.Since)) {
-		next = Month{Since: m.Left.Since, Up: m.Left.Up + m.Up, Down: m.Left.Down + m.Down}
-	} else if start.Before(m.Since) {
-		next.Up, next.Down = m.Up, m.Down
+// spreadOverDays begins the days. Earlier releases saved only the totals since a date, which it shares out evenly.
+func (m Month) spreadOverDays(now time.Time) []dayOfTraffic {
+	if m.Since.IsZero() {
+		return []dayOfTraffic{{Began: now}}
 	}
-	next.Left = leftMonth{m.Since, m.Up - next.Up, m.Down - next.Down}
-	return next
-}
-
-func startOfMonth(t time.Time) time.Time {
-	year, month, _ := t.UTC().Date()
-	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+	n := 1 + min(max(int64(now.Sub(m.Since)/day), 0), monthDays)
+	days := make([]dayOfTraffic, n)
+	for i := range n {
+		days[i] = dayOfTraffic{m.Since.Add(time.Duration(i) * day), (m.Up + i) / n, (m.Down + i) / n}
+	}
+	return days
 }
 
 const (
-	longestMonth = 31 * 24 * time.Hour
+	day          = 24 * time.Hour
+	monthDays    = 31
+	longestMonth = monthDays * day
 	// A tenth of the hosts leave each day, so each byte is rebuilt about three times a month.
 	rebuildsAMonth = 3.1
 	// othersAMonth is what a host sends for each byte that it holds, besides repair: 1.25 for proofs, by
@@ -56,7 +67,7 @@ const (
 	othersAMonth, proofsAMonth = 2, 1.25
 	// slotAMonth is what proofs take for a slot of any size: 2,800 bytes in each default period of 20 minutes.
 	slotAMonth = 2800 * float64(longestMonth/(20*time.Minute))
-	// leastObserved keeps a month's first busy hour from being taken for its usual pace.
+	// leastObserved keeps a host's first busy hour from being taken for its usual pace.
 	leastObserved = 3 * 24 * time.Hour
 )
 
@@ -69,16 +80,22 @@ type Budget struct {
 }
 
 // Room returns how many more bytes of shelves fit, for a host that holds some already. A new shelf is
-// downloaded once, and then costs uploads for as long as it is held. Both the rest of this month and any
-// later one must fit.
-func (b Budget) Room(now time.Time, spent Month, held int64) int64 {
+// downloaded once, and then costs uploads for as long as it is held. The count must fit now, and
+// at the end of each day to come, just before the oldest day leaves it.
+func (b Budget) Room(spent Month, held int64) int64 {
 	perByte := rebuildsAMonth*b.RepairCost + othersAMonth
-	observed := float64(spent.Up) * float64(longestMonth) / float64(max(now.Sub(spent.Since), leastObserved))
+	ran := time.Duration(len(spent.Days)-1)*day + spent.Today
+	observed := float64(spent.Up) * float64(longestMonth) / float64(max(ran, leastObserved))
 	smallSlots := max(0, slotAMonth*float64(b.Slots)-proofsAMonth*float64(held))
 	monthly := max(perByte*float64(held)+smallSlots, observed)
-	left := float64(startOfMonth(now).AddDate(0, 1, 0).Sub(now)) / float64(longestMonth)
 
-	thisMonth := (float64(b.Bytes-spent.Up-spent.Down) - left*monthly) / (1 + left*perByte)
-	laterMonths := (float64(b.Bytes) - monthly) / perByte
-	return int64(max(0, min(thisMonth, laterMonths)))
+	room, counted := float64(b.Bytes), spent.Up+spent.Down
+	for ahead := range monthDays + 1 {
+		if left := len(spent.Days) - 2 - monthDays + ahead; left >= 0 {
+			counted -= spent.Days[left].Up + spent.Days[left].Down
+		}
+		months := float64(time.Duration(ahead+1)*day-spent.Today) / float64(longestMonth)
+		room = min(room, (float64(b.Bytes-counted)-months*monthly)/(1+months*perByte))
+	}
+	return int64(max(0, room))
 }

@@ -1,66 +1,56 @@
 package traffic
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/codec"
 )
 
-func TestAMonthEndsWithTheCalendars(t *testing.T) {
-	began := time.Date(2027, time.January, 30, 12, 0, 0, 0, time.UTC)
-	m := Month{}.Plus(began, 1, 2).Plus(began.Add(24*time.Hour), 10, 20)
-	if want := (Month{Since: began, Up: 11, Down: 22}); m != want {
-		t.Errorf("got %v, want %v", m, want)
+var someDay = time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
+
+func TestTrafficCountsForAMonthOfRunningTime(t *testing.T) {
+	m := Month{}.Plus(someDay, 0, 1, 2).Plus(someDay.Add(day), day, 10, 20)
+	if m = m.Plus(someDay.Add(longestMonth), longestMonth-day, 100, 200); m.Up != 111 || m.Down != 222 || m.Since != someDay {
+		t.Errorf("after 31 days: %d up and %d down since %v", m.Up, m.Down, m.Since)
 	}
-	m = m.Plus(began.Add(48*time.Hour), 100, 200)
-	if want := (Month{time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC), 100, 200, leftMonth{began, 11, 22}}); m != want {
-		t.Errorf("got %v, want %v", m, want)
+	if m = m.Plus(someDay.Add(longestMonth+day), day, 0, 0); m.Up != 110 || m.Down != 220 || m.Since != someDay.Add(day) {
+		t.Errorf("a day later: %d up and %d down since %v", m.Up, m.Down, m.Since)
 	}
 }
 
 // B2251
-func TestAWrongClockErasesNoTraffic(t *testing.T) {
-	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
-	for _, days := range []int{-20, -60, 30, 60, -20_000} {
-		m := Month{}.Plus(now.AddDate(0, -1, 0), 500, 500).Plus(now, 100, 200).Plus(now.AddDate(0, 0, days), 10, 20)
-		if days < 0 && m.Up < 100 {
-			t.Errorf("a clock that is %d days off counts %v", days, m)
+func TestAWrongClockChangesNeitherTheCountNorTheRoom(t *testing.T) {
+	b := Budget{Bytes: 500e9, RepairCost: 1}
+	for _, daysOff := range [][]int{{-20, 0}, {-60, 0}, {30, 0}, {60, 0}, {-20_000, 0}, {-180, -90, 0}, {31, 0, 31}} {
+		var right, wrong Month
+		for i := range 100 {
+			now := someDay.Add(time.Duration(i) * day / 2)
+			right = right.Plus(now, day/2, 1e9, 2e9)
+			wrong = wrong.Plus(now.AddDate(0, 0, daysOff[i%len(daysOff)]), day/2, 1e9, 2e9)
+			if want := int64(min(i+1, 63+(i+1)%2)) * 1e9; right.Up != want || wrong.Up != want || wrong.Down != 2*want || b.Room(wrong, 1e9) != b.Room(right, 1e9) {
+				t.Fatalf("with a clock that is %v days off, step %d counts %d up and %d down, and not %d up", daysOff, i, wrong.Up, wrong.Down, want)
+			}
 		}
-		if m = m.Plus(now, 1, 2); m.Up != 111 || m.Down != 222 || m.Since != startOfMonth(now) {
-			t.Errorf("after a clock that was %d days off: %v", days, m)
+	}
+}
+
+func TestTheCountOfAnEarlierReleaseIsKeptForAMonth(t *testing.T) {
+	left := map[int]any{1: someDay.AddDate(0, -1, 0), 2: 5, 3: 6}
+	saved := codec.MustMarshal(map[int]any{1: someDay, 2: 1003, 3: 2005, 4: left})
+	for _, daysLater := range []int{0, 9, 400, -400} {
+		var m Month
+		if err := codec.Unmarshal(saved, &m); err != nil {
+			t.Fatal(err)
+		}
+		now := someDay.AddDate(0, 0, daysLater)
+		if m = m.Plus(now, 0, 1, 2); m.Up != 1004 || m.Down != 2007 || !m.Since.Equal(someDay) {
+			t.Errorf("%d days later: %d up and %d down since %v", daysLater, m.Up, m.Down, m.Since)
+		}
+		if m = m.Plus(now, longestMonth+day, 0, 0); m.Up+m.Down != 0 {
+			t.Errorf("%d days later, %d bytes outlast a month", daysLater, m.Up+m.Down)
 		}
 	}
-}
-
-// B2251
-func TestASlowClockThatRunsBackIntoTheMonthErasesNoTraffic(t *testing.T) {
-	turn := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
-	slow := Month{}.Plus(turn.AddDate(0, 0, -20), 100, 0).Plus(turn.AddDate(0, 0, 10), 900, 0).Plus(turn.Add(-time.Minute), 10, 0)
-	if m := slow.Plus(turn.Add(4*time.Minute), 1, 0); m.Up != 911 {
-		t.Errorf("%d bytes of 911 are counted", m.Up)
-	}
-}
-
-func TestTwoWrongMonthsInARowEraseNoTraffic(t *testing.T) {
-	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
-	var erased error
-	if m := (Month{}).Plus(now, 100, 0).Plus(now.AddDate(0, -6, 0), 0, 0).Plus(now.AddDate(0, -3, 0), 0, 0).Plus(now, 0, 0); m.Up < 100 {
-		erased = fmt.Errorf("%d bytes of 100 are counted", m.Up)
-	}
-	knownbug.Shows(t, "B2251", erased)
-}
-
-// The host is off when the month begins.
-func TestAMonthThatTheClockOnceStrayedIntoBeginsAtZero(t *testing.T) {
-	now := time.Date(2027, time.January, 9, 12, 0, 0, 0, time.UTC)
-	next := now.AddDate(0, 1, 0)
-	var excess error
-	if m := (Month{}).Plus(now, 100, 0).Plus(next, 0, 0).Plus(now, 900, 0).Plus(next, 0, 0); m.Up > 0 {
-		excess = fmt.Errorf("it begins with %d bytes", m.Up)
-	}
-	knownbug.Shows(t, "B2251", excess)
 }
 
 // Each hour the host takes all the room that it offers, and uploads in proportion to what it holds.
@@ -79,10 +69,10 @@ func TestAHostThatTakesAllItsRoomKeepsToItsBudgetAndUsesMostOfIt(t *testing.T) {
 		began := time.Date(2027, time.January, c.firstDay, 0, 0, 0, 0, time.UTC)
 		for now := began; now.Month() <= time.May; now = now.Add(time.Hour) {
 			const hour = float64(time.Hour) / float64(longestMonth)
-			spent = spent.Plus(now, 0, 0)
-			taken := b.Room(now, spent, int64(held))
+			spent = spent.Plus(now, time.Hour, 0, 0)
+			taken := b.Room(spent, int64(held))
 			held = held*(1-c.churning*hour) + float64(taken)
-			if spent = spent.Plus(now, int64(held*c.uploads*hour), taken); spent.Up+spent.Down > b.Bytes {
+			if spent = spent.Plus(now, 0, int64(held*c.uploads*hour), taken); spent.Up+spent.Down > b.Bytes {
 				t.Fatalf("%s: by %v it has spent %+v", name, now, spent)
 			}
 		}
@@ -93,12 +83,11 @@ func TestAHostThatTakesAllItsRoomKeepsToItsBudgetAndUsesMostOfIt(t *testing.T) {
 }
 
 func TestAHostThatSendsMoreThanExpectedTakesNothingMore(t *testing.T) {
-	b, start := Budget{Bytes: 500e9, RepairCost: 1}, time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
-	now := start.AddDate(0, 0, 10)
-	if room := b.Room(now, Month{Since: start, Up: 15e9}, 10e9); room < 50e9 {
+	b := Budget{Bytes: 500e9, RepairCost: 1}
+	if room := b.Room(Month{}.Plus(someDay, 10*day, 15e9, 0), 10e9); room < 50e9 {
 		t.Errorf("a quiet host has room for only %d bytes", room)
 	}
-	if room := b.Room(now, Month{Since: start, Up: 200e9}, 10e9); room != 0 {
+	if room := b.Room(Month{}.Plus(someDay, 10*day, 200e9, 0), 10e9); room != 0 {
 		t.Errorf("a host with busy readers has room for %d bytes", room)
 	}
 }
