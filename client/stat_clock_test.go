@@ -19,9 +19,7 @@ func TestStatDatesProofsByTheClientsClock(t *testing.T) {
 			api.Stat.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) {
 				told := proved.Add(wrongBy)
 				report := api.FileReport{Slots: []api.SlotReport{{LastProof: told}, {ProvedAfter: told}}}
-				if wrongBy != 0 { // Otherwise the keeper is of protocol 2.
-					report.NowMS = time.Now().Add(wrongBy).UnixMilli()
-				}
+				report.NowMS = time.Now().Add(wrongBy).UnixMilli()
 				return report, nil
 			})
 			report, err := s.client(patient).QuickStat(t.Context(), ContentID{1})

@@ -90,9 +90,6 @@ type PingReply struct {
 	Charges   []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"`
 }
 
-// MayLackTally is [PingReply.NoTally], but a host of protocol 2 must show that it has one.
-func (r PingReply) MayLackTally() bool { return r.NoTally || r.Version.Protocol < 3 && r.Tally == nil }
-
 // SignedTally is a tally, as hosts are sent it and keep it.
 type SignedTally identity.Signed[group.Tally]
 

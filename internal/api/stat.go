@@ -39,7 +39,7 @@ type FileReport struct {
 	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
 	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
 	Parts []PartReport `json:"parts,omitempty" cbor:"51,keyasint,omitempty"`
-	// NowMS is the keeper's Unix time, by which the proofs are dated. One of protocol 2 does not tell it.
+	// NowMS is the keeper's Unix time, by which the proofs are dated.
 	NowMS int64 `json:"-" cbor:"12,keyasint,omitempty"`
 }
 
@@ -48,7 +48,7 @@ func (r *FileReport) UseOurClock(asked time.Time) {
 	lag := ClockLag(r.NowMS, asked)
 	for i := range r.Slots {
 		for _, date := range []*time.Time{&r.Slots[i].LastProof, &r.Slots[i].ProvedAfter} {
-			if r.NowMS != 0 && date.Unix() > 0 {
+			if date.Unix() > 0 {
 				*date = date.Add(lag)
 			}
 		}

@@ -224,7 +224,7 @@ type lackingError group.List
 
 func (e lackingError) Error() string { return fmt.Sprintf("the successor lacks %d slots", len(e)) }
 
-// successorsSlots returns the slots that the successor says that it keeps. One of protocol 2 names none.
+// successorsSlots returns the slots that the successor says that it keeps.
 func (ho handover) successorsSlots(ctx context.Context, timeout time.Duration) (group.List, error) {
 	if ho.Successor == nil {
 		return nil, nil
@@ -232,9 +232,7 @@ func (ho handover) successorsSlots(ctx context.Context, timeout time.Duration) (
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	places, err := api.ListSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed})
-	if refused, ok := errors.AsType[*rpc.Error](err); ok && refused.Code == rpc.Failed {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, ho.successorFailed(err)
 	}
 	return places, nil

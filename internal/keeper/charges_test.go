@@ -67,34 +67,30 @@ func TestAQuotaIsConfirmedOnlyOnceTheWitnessesHaveIt(t *testing.T) {
 
 // B2042. The hosts first drop the charges. They then restart, and no store follows.
 func TestWitnessesThatRestartWithoutTheChargesAreGivenThemAgain(t *testing.T) {
-	for name, protocol := range map[string]rpc.Protocol{"upgraded": rpc.OldestProtocol, "forgetful": rpc.ThisProtocol} {
-		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := newSwarm(t)
-			var restarted atomic.Bool
-			for _, h := range s.hosts {
-				front := s.putFrontOn(h)
-				api.Ping.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
-					if restarted.Load() {
-						return api.PingForMark.Do(ctx, front.client, front.real, req)
-					}
-					req.Charges = nil
-					reply, err := api.PingForMark.Do(ctx, front.client, front.real, req)
-					reply.Boot, reply.Version.Protocol = reply.Boot+1, protocol
-					return reply, err
-				})
-			}
-			time.Sleep(s.deadline.Grace())
-			s.put(10)
-			time.Sleep(s.deadline.Grace())
-			restarted.Store(true)
-			if time.Sleep(s.deadline.Grace()); protocol == rpc.ThisProtocol {
-				time.Sleep(time.Duration(s.deadline))
-			}
-			if s.usageAfterALoss().Used == 0 {
-				t.Error("the store was forgotten")
-			}
-		})
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var restarted atomic.Bool
+		for _, h := range s.hosts {
+			front := s.putFrontOn(h)
+			api.Ping.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
+				if restarted.Load() {
+					return api.PingForMark.Do(ctx, front.client, front.real, req)
+				}
+				req.Charges = nil
+				reply, err := api.PingForMark.Do(ctx, front.client, front.real, req)
+				reply.Boot++
+				return reply, err
+			})
+		}
+		time.Sleep(s.deadline.Grace())
+		s.put(10)
+		time.Sleep(s.deadline.Grace())
+		restarted.Store(true)
+		time.Sleep(s.deadline.Grace() + time.Duration(s.deadline))
+		if s.usageAfterALoss().Used == 0 {
+			t.Error("the store was forgotten")
+		}
+	})
 }
 
 func TestAQuotaThatIsConfirmedBeforeThereAreWitnessesOutlastsTheCatalog(t *testing.T) {

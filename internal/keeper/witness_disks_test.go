@@ -61,30 +61,22 @@ func TestWritesGoOnAsSoonAsTheDisksOfAllWitnessesDo(t *testing.T) {
 	})
 }
 
-// B2103. Such a host does not say that it has no tally.
-func TestAWitnessOfAnOldReleaseThatComesBackEmptyMakesNoKeeperSure(t *testing.T) {
+// B2103
+func TestAWitnessThatComesBackEmptyMakesNoKeeperSure(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startClosedSwarmOf(t, 4, 5)
 		time.Sleep(s.deadline.Grace())
 		stop(s.hosts[2:]...)
 		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
-		startOld := func(h *node) {
-			front := s.putFrontOn(h)
-			api.Ping.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
-				reply, err := api.PingForMark.Do(ctx, front.client, front.real, req)
-				reply.NoTally, reply.Version.Protocol = false, rpc.OldestProtocol
-				return reply, err
-			})
-		}
 		s.erase(s.hosts[2])
-		startOld(s.hosts[2])
+		s.start(s.hosts[2])
 		for range 40 {
 			if s.anyStatus().Complete {
 				t.Fatal("the keeper is sure")
 			}
 			time.Sleep(s.deadline.Beat() / 2)
 		}
-		startOld(s.hosts[3])
+		s.start(s.hosts[3])
 		s.awaitSure()
 	})
 }

@@ -46,7 +46,7 @@ func TestNeitherEndKeepsAChainOfCertificates(t *testing.T) {
 				conn, _ := tls.NewListener(listener, withChain(self, length)).Accept()
 				defer conn.Close()
 				conn.Read(make([]byte, 1<<10))
-				io.WriteString(conn, "HTTP/1.1 200 OK\r\nProtocol: 2\r\nContent-Length: 1\r\n\r\n\x60")
+				io.WriteString(conn, "HTTP/1.1 200 OK\r\nProtocol: 900\r\nContent-Length: 1\r\n\r\n\x60")
 			}()
 			_, err := whoami.Do(t.Context(), f.client, rpc.Peer{ID: self.ID(), Addr: listener.Addr().String()}, rpc.None{})
 			if (err == nil) != (length == 1) {

@@ -54,19 +54,19 @@ func (f *fixture) rawCall(t *testing.T, text string) string {
 func TestHostileRepliesAreErrors(t *testing.T) {
 	network := rpctest.NewNetwork()
 	client := rpctest.Client(t, network.Anyone())
-	const ok = "HTTP/1.1 200 OK\r\nProtocol: 2\r\n"
+	const ok = "HTTP/1.1 200 OK\r\nProtocol: 900\r\n"
 	for name, reply := range map[string][2]string{
 		"an endless head":     {ok, "A: b\r\n"},
 		"an endless line":     {ok, "A"},
 		"endless continues":   {"", "HTTP/1.1 100 Continue\r\n\r\n"},
 		"a huge message":      {ok + "Content-Length: 1000000000000\r\n\r\n", "a"},
 		"an endless message":  {ok + "Transfer-Encoding: chunked\r\n\r\n", "1\r\na\r\n"},
-		"a huge refusal":      {"HTTP/1.1 422 No\r\nProtocol: 2\r\nContent-Length: 1000000000000\r\n\r\n", "a"},
+		"a huge refusal":      {"HTTP/1.1 422 No\r\nProtocol: 900\r\nContent-Length: 1000000000000\r\n\r\n", "a"},
 		"no length":           {ok + "\r\n\x60", ""},
 		"a cut message":       {ok + "Content-Length: 9\r\n\r\n\x60", ""},
 		"an empty message":    {ok + "Content-Length: 0\r\n\r\n", ""},
 		"the wrong type":      {ok + "Content-Length: 1\r\n\r\n\x01", ""},
-		"a redirect":          {"HTTP/1.1 307 Go\r\nProtocol: 2\r\nLocation: /\r\nContent-Length: 1\r\n\r\n\x60", ""},
+		"a redirect":          {"HTTP/1.1 307 Go\r\nProtocol: 900\r\nLocation: /\r\nContent-Length: 1\r\n\r\n\x60", ""},
 		"a hang-up, politely": {"", ""},
 	} {
 		_, err := whoami.Do(t.Context(), client, rawServer(t, network.Anyone(), reply[0], reply[1]), rpc.None{})
@@ -78,7 +78,7 @@ func TestHostileRepliesAreErrors(t *testing.T) {
 
 func TestHostileRequestsAreRefused(t *testing.T) {
 	f := newFixture(t, rpc.ServerOptions{})
-	const post = "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 2\r\n"
+	const post = "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 900\r\n"
 	for request, want := range map[string]string{
 		post + "Content-Length: 1000000000000\r\nMessage-Size: 1000000000000\r\n\r\n": "over the limit",
 		post + "Content-Length: 1\r\nMessage-Size: -1\r\n\r\n\x40":                    "how long",
@@ -86,7 +86,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 		post + "Transfer-Encoding: chunked\r\nMessage-Size: 1\r\n\r\n0\r\n\r\n":       "how long",
 		post + "Content-Length: 1\r\nMessage-Size: 1\r\n\r\n\xff":                     "malformed",
 		post + strings.Repeat("A: b\r\n", 2000) + "\r\n":                              "431",
-		"GET /../etc/passwd HTTP/1.1\r\nHost: h\r\nProtocol: 2\r\n\r\n":               "does not answer",
+		"GET /../etc/passwd HTTP/1.1\r\nHost: h\r\nProtocol: 900\r\n\r\n":             "does not answer",
 	} {
 		if got := f.rawCall(t, request); !strings.Contains(got, want) {
 			t.Errorf("%.120q: got %q, want %q", request, got, want)
@@ -100,7 +100,7 @@ func TestARequestThatIsCutShortEndsItsConnectionUnserved(t *testing.T) {
 		t.Errorf("the handler got %q", b)
 		return b, nil
 	})
-	const request = "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 2\r\nContent-Length: 2\r\nMessage-Size: 2\r\n\r\n\x41\x00"
+	const request = "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 900\r\nContent-Length: 2\r\nMessage-Size: 2\r\n\r\n\x41\x00"
 	for _, cut := range []int{10, len(request) - 3, len(request) - 2, len(request) - 1} {
 		conn, err := tls.Dial("tcp", f.Peer.Addr, rawTLS(f.network.Anyone()))
 		if err != nil {
@@ -124,7 +124,7 @@ func TestStrangersShareOneBudgetForLargeMessages(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		fmt.Fprintf(conn, "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 2\r\nExpect: 100-continue\r\nContent-Length: %d\r\nMessage-Size: %[1]d\r\n\r\n", size)
+		fmt.Fprintf(conn, "POST /repeat HTTP/1.1\r\nHost: h\r\nProtocol: 900\r\nExpect: 100-continue\r\nContent-Length: %d\r\nMessage-Size: %[1]d\r\n\r\n", size)
 		conn.Read(make([]byte, 100)) // The server now waits for the message.
 	}
 	if _, err := repeat.Do(t.Context(), f.client, f.Peer, random(size/2)); rpc.CodeOf(err) != rpc.Busy {

@@ -29,7 +29,7 @@ func TestCallersThatStallLargeMessagesShutOutOnlyThemselves(t *testing.T) {
 				}
 				conn := tls.Client(tcp, rawTLS(f.network.Anyone()))
 				defer conn.Close()
-				fmt.Fprintf(conn, "POST /large HTTP/1.1\r\nHost: h\r\nProtocol: 2\r\nExpect: 100-continue\r\nContent-Length: %d\r\nMessage-Size: %[1]d\r\n\r\n", size)
+				fmt.Fprintf(conn, "POST /large HTTP/1.1\r\nHost: h\r\nProtocol: 900\r\nExpect: 100-continue\r\nContent-Length: %d\r\nMessage-Size: %[1]d\r\n\r\n", size)
 				conn.Read(make([]byte, 100)) // The server now waits for the message.
 			}
 		}

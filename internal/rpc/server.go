@@ -57,8 +57,6 @@ type Caller struct {
 	Grant identity.Grant
 	IP    netip.Addr // as observed
 	Class Class      // that the call is paced as
-
-	Protocol Protocol
 }
 
 // Server answers the calls that are given to it with their Handle methods.
@@ -164,7 +162,7 @@ func (s *Server) dispatch(x *exchange) error {
 		x.abort()
 	}
 	if theirs := protocolOf(x.request.Header); theirs.Check() != nil {
-		return RefuseAsTooOld(theirs, OldestProtocol)
+		return refuseAsTooOld(theirs)
 	}
 	found, _ := s.handlers.Load(x.request.URL.Path)
 	h, known := found.(*handler)
@@ -181,7 +179,7 @@ func (s *Server) dispatch(x *exchange) error {
 	if h.from != identity.Anyone && h.from != caller.Role {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
 	}
-	caller.Class, caller.Protocol = h.class, protocolOf(x.request.Header)
+	caller.Class = h.class
 	if repair := x.request.Header.Get(headerRepair); h.class == Read && repair == extraRepair {
 		caller.Class = ExtraRepair
 	} else if h.class == Read && repair != "" {

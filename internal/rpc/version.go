@@ -13,10 +13,10 @@ const (
 	// FirstProtocol is that of release 0f04413, which sends no number.
 	FirstProtocol Protocol = 1
 	// ThisProtocol rises with each release whose peers must know what it can do.
-	ThisProtocol Protocol = 3
+	ThisProtocol Protocol = 4
 	// OldestProtocol is the oldest that this program works with. There is no newest: of two
 	// programs, only the later one can know whether they work together.
-	OldestProtocol Protocol = 2
+	OldestProtocol Protocol = 4
 )
 
 // ErrTooOld matches the refusal of a peer that needs a later version of this program.
@@ -52,8 +52,8 @@ var thisProtocolHeader = []string{fmt.Sprint(ThisProtocol)}
 
 func protocolOf(header http.Header) Protocol { return ParseProtocol(header.Get(headerProtocol)) }
 
-// RefuseAsTooOld is worded for the owner of the program that gets it.
-func RefuseAsTooOld(caller, needed Protocol) error {
+// refuseAsTooOld is worded for the owner of the program that gets it.
+func refuseAsTooOld(caller Protocol) error {
 	return fmt.Errorf("%w for the network: upgrade holdfast, and keep its folder or config as it is (it speaks protocol %d, and %d or later is needed)",
-		ErrTooOld, caller, needed)
+		ErrTooOld, caller, OldestProtocol)
 }

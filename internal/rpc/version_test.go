@@ -17,7 +17,8 @@ var tooOld = map[string]bool{
 	"Protocol: 1\r\n":     true,
 	"Protocol: -2\r\n":    true,
 	"Protocol: 65538\r\n": true,
-	"Protocol: 2\r\n":     false,
+	"Protocol: 3\r\n":     true,
+	"Protocol: 4\r\n":     false,
 	"Protocol: 900\r\n":   false,
 }
 

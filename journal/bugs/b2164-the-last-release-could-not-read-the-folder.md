@@ -12,4 +12,4 @@ Every operator's record in `network.toml` had a new key, `owner`, and 0.1.0 refu
 Only a key from `--names-of` has it. The changelog says that the folder then needs this version.
 
 ## Tests
-`TestAPlainOperatorIsRecordedAsTheLastReleaseWouldRecordIt` in `app/cli`.
+None any more: earlier releases are now [kept out of the folder](../formats-of-folders.md) on purpose.

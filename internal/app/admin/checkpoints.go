@@ -5,7 +5,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // signCheckpoints vouches for the latest versions of the names to which some keys could write. The keys must be
@@ -20,7 +19,7 @@ func (n *Network) signCheckpoints(ctx context.Context, keepers *api.Keepers, rev
 			}
 		}
 		heads, err := api.Ask(ctx, keepers, api.ListHeads, owners)
-		if rpc.CodeOf(err) == rpc.Unavailable { // A keeper of release 0.1.0 has no such call, and refuses otherwise.
+		if err != nil {
 			return err
 		}
 		for _, head := range heads {

@@ -303,14 +303,3 @@ func TestASecondRevocationOfANameSaysWhatItDoes(t *testing.T) {
 		}
 	}
 }
-
-// B2164. Release 0.1.0 refuses a network.toml with any key that it does not know.
-func TestAPlainOperatorIsRecordedAsTheLastReleaseWouldRecordIt(t *testing.T) {
-	n := newTestNetwork(t)
-	_, err := n.AddOperator(identity.Grant{Name: "a"}, n.ConfigOf("a"))
-	n.check(err)
-	text, err := os.ReadFile(filepath.Join(n.dir, "network.toml"))
-	if n.check(err); strings.Contains(string(text), "\nowner =") {
-		t.Error("its record names an owner")
-	}
-}

@@ -33,7 +33,7 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	p := overviewPage{
 		SwarmOverview: o, Verdict: judge(o), Deadline: time.Duration(o.Settings.Deadline), Bars: bars(o),
 		Lag: inSeconds(o.Report.ProofLag), Unproved: inSeconds(o.Report.OldestUnproved), StormHeal: inSeconds(o.Report.StormHeal),
-		ProofsNeeded: slotsOf(o) / o.Settings.ProofPeriod().Seconds(),
+		ProofsNeeded: float64(o.Slots) / o.Settings.ProofPeriod().Seconds(),
 	}
 	for _, warning := range o.Report.Warnings {
 		p.Warnings = append(p.Warnings, hideAddresses(warning, o.Keepers))

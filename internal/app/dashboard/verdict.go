@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -42,11 +41,6 @@ func toneOf(spare, full int) tone {
 // is never without some: a tenth of the hosts a day, for ten minutes each, is 0.07%.
 const routine = 0.005
 
-// slotsOf returns how many slots all files have. A keeper of 0.1.0 does not say.
-func slotsOf(o api.SwarmOverview) float64 {
-	return float64(cmp.Or(o.Slots, o.Report.Files*int64(o.Settings.Code.N)))
-}
-
 // judge says whether the history is safe. The worst news comes first.
 func judge(o api.SwarmOverview) verdict {
 	least, deadline := o.Weakest(), time.Duration(o.Settings.Deadline)
@@ -81,7 +75,7 @@ func judge(o api.SwarmOverview) verdict {
 			fmt.Sprintf("The keepers are late with a verdict on %s, so these figures may miss losses. %s", counted(o.Report.ComplaintsOverdue, "complaint"), weakest)}
 	case least < 0:
 		return verdict{unknown, "Nothing is stored yet", "Store a file with holdfast put, and it will show here."}
-	case float64(backlog) > routine*slotsOf(o):
+	case float64(backlog) > routine*float64(o.Slots):
 		return verdict{healing, "The history is safe, and healing",
 			fmt.Sprintf("%s lost or on silent hosts, with %s of the deadline left. %s", counted(backlog, "slot"), span(deadline-o.Now.Oldest), weakest)}
 	case backlog > 0:

@@ -243,7 +243,7 @@ func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID)
 	return append(times, time.Now().UnixMilli()), nil
 }
 
-// byOurClock corrects the n dates of a reply to [lastProofsCall] that has just come. A keeper of protocol 2 does not tell its time.
+// byOurClock corrects the n dates of a reply to [lastProofsCall] that has just come. The reply is empty if that keeper lacks the group.
 func byOurClock(reply []int64, n int, asked time.Time) []int64 {
 	if len(reply) > n {
 		behind := api.ClockLag(reply[n], asked).Milliseconds()

@@ -62,14 +62,6 @@ func TestAHostThatHasNeverAnsweredIsNotHeardOfInGossip(t *testing.T) {
 			v.Add(view.Host{Host: placement.Host{Num: num}, Keeper: v.Self, Status: view.Status{Num: num, Standing: api.Silent}, StatusAt: at})
 		}
 		teller.SetView(v)
-		for _, status := range teller.gossipSince(0).Statuses { // B1602
-			var asReleased struct {
-				Age time.Duration `cbor:"20,keyasint"`
-			}
-			if check(t, codec.Unmarshal(codec.MustMarshal(status), &asReleased)); status.Num == 1 && asReleased.Age < time.Hour {
-				t.Errorf("a keeper of protocol 2 reads that the host answered %v ago", asReleased.Age)
-			}
-		}
 
 		for path, hear := range map[string]func(*Service, gossip){
 			"a call": func(k *Service, g gossip) { k.hearGossip(v.Self, g, 0, k.SteadyTime()) },

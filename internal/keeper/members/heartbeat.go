@@ -314,7 +314,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 		w.history.Hurry() // The host has restarted, perhaps with another disk.
 		w.checked, w.inventoryWanted = 0, true
 	}
-	p.NoTally = reply.NoTally || reply.MayLackTally() && (w.checked == 0 || w.tally == nil)
+	p.NoTally = reply.NoTally
 	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
 	p.Unwritable = reply.Unwritable

@@ -152,10 +152,8 @@ func (s *Service) hearAnswer(v *view.View, from identity.ID, p post) {
 		g.Proved, g.Unsaved, g.DownSinceMS, g.Ages = nil, nil, nil, nil
 	}
 	delay := s.SteadyTime() - r.At
-	for i, status := range g.Statuses {
-		if status.Age != view.NeverAnswered {
-			g.Statuses[i].Age += delay
-		}
+	for i := range g.Statuses {
+		g.Statuses[i].Age += delay
 	}
 	g.heard = r.At
 	s.hearGossip(from, g, r.Since, r.At)

@@ -48,7 +48,8 @@ type Status struct {
 	FailedProbes int             `cbor:"18,keyasint,omitempty"` // how many of its latest routine probes, in a row, have failed
 	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
 	Version      api.Version     `cbor:"50,keyasint,omitzero"`
-	Age          time.Duration   `cbor:"20,keyasint"` // of the reply, or [NeverAnswered]; in gossip only
+	Age          time.Duration   `cbor:"20,keyasint"`           // of the reply; in gossip only
+	Answered     bool            `cbor:"93,keyasint,omitempty"` // there has been a reply; likewise
 
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has
@@ -206,6 +207,3 @@ func Peers(hosts []*Host) (peers []rpc.Peer) {
 func (h *Host) Retired() bool {
 	return h.Record.Standing == api.Gone || h.Record.Standing == api.Banned
 }
-
-// NeverAnswered is the age of a reply that has not come. Keepers of protocol 2 would take no age at all for a reply just now.
-const NeverAnswered time.Duration = 1<<63 - 1

@@ -30,17 +30,13 @@ func (s *Service) pingWithCharges(ctx context.Context, h catalog.Host, c *contac
 		now = s.Catalog.ChargesChanged()
 		req.Charges = s.pagesSince(c.charges, now)
 	}
-	call := api.Ping
-	if req.AskMark {
-		call = api.PingForMark
-	}
-	reply, err := s.ping(ctx, call, h, req)
+	reply, err := s.ping(ctx, api.Ping, h, req)
 	if err != nil {
 		return err
 	} else if c.boot != 0 && reply.Boot != c.boot { // It may have lost its disk.
 		now = pageMarks{}
 	}
-	c.charges, c.boot, c.protocol = now, reply.Boot, reply.Version.Protocol
+	c.charges, c.boot = now, reply.Boot
 	return nil
 }
 
@@ -61,7 +57,7 @@ func (s *Service) pagesSince(has, now pageMarks) (news []identity.Signed[api.Cha
 }
 
 // tellOfCharges calls each witness that answers and may lack a page, since no store may come to bring it.
-// Only a call shows that one has restarted, so each is called when it is upgraded, and once in a deadline.
+// Only a call shows that one has restarted, so each is called once in a deadline.
 func (s *Service) tellOfCharges() {
 	now, lately := s.Catalog.ChargesChanged(), s.lately()
 	if now == (pageMarks{}) || s.SteadyTime()-s.chargesDue < s.Deadline.Beat() {
@@ -70,8 +66,8 @@ func (s *Service) tellOfCharges() {
 	s.chargesDue = s.SteadyTime()
 	s.callMissing(poll{list: s.Catalog.Generation().Witnesses, save: true,
 		asks: func(h *view.Host) bool { return h.StatusAt.After(lately) },
-		counts: func(h *view.Host, c *contact) bool {
-			return !c.calling && c.charges == now && c.protocol == h.Status.Version.Protocol && time.Since(c.answeredAt) < time.Duration(s.Deadline)
+		counts: func(_ *view.Host, c *contact) bool {
+			return !c.calling && c.charges == now && time.Since(c.answeredAt) < time.Duration(s.Deadline)
 		}})
 }
 

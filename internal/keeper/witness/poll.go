@@ -22,9 +22,8 @@ type contact struct {
 	failedAt    time.Time
 	refusedAt   time.Time // when it last answered that it could not save a mark
 	told, saved group.Mark
-	charges     pageMarks // that it has saved; a call changes this and the next two without the lock
+	charges     pageMarks // that it has saved; a call changes this and the next without the lock
 	boot        uint64
-	protocol    rpc.Protocol
 }
 
 // poll is a question to the witnesses.
@@ -76,8 +75,8 @@ func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struc
 			calling++
 		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && rested(c.failedAt) && (!p.save || rested(c.refusedAt)):
 			c.calling, calling = true, calling+1
-			status := h.Status
-			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, status.Scanned, status.Version.Protocol, p.save) })
+			scanned := h.Status.Scanned
+			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
 		}
 	}
 	return count, calling, s.answered
@@ -88,15 +87,13 @@ func mayCall(latest catalog.Host, h *view.Host) bool {
 	return latest.Standing == api.Good || h.Shelves > 0 || h.MayAnswer()
 }
 
-func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned uint64, protocol rpc.Protocol, save bool) {
+func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned uint64, save bool) {
 	defer s.endCall(c)
 	sent, mark := time.Now(), s.Catalog.Mark()
 	req := api.PingRequest{Generation: mark.Generation, SetNumber: s.Self.Trust().Set().Number}
 	var err error
 	if save {
 		req.SaveMark = new(identity.Sign(s.Self, mark))
-	} else {
-		req.AskMark = protocol < rpc.ThisProtocol // see [api.PingReply.MayLackTally]
 	}
 	if scanned != mark.Generation { // The host's own mark may be the only sign of a loss, and ours would overwrite it.
 		_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
@@ -137,7 +134,7 @@ func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.P
 	}
 	founded := s.Catalog.Generation().History != catalog.Unfounded
 	s.mu.Lock()
-	s.contacts[h.Peer.ID].forgetful = reply.MayLackTally() && founded // A contact is kept while it is being called.
+	s.contacts[h.Peer.ID].forgetful = reply.NoTally && founded // A contact is kept while it is being called.
 	s.mu.Unlock()
 	return reply, s.generation.CheckMark(ctx, h, reply)
 }
