@@ -234,7 +234,7 @@ func TestAnUpgradedCatalogKeepsNotFoundOnlyIfItNeverWentBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		upgrade := func() {
-			s.editGeneration(func(g *catalog.Generation) { g.History = catalog.Unrecorded })
+			s.editGeneration(true, func(g *catalog.Generation) { g.History = catalog.Unrecorded })
 			s.keeper.stop()
 			s.start(s.keeper)
 		}

@@ -1,14 +1,11 @@
 package keeper_test
 
 import (
-	"context"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"

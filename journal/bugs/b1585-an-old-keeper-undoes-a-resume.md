@@ -9,7 +9,8 @@ Found by a model that tested the fixes to names, on real processes. The fix of [
 Such a keeper writes heads and generations without their loss, and a head was believed only under its own.
 
 ## Fix
-If either lacks one, they are compared by the date that the old release goes by. Each loss now moves that date.
+If either lacks one, they are compared by the date that the old release goes by. Each loss moved that date.
+Such keepers are now refused, and [the migration](../formats-of-folders.md) applies that rule once to the heads that they left.
 
 ## Tests
-`TestAHeadOutlastsAKeeperThatDoesNotCountLosses` in `internal/keeper/catalog`.
+`TestAHeadIsBelievedAfterTheUpgradeJustIfItWasBefore` in `internal/keeper/catalog`.

@@ -61,8 +61,8 @@ type Record struct {
 	Rescue bool `cbor:"14,keyasint,omitempty"`
 	// RescuedFrom has the hosts for whose shelves of this group such a group has been made. Each has one at most.
 	RescuedFrom []HostNum `cbor:"15,keyasint,omitempty"`
-	// GivenUp was set by release 0f04413, when the admin ended a wait without the group's packing list. It is only read, at the upgrade.
-	GivenUp bool `cbor:"20,keyasint,omitempty"`
+	// Key 20 is read only by the catalog's migration.
+
 	// Genuine has the offsets of files that a keeper has read in full, because their content
 	// IDs have many entries, and has found to have the right root. It is only a hint to readers.
 	Genuine []int64 `cbor:"23,keyasint,omitempty"`

@@ -64,14 +64,6 @@ func (t Tally) IsZero() bool { return t.Complete == Mark{} }
 // MaxWitnesses keeps their list to 5 KiB.
 const MaxWitnesses = 127
 
-// WitnessesOrHolders allows for the tallies of release 0.1.0, whose witnesses were the holders of seats.
-func (t Tally) WitnessesOrHolders() Holders {
-	if len(t.Witnesses) > 0 {
-		return t.Witnesses
-	}
-	return t.Holders
-}
-
 // Holder is a host, and the seats that it stands for.
 type Holder struct {
 	_     struct{} `cbor:",toarray"`

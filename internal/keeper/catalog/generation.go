@@ -164,11 +164,20 @@ func (g Generation) next(signed identity.SignedSet, set uint64, m Memory) Genera
 	}
 	if g.lacks(m.Tally) {
 		next.Wait.Tally, next.Forgotten = m.Tally, m.Tally.Hosts()
-		if list := m.Tally.WitnessesOrHolders(); len(list) > 0 {
+		if list := witnessesOf(m.Tally); len(list) > 0 {
 			next.Witnesses, next.Former = list, nil
 		}
 	}
 	return next
+}
+
+// noteForgottenTally adds the hosts of the wait's tally to [Generation.Forgotten], if that is of lost history.
+// It may be the catalog's own, from a restart whose disks have since turned out to be old.
+func (g *Generation) noteForgottenTally() {
+	if g.Forgot(g.Wait.Tally.Signed) {
+		news := slices.DeleteFunc(g.Wait.Tally.Hosts(), func(id identity.ID) bool { return slices.Contains(g.Forgotten, id) })
+		g.Forgotten = slices.Concat(g.Forgotten, news)
+	}
 }
 
 // NoteShown takes hosts off a generation's [Generation.Forgotten]. It is an [ErrConflict] if another has begun since.
@@ -235,6 +244,9 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 	if newLoss {
 		next.countLoss(Rebuilt)
 	}
+	if behind {
+		next.noteForgottenTally()
+	}
 	return next
 }
 
@@ -255,6 +267,8 @@ type generationRecord struct {
 	// lost nothing, and lasted right up to the write of this record: a revision
 	// that the writer, racing other keepers, could not know.
 	Ended uint64 `cbor:"3,keyasint"`
+	// Format is that of all the catalog's records: see [thisFormat]. Its key is negative, so earlier releases refuse the record, and cannot write over it.
+	Format uint `cbor:"-1,keyasint"`
 }
 
 // settle returns the record as it reads, having been written at a revision.
@@ -267,10 +281,10 @@ func (r generationRecord) settle(written int64) generationRecord {
 	return r
 }
 
-// inherited reports whether the generation began in another cluster. Until it
+// inherited reports whether the generation began in another cluster, or under an earlier release. Until it
 // has been turned, nothing may be concluded from the mirror, nor written.
 func (s *state) inherited() bool {
-	return s.generation.value.Number != 0 && s.generation.value.Cluster != s.cluster
+	return s.generation.value.Number != 0 && s.generation.value.Cluster != s.cluster || s.needsMigration()
 }
 
 // Generation returns the present generation.
@@ -388,7 +402,7 @@ func (c *Catalog) amend(ctx context.Context, number uint64, change func(*Generat
 
 func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
 	cluster := read(c, func(s *state) uint64 { return s.cluster })
-	return put(kindGeneration, generationRecord{Generation: g, Cluster: cluster, Ended: ended})
+	return put(kindGeneration, generationRecord{Generation: g, Cluster: cluster, Ended: ended, Format: thisFormat})
 }
 
 // turnGeneration ends a generation that began in another cluster, and every
@@ -400,7 +414,17 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		if !read(c, (*state).inherited) {
 			return nil
 		}
-		next := c.nextAfterLoss(old.value.Generation, false, Memory{})
+		g := old.value.Generation
+		if old.value.Format < thisFormat {
+			migrated, ok, err := c.migrate(ctx, old)
+			if err != nil {
+				return err
+			} else if !ok {
+				continue
+			}
+			g = migrated
+		}
+		next := c.nextAfterLoss(g, false, Memory{})
 		next.Resumed = old.value.Number
 		if err := c.checkSet(); err != nil {
 			return err
@@ -409,8 +433,14 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		t.require(stillAt(kindGeneration, old.revision))
 		t.do(c.putGeneration(next, 0))
 		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
-		if _, err := c.exchange(ctx, t); err != nil {
+		if _, err := c.exchangeInTime(ctx, t); err != nil {
 			return err
 		}
 	}
+}
+
+func (c *Catalog) exchangeInTime(ctx context.Context, t txn) (succeeded bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.etcdTimeout())
+	defer cancel()
+	return c.exchange(ctx, t)
 }

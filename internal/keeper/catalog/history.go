@@ -10,7 +10,7 @@ import "context"
 type History uint8
 
 const (
-	// Unrecorded is the history of a catalog that release 0f04413 made, until [Catalog.RecordHistory].
+	// Unrecorded is a catalog that release 0f04413 left waiting for the admin's first word. It stays so until it is founded or lost.
 	Unrecorded History = iota
 	// Unfounded is a catalog that began empty, with no sign of an earlier one. Only the admin knows whether there was one.
 	Unfounded
@@ -67,45 +67,4 @@ func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) e
 		g.countLoss(loss)
 		return true
 	})
-}
-
-// NeedsHistory reports whether [Catalog.RecordHistory] is due. A catalog that release 0f04413 left
-// waiting for its first word is not: it stays [Unrecorded] until it is founded or lost.
-func (g Generation) NeedsHistory() bool {
-	return g.History == Unrecorded && (g.Word.State != Wanted || g.BehindMS != 0)
-}
-
-// RecordHistory works out the history of a catalog that release 0f04413 made, from the traces that each kind of
-// loss left there. leastK is the smallest k of any code. It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) RecordHistory(ctx context.Context, number uint64, leastK int) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		if !g.NeedsHistory() {
-			return false
-		}
-		g.History = c.historyByTraces(*g, leastK)
-		return true
-	})
-}
-
-func (c *Catalog) historyByTraces(g Generation, leastK int) History {
-	if g.BehindMS != 0 {
-		return Rebuilt
-	}
-	for rec := range c.Groups() {
-		if rec.Struck {
-			return FilesStruck
-		} else if rec.GivenUp {
-			return WaitEnded
-		}
-	}
-	givenUp := 0
-	for _, h := range c.Hosts() {
-		if h.GivenUp {
-			givenUp++
-		}
-	}
-	if givenUp >= leastK { // Fewer would not have held up a restart.
-		return WaitEnded
-	}
-	return NeverLost
 }

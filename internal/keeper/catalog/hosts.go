@@ -57,8 +57,8 @@ type Host struct {
 	SilenceAtMS int64         `cbor:"62,keyasint,omitempty"`
 	// ForeignDrop is the last that the host has shown. Key 90 was a count of seats, and is not to be used again.
 	ForeignDrop ForeignDrop `cbor:"91,keyasint,omitzero"`
-	// GivenUp was set by release 0f04413, if the host was away when the admin ended a wait. It is only read, at the upgrade.
-	GivenUp bool `cbor:"25,keyasint,omitempty"`
+	// Key 25 is read only by [Catalog.migrate].
+
 	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.
 	UnreadTrash []group.ShelfID `cbor:"26,keyasint,omitempty"`
 

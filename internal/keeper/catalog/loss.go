@@ -8,7 +8,7 @@ import (
 )
 
 // Loss tells one loss of the catalog from any other. A name's head is believed only under the loss that it was written under,
-// so nothing but a new loss can end that, and no restart. It is zero if none has been counted, as under release 0.1.0.
+// so nothing but a new loss can end that, and no restart. It is zero if none has been counted.
 type Loss struct {
 	At   group.Mark `cbor:"1,keyasint"` // when it was counted
 	Draw uint32     `cbor:"2,keyasint"` // random; it chooses the numbers at which names are resumed
@@ -17,7 +17,6 @@ type Loss struct {
 // countLoss is the one way in which a catalog becomes lost, or is lost again.
 func (g *Generation) countLoss(how History) {
 	g.History, g.LastLoss = g.History.after(how), Loss{At: g.now(), Draw: rand.Uint32()}
-	g.BehindMS++ // Keepers of earlier releases tell losses apart by this date. The earliest ones date no repair.
 }
 
 // showsNewLoss reports whether a host's memory, which is news to the catalog, may be of writes since the last loss

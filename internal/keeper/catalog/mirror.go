@@ -42,7 +42,7 @@ func (c *Catalog) mirror(ctx context.Context) {
 // load replaces the mirror with a fresh copy.
 func (c *Catalog) load(ctx context.Context) error {
 	f := &freshCopy{state: newState(), old: read(c, func(s *state) *state { return s })}
-	at, err := c.fetch(ctx, f)
+	at, err := c.fetch(ctx, func(ch change) { f.take(ch, c.log) })
 	if err != nil {
 		return err
 	}
@@ -58,8 +58,8 @@ func (c *Catalog) load(ctx context.Context) error {
 	return nil
 }
 
-// fetch gives f all of etcd, as it was at one moment.
-func (c *Catalog) fetch(ctx context.Context, f *freshCopy) (at position, err error) {
+// fetch gives take all of etcd, as it was at one moment.
+func (c *Catalog) fetch(ctx context.Context, take func(change)) (at position, err error) {
 	stream, err := c.opts.Etcd.GetStream(clientv3.WithRequireLeader(ctx), "", clientv3.WithPrefix())
 	if err != nil {
 		return at, err
@@ -71,7 +71,7 @@ func (c *Catalog) fetch(ctx context.Context, f *freshCopy) (at position, err err
 		}
 		header = cmp.Or(part.Header, header)
 		for _, kv := range part.Kvs {
-			f.take(changeOf(kv), c.log)
+			take(changeOf(kv))
 		}
 	}
 	if header == nil {

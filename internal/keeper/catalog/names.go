@@ -19,10 +19,9 @@ import (
 type NameHead struct {
 	Version slot.VersionRef `cbor:"1,keyasint"`
 	Written group.Mark      `cbor:"2,keyasint"`
-	// History and BehindMS are the generation's. Release 0.1.0 told losses apart by them.
-	History  History `cbor:"3,keyasint"`
-	BehindMS int64   `cbor:"4,keyasint,omitempty"`
-	Loss     Loss    `cbor:"5,keyasint,omitzero"` // the generation's last
+	// Keys 3 and 4 are read only by [Catalog.migrate].
+
+	Loss Loss `cbor:"5,keyasint,omitzero"` // the generation's last
 	// Shown is a later version that hosts have shown, if any. The name then needs a resume, whatever becomes of those hosts.
 	Shown uint64 `cbor:"6,keyasint,omitempty"`
 	// Fences counts the writes that have been acknowledged without a version, as this one had their bytes.
@@ -37,8 +36,6 @@ func (g Generation) VouchesFor(h NameHead) bool {
 		return g.History == NeverLost
 	case h.Shown > 0:
 		return false
-	case h.Loss == Loss{} || g.LastLoss == Loss{}: // A keeper of release 0.1.0 may have written either.
-		return h.History == g.History && h.BehindMS == g.BehindMS
 	}
 	return h.Loss == g.LastLoss
 }
@@ -158,6 +155,6 @@ func (p *commitPlan) writeHeads(t *txn) {
 		} else { // Towards the limit the count must hold too, though any of the owner's writes then costs a retry.
 			t.require(clientv3.Compare(clientv3.ModRevision(headKey(slot.Name{Owner: name.Owner})), "<", p.state.revision+1).WithPrefix())
 		}
-		t.do(put(headKey(name), NameHead{Version: version, Written: now, History: g.value.History, BehindMS: g.value.BehindMS, Loss: g.value.LastLoss}))
+		t.do(put(headKey(name), NameHead{Version: version, Written: now, Loss: g.value.LastLoss}))
 	}
 }

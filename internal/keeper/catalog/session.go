@@ -221,11 +221,11 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 	if err := c.catchUp(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.etcdTimeout())
-	defer cancel()
 	if err := c.turnGeneration(ctx); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.etcdTimeout())
+	defer cancel()
 	until := c.vouchUntil()
 	lease, err := c.opts.Etcd.Grant(clientv3.WithRequireLeader(ctx), int64(c.opts.Deadline.Session().Seconds()))
 	if err != nil {

@@ -21,7 +21,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	caughtUp, v := s.CatchUp(ctx), s.View()
 	g, latest := v.Generation, s.Catalog.Generation()
 	switch {
-	case !caughtUp || g.NeedsHistory() || g.Number != latest.Number || g.History != latest.History || g.Word.State != latest.Word.State:
+	case !caughtUp || g.Number != latest.Number || g.History != latest.History || g.Word.State != latest.Word.State:
 		return api.WaitEnded{}, node.ErrNoQuorum
 	case v.Phase == view.Scanning:
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,

@@ -38,7 +38,8 @@ func (v *View) mayHaveRival() bool { return v.Generation.Wait.FearsRival() }
 
 // RivalMayHaveQuorum reports whether so many witnesses are unheard that other keepers could be working with them.
 func (v *View) RivalMayHaveQuorum() bool {
-	return v.mayHaveRival() && (len(v.Generation.Wait.Tally.WitnessesOrHolders()) == 0 || v.missesMostWitnesses())
+	tally := v.Generation.Wait.Tally
+	return v.mayHaveRival() && (len(tally.Witnesses)+len(tally.Holders) == 0 || v.missesMostWitnesses())
 }
 
 // awaitsWitnesses reports whether a wait must go on although its tally names no seat, as in a swarm that has no file,

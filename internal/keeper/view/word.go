@@ -41,11 +41,6 @@ func (v *View) Forgotten(trust *identity.Trust) (hosts []identity.ID) {
 	for _, id := range g.Forgotten {
 		away[id] = true
 	}
-	if g.Forgot(g.Wait.Tally.Signed) { // A keeper of an earlier version saves no such list.
-		for _, id := range g.Wait.Tally.Hosts() {
-			away[id] = true
-		}
-	}
 	maps.DeleteFunc(away, func(id identity.ID, _ bool) bool { return trust.Revoked(id) })
 	for h := range v.All() {
 		if h.Status.Scanned == g.Number {

@@ -30,10 +30,6 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
 	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
-	case alive && v.Generation.NeedsHistory():
-		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error {
-			return s.Catalog.RecordHistory(ctx, number, s.Self.Trust().Set().LeastK())
-		})
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
 		unheard := v.Unheard()
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, number, unheard...) })

@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// This file has all that the catalog knows of the records of earlier releases. The first keeper to open such a catalog
+// converts it, before any keeper has a session. The format is recorded in etcd, and not in a keeper's folder,
+// so a backup that is put back is converted again.
+
+// thisFormat is that of the records which this program writes. The releases up to ba470c3f recorded none.
+const thisFormat = 1
+
+// needsMigration reports whether the catalog is as an earlier release left it.
+func (s *state) needsMigration() bool {
+	return s.generation.value.Number != 0 && s.generation.value.Format < thisFormat
+}
+
+// migrate rewrites the heads that need it, and returns the generation as this format has it. The migration
+// is done once that has been written. Until then it may be cut off, or run by several keepers at once.
+// If ok is false, another keeper has written meanwhile, and the caller should look again.
+func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) (_ Generation, ok bool, err error) {
+	g, found := old.value.Generation, oldRecords{}
+	if _, err := c.fetch(ctx, func(ch change) { found.take(g, ch) }); err != nil {
+		return g, false, err
+	}
+	for _, t := range found.headWrites {
+		t.require(stillAt(kindGeneration, old.revision))
+		if ok, err := c.exchangeInTime(ctx, t); !ok {
+			return g, false, err
+		}
+	}
+	if g.History == Unrecorded && (g.Word.State != Wanted || g.BehindMS != 0) {
+		g.History = found.history(g, c.leastK(g))
+	}
+	g.noteForgottenTally() // Release 779d6422 kept no such list.
+	return g, true, nil
+}
+
+// leastK is the smallest k of any code that the network has had. Without a set, one host may be all that a file has.
+func (c *Catalog) leastK(g Generation) int {
+	if c.opts.Trust == nil {
+		return 1
+	}
+	c.newestSet(g)
+	return c.opts.Trust.Set().LeastK()
+}
+
+// oldRecords is what the migration needs of the fields that this format no longer has.
+type oldRecords struct {
+	headWrites []txn
+	// Release 0f04413 marked what was away when the admin ended a wait.
+	hostsGivenUp int
+	groupGivenUp bool
+	struck       bool
+}
+
+// take passes over a record that cannot be decoded, as the mirror does.
+func (o *oldRecords) take(g Generation, ch change) {
+	switch kind, _ := ch.split(); {
+	case kind == kindHead:
+		if head, changed := migrateHead(g, ch.value); changed {
+			var t txn
+			t.require(stillAt(ch.key, ch.revision))
+			t.do(put(ch.key, head))
+			o.headWrites = append(o.headWrites, t)
+		}
+	case kind == kindHost && g.History == Unrecorded:
+		var host struct {
+			GivenUp bool `cbor:"25,keyasint"`
+		}
+		if codec.Unmarshal(ch.value, &host) == nil && host.GivenUp {
+			o.hostsGivenUp++
+		}
+	case kind == kindGroup && g.History == Unrecorded:
+		var rec struct {
+			group.Record
+			GivenUp bool `cbor:"20,keyasint"`
+		}
+		if codec.Unmarshal(ch.value, &rec) == nil {
+			o.groupGivenUp, o.struck = o.groupGivenUp || rec.GivenUp, o.struck || rec.Struck
+		}
+	}
+}
+
+// history works out that of a catalog of release 0f04413, from the traces that each kind of loss left there.
+func (o *oldRecords) history(g Generation, leastK int) History {
+	switch {
+	case g.BehindMS != 0:
+		return Rebuilt
+	case o.struck:
+		return FilesStruck
+	case o.groupGivenUp || o.hostsGivenUp >= leastK: // Fewer would not have held up a restart.
+		return WaitEnded
+	}
+	return NeverLost
+}
+
+// migrateHead gives a head a [Loss] under which it is believed just if it was before. Release 779d6422 wrote none, in
+// heads or generations. It told losses apart by the history and the date of the last, which ba470c3f wrote too.
+func migrateHead(g Generation, value []byte) (_ NameHead, changed bool) {
+	var old struct {
+		NameHead
+		History  *History `cbor:"3,keyasint"` // nil once it has been migrated
+		BehindMS int64    `cbor:"4,keyasint"`
+	}
+	if codec.Unmarshal(value, &old) != nil || old.History == nil || old.Loss != (Loss{}) && g.LastLoss != (Loss{}) {
+		return NameHead{}, false
+	}
+	head, believed := old.NameHead, *old.History == g.History && old.BehindMS == g.BehindMS
+	if believed == (head.Loss == g.LastLoss) {
+		return NameHead{}, false
+	} else if head.Loss = g.LastLoss; !believed {
+		head.Loss = Loss{Draw: 1} // A true one has a mark.
+	}
+	return head, true
+}
+
+// witnessesOf allows for the tallies of release 779d6422, whose witnesses were the holders of seats. They are signed, and
+// a host may bring one at any time, so they cannot be converted at opening.
+func witnessesOf(t group.Tally) group.Holders {
+	if len(t.Witnesses) > 0 {
+		return t.Witnesses
+	}
+	return t.Holders
+}
