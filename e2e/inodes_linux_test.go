@@ -9,13 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2303. A link to itself stands in for a damaged inode: it can be neither opened nor described.
 func TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"lock", "lock/held", "data/etcd/keeper.pem", "data/etcd/network.pem", "data/index", "data/index/rows"} {
+	for _, name := range []string{"lock", "lock/held", "lock/taken", config.StampName(config.Format), "data/" + config.StampName(config.Format),
+		"data/etcd/keeper.pem", "data/etcd/network.pem", "data/index", "data/index/rows"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			admin, _, log := startWithCorrupt(t, name)

@@ -62,7 +62,9 @@ func hostFile(dir string) string { return filepath.Join(dir, "host.toml") }
 
 // LoadHost reads the settings in a host's folder.
 func LoadHost(dir string) (h Host, err error) {
-	if err := Load(hostFile(dir), &h); err != nil {
+	if err := CheckFormat(dir); err != nil {
+		return Host{}, err
+	} else if err := Load(hostFile(dir), &h); err != nil {
 		return Host{}, err
 	}
 	if err := h.Validate(); err != nil {

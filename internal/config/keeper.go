@@ -105,7 +105,9 @@ func keeperFile(dir string) string { return filepath.Join(dir, "keeper.toml") }
 
 // LoadKeeper reads the settings in a keeper's folder.
 func LoadKeeper(dir string) (k Keeper, err error) {
-	if err := Load(keeperFile(dir), &k); err != nil {
+	if err := CheckFormat(dir); err != nil {
+		return Keeper{}, err
+	} else if err := Load(keeperFile(dir), &k); err != nil {
 		return Keeper{}, err
 	}
 	if err := k.validate(); err != nil {

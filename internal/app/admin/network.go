@@ -77,7 +77,9 @@ func exists(path string) bool {
 // Open opens the folder that [Init] made.
 func Open(dir string) (n *Network, err error) {
 	n = &Network{dir: dir}
-	if err = config.Load(recordFile(dir), &n.record); errors.Is(err, fs.ErrNotExist) {
+	if err := config.CheckFormat(dir); err != nil {
+		return nil, usagef("%v", err)
+	} else if err = config.Load(recordFile(dir), &n.record); errors.Is(err, fs.ErrNotExist) {
 		return nil, usagef("%s is not the folder that `holdfast init` made", dir)
 	} else if err != nil {
 		return nil, usagef("%v", err)

@@ -46,6 +46,7 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	stampSoon(ctx, disk.Dir(dir), log)
 	go func() {
 		for pause.For(ctx, folderCheckInterval) && data.Check() == nil {
 		}
@@ -56,6 +57,17 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 		return folderGone(dir, gone)
 	}
 	return err
+}
+
+// stampSoon stamps a folder now, or else when it can. A node on a full or read-only disk can still serve, and must start.
+func stampSoon(ctx context.Context, folder disk.FS, log *slog.Logger) {
+	if err := config.Stamp(folder); err != nil {
+		log.Warn("cannot stamp this node's folder with its format yet", "error", err)
+		go func() {
+			for pause.For(ctx, folderCheckInterval) && config.Stamp(folder) != nil {
+			}
+		}()
+	}
 }
 
 func folderGone(dir string, err error) error {

@@ -183,6 +183,7 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
 		return err
 	}
+	stampSoon(ctx, data, log)
 	saved, err := saveHost(dir, settings, log)
 	if err != nil {
 		return err

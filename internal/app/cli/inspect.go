@@ -23,7 +23,9 @@ match the file's root. The host may be running. Nothing is changed.`,
 	dir := addDirFlag(cmd, "the host's `folder`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadHost(*dir)
-		if settings.Count > 0 {
+		if errors.Is(err, config.ErrNewerFormat) { // Its slots might seem damaged.
+			return usagef("%v", err)
+		} else if settings.Count > 0 {
 			return usagef("%s holds %d hosts: name one, such as %s", *dir, settings.Count, config.NthDir(*dir, 0))
 		}
 		// A damaged disk may have its shelves and no settings.

@@ -123,6 +123,7 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 	}
 
 	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data *disk.Pinned) error {
+		stampSoon(ctx, data, log)
 		data.Require(keeper.EtcdDir) // Etcd would go on confirming writes to files that have been deleted.
 		cfg.FS, cfg.IndexFS = data, data.Sub(filepath.Base(disk.SoundPath(filepath.Join(cfg.DataDir, keeper.IndexDir))))
 		return serveKeeper(ctx, dir, cfg, settings, metricsAddr, log)

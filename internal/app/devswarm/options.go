@@ -35,7 +35,9 @@ func optionsFile(dir string) string { return filepath.Join(dir, "dev.toml") }
 // LoadOptions returns the options of the swarm in dir, or the defaults if
 // there is none.
 func LoadOptions(dir string) (o Options, err error) {
-	if err = config.Load(optionsFile(dir), &o); errors.Is(err, fs.ErrNotExist) {
+	if err := config.CheckFormat(dir); err != nil {
+		return o, err
+	} else if err = config.Load(optionsFile(dir), &o); errors.Is(err, fs.ErrNotExist) {
 		return DefaultOptions, nil
 	}
 	if network, err := admin.Open(networkDir(dir)); err == nil { // `holdfast code` may have changed its code since.

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -89,36 +90,38 @@ func TestAHeadIsBelievedAfterTheUpgradeJustIfItWasBefore(t *testing.T) {
 	const now, earlier = 5, 4 // dates of losses
 	none, last, other := catalog.Loss{}, catalog.Loss{At: group.Mark{Generation: 3}}, catalog.Loss{At: group.Mark{Generation: 2}}
 	for _, ofGeneration := range []catalog.Loss{none, last} {
-		heads := map[string]struct {
-			history  catalog.History
-			behindMS int64
-			loss     catalog.Loss
-			believed bool
-		}{
-			"current":            {catalog.Rebuilt, now, none, true},
-			"before-any-loss":    {catalog.NeverLost, 0, none, false},
-			"before-the-last":    {catalog.Rebuilt, earlier, none, false},
-			"counted-current":    {catalog.Rebuilt, now, last, true},
-			"counted-earlier":    {catalog.Rebuilt, earlier, other, false},
-			"behind-but-no-loss": {catalog.Rebuilt, earlier, last, ofGeneration == last},
-		}
-		a, _ := twoKeepers(t)
-		version := slot.VersionRef{Number: 9, Root: slot.Hash{9}}
-		for label, h := range heads {
-			a.writeRaw("v"+string(operator.ID[:])+label, catalog.NameHead{Version: version, Loss: h.loss}, map[int]any{3: h.history, 4: h.behindMS})
-		}
-		for _, run := range []string{"once", "again, as if it had been cut off before its last write"} {
-			g := a.reopenAsReleased(catalog.Generation{History: catalog.Rebuilt, BehindMS: now, LastLoss: ofGeneration})
-			for label, want := range heads {
-				if head := a.NameHead(slot.Name{Owner: operator.ID, Label: label}); head.Version != version || g.VouchesFor(head) != want.believed {
-					t.Errorf("migrated %s under %v: %s is %+v, and believed: %v", run, ofGeneration, label, head, !want.believed)
+		t.Run(fmt.Sprint(ofGeneration), func(t *testing.T) {
+			heads := map[string]struct {
+				history  catalog.History
+				behindMS int64
+				loss     catalog.Loss
+				believed bool
+			}{
+				"current":            {catalog.Rebuilt, now, none, true},
+				"before-any-loss":    {catalog.NeverLost, 0, none, false},
+				"before-the-last":    {catalog.Rebuilt, earlier, none, false},
+				"counted-current":    {catalog.Rebuilt, now, last, true},
+				"counted-earlier":    {catalog.Rebuilt, earlier, other, false},
+				"behind-but-no-loss": {catalog.Rebuilt, earlier, last, ofGeneration == last},
+			}
+			a, _ := twoKeepers(t)
+			version := slot.VersionRef{Number: 9, Root: slot.Hash{9}}
+			for label, h := range heads {
+				a.writeRaw("v"+string(operator.ID[:])+label, catalog.NameHead{Version: version, Loss: h.loss}, map[int]any{3: h.history, 4: h.behindMS})
+			}
+			for _, run := range []string{"once", "again, as if it had been cut off before its last write"} {
+				g := a.reopenAsReleased(catalog.Generation{History: catalog.Rebuilt, BehindMS: now, LastLoss: ofGeneration})
+				for label, want := range heads {
+					if head := a.NameHead(slot.Name{Owner: operator.ID, Label: label}); head.Version != version || g.VouchesFor(head) != want.believed {
+						t.Errorf("migrated %s: %s is %+v, and believed: %v", run, label, head, !want.believed)
+					}
 				}
 			}
-		}
-		must(t, a.RecordLoss(t.Context(), a.Generation().Number, catalog.WaitEnded))
-		if believed := a.NamesWith(a.Generation().VouchesFor); len(believed) > 0 {
-			t.Errorf("after another loss, %v are believed", believed)
-		}
+			must(t, a.RecordLoss(t.Context(), a.Generation().Number, catalog.WaitEnded))
+			if believed := a.NamesWith(a.Generation().VouchesFor); len(believed) > 0 {
+				t.Errorf("after another loss, %v are believed", believed)
+			}
+		})
 	}
 }
 
