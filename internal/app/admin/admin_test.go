@@ -43,6 +43,7 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 		<-allAsked
 		return lists, nil
 	})
+	api.ListHeads.Handle(keeper, func(context.Context, rpc.Caller, []identity.ID) ([]identity.Checkpoint, error) { return nil, nil })
 	api.Revoke.Handle(keeper, func(_ context.Context, _ rpc.Caller, list identity.Signed[identity.Revocations]) (rpc.None, error) {
 		_, err := self.Trust().Revoke(list)
 		return rpc.None{}, err

@@ -196,6 +196,7 @@ func TestAnOlderCopyChecksBeforeItRevokesAKeyThatMayBeAKeepers(t *testing.T) {
 		return api.SwarmReport{Hosts: []api.HostReport{{ID: host}}}, nil
 	})
 	api.Revoked.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (identity.Revoked, error) { return nil, nil })
+	api.ListHeads.Handle(n.keeper, func(context.Context, rpc.Caller, []identity.ID) ([]identity.Checkpoint, error) { return nil, nil })
 	api.Revoke.Handle(n.keeper, func(context.Context, rpc.Caller, identity.Signed[identity.Revocations]) (rpc.None, error) {
 		return rpc.None{}, nil
 	})

@@ -30,6 +30,7 @@ var (
 // calm is the chain's network at its full size, with every list as long as it may be.
 func calm() api.SwarmOverview {
 	o := api.SwarmOverview{
+		Slots:    24 * 60e6,
 		Report:   api.SwarmReport{Files: 60e6, Bytes: 2e15, Keepers: 32, StormHeal: 1380, ProofLag: 1.5, Storing: true, Complete: true},
 		Settings: settings.Network{Code: erasure.Code{K: 8, N: 24}, Deadline: settings.DefaultDeadline},
 		Spare:    append(make([]int64, 16), 60e6), Hosts: api.Headcount{api.Good: 40_000}, MoreRegions: 12,
