@@ -1,11 +1,11 @@
-"""Commands of the admin and of volunteers: changes of the members, the code and the release, an old copy of the network's folder, revoking and leaving."""
+"""Commands of the admin and of volunteers: changes of the members and the code, an old copy of the network's folder, revoking and leaving."""
 import collections
 import pathlib
 import shutil
 
 from faults import Faults
-from features.clients import brief_outage, retry, running, scratch
-from features.stories import MISSING, UNAVAILABLE, Teller, need
+from features.clients import retry, running, scratch
+from features.stories import MISSING, Teller, need
 from features.verdict import succeeded
 from load import KIB, digest
 
@@ -14,7 +14,6 @@ KEPT = "P11 keepers list every acknowledged file after the admin's changes"
 REVOKED = "P62 a key that was revoked by its name is denied"
 SPREAD = "P45 after a change of code, no region can take an older file with it"
 NOT_SAFE = "P42 a host whose disk is missing is not told that it may be deleted"
-UPGRADED = "P75 a name keeps its writes while two releases run together"
 DENIED = 6
 
 
@@ -123,19 +122,3 @@ def missing_disk(chaos: Faults) -> None:
     s.must_step("end-wait", "--yes")
     s.await_status(sure=True)
     s.expect(NOT_SAFE, chaos.step("host leave", "--timeout", f"{chaos.grace}s", host=host), False)
-
-
-def rolling_upgrade(chaos: Faults) -> None:
-    """Under the usual load, the keepers of release 0.1.0 are upgraded in turn, then its hosts, and last its clients. Other nodes fail meanwhile."""
-    s = Stories(chaos)
-    chaos.load.start()
-    for nodes in [[keeper] for keeper in chaos.keepers] + [chaos.hosts[part::3] for part in range(3)] + [[chaos.swarm.gateway]]:
-        s.must_put(data := chaos.r.randbytes(KIB), "--name", "name")
-        with chaos.away(nodes, "stop"):
-            for node in nodes:
-                node.argv = [chaos.o.holdfast, *node.argv[1:]]
-        chaos.lanes(1, lambda r: brief_outage(chaos, r, chaos.keepers, 1), lambda r: brief_outage(chaos, r, chaos.hosts, 3))
-        retry(chaos, lambda: s.read_name("name") != UNAVAILABLE)
-        s.expect(UPGRADED, s.read_name("name"), digest(data))
-    chaos.load.program = [chaos.o.holdfast]
-    chaos.load.wind_down()

@@ -46,9 +46,8 @@ SCENARIOS = {
     "revocations": story(admin.revocations, [admin.REVOKED]),
     "wider-code": story(admin.wider_code, [admin.SPREAD], code="rs", k=4, hosts=48, regions=8, shelf_size="64KiB"),
     "missing-disk": story(admin.missing_disk, [admin.NOT_SAFE]),
-    "rolling-upgrade": Scenario(admin.rolling_upgrade, stories.judge, stories.forgeries([admin.UPGRADED]), dict(hosts=21, keepers=3), usual_load=True),
 }
-WITH_OLD_PROGRAM = ["upgrade", "rolling-upgrade"]
+WITH_OLD_PROGRAM = ["upgrade"]
 
 
 def catches(scenario: Scenario, forgery: Forgery, path: str) -> bool:

@@ -1,4 +1,4 @@
-"""A loaded network of release 0f04413 is upgraded by the steps in CHANGELOG.md, moves to the lane code, is closed, and loses n-k hosts."""
+"""A loaded network of an earlier release is upgraded by the steps in CHANGELOG.md, moves to the lane code, is closed, and loses n-k hosts."""
 import collections
 import hashlib
 import json
@@ -99,7 +99,7 @@ def follow_the_changelog(chaos: Faults, behind: list[Node], repair: Event) -> No
     chaos.load.program = [chaos.o.holdfast]
     chaos.wait(.5)
     record_versions(chaos, behind)  # Step 6
-    chaos.step("invitation refresh", owed=True)  # Step 7
+    chaos.step("invitation refresh", owed=True)  # Only 0f04413 needs it.
 
 
 def read_all(chaos: Faults, config: str | None = None) -> None:

@@ -33,7 +33,8 @@ def judge_upgrade(history: History, verdict: Verdict) -> None:
     for call in history.calls("versions"):
         verdict.require(WARNED, any(text.startswith(f"{call['old_hosts']} host") and "too old" in text for text in call["warnings"]), call)
     for run in history.of("old-program"):
-        refused = run["exit"] == 1 and "lock: is a directory" in run["error"] or run["exit"] == 2 and 'unknown code "lanes"' in run["error"]
+        locked_out = any(f"{lock}: is a directory" in run["error"] for lock in ("lock", "lock/held"))
+        refused = run["exit"] == 1 and locked_out or run["exit"] == 2 and 'unknown code "lanes"' in run["error"]
         verdict.require(NO_WAY_BACK, refused and not run["changed"], run)
     for call in history.calls("status"):
         verdict.require(NOT_BANNED, not call["report"] or "banned" not in call["report"]["hosts"].values(), call)
