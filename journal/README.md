@@ -80,6 +80,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Names: the listing](names.md) | How paths are listed, and small files packed. |
 | [Each interface, timed](each-interface-timed.md) | The pieces of a multipart object are begun early. Wider pipes showed no gain. |
 | [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
+| [Stamping folders, and one migration](formats-of-folders.md) | An older program refuses newer data, and the catalog is converted once, at opening. |
 | [Paths that a disk takes for one](paths-that-a-disk-takes-for-one.md) | A restore must not succeed with a file missing. |
 
 ## Hostile hosts, operators and keepers

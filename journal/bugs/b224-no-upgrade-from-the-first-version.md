@@ -1,6 +1,6 @@
 # B224: a network that was made by the version at f0f747d cannot be upgraded
 
-Status: open. Effect: requests.
+Status: no bug.
 
 ## How it showed
 Found by a model that tested the admin's tools, and wrote none of the code. The runbook's upgrade was tried from f0f747d. The new keepers, hosts and clients all refused their old keys and settings, and exited.
@@ -20,12 +20,12 @@ No fix was built, because none is both small and safe.
 
 The runbook says which versions work together. An old invitation was at first called "damaged or cut short". One whose checksum is right and that cannot be decoded is now said to be of another version.
 
+## Why it is no bug
+f0f747d was never released. P75 covers what a release stored, and the first is 0f04413, which came later. The refusal changes no shelf.
+Whoever has such a network can copy its files to a new one with the old `get --list` and the new `put`. Their content IDs stay the same.
+
 ## Cost
 None.
 
 ## Tests
-Expected failure: `TestANetworkOfTheFirstVersionCanBeJoined`, in `internal/config`.
-
-## Known issue
-This program cannot join or upgrade a network that was made by the version at f0f747d. It refuses the old keys and settings, and changes no shelf. Keep the old network running on the old program,
-make a new one, and copy the files with the old `get --list` and the new `put`. Their content IDs stay the same.
+`TestAnInvitationFromBeforeTheFirstReleaseIsRefusedWithItsReason`, in `internal/config`.

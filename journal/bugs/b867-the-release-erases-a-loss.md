@@ -19,4 +19,5 @@ A keeper of 0f04413 now also refuses a folder in which a later one has run. The 
 The error then gives the reason for a restored catalog. And a catalog that was never founded becomes one of 0f04413, which any `end-wait` founds: see [B55](b55-the-admins-word.md).
 
 ## Tests
-`TestALossLeavesATraceThatTheReleaseKeeps` in `internal/keeper/catalog`.
+The trace has since been deleted. The generation's record now has [a key that earlier releases refuse](../formats-of-folders.md), so they cannot write it again.
+`TestAnEarlierReleaseCannotReadAMigratedGeneration` in `internal/keeper/catalog`.

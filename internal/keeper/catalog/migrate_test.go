@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -143,4 +144,17 @@ func TestACatalogIsMigratedOnlyOnce(t *testing.T) {
 	if a.session(); first == 7 || a.Generation().Number != first {
 		t.Errorf("generation 7 was followed by %d and %d", first, a.Generation().Number)
 	}
+}
+
+// B867. It would write the record again without what it does not know, such as a loss.
+func TestAnEarlierReleaseCannotReadAMigratedGeneration(t *testing.T) {
+	a, _ := twoKeepers(t)
+	a.reopenAsReleased(catalog.Generation{History: catalog.WaitEnded})
+	reply, err := a.etcd().Txn(t.Context()).Then(clientv3.OpGet("n")).Commit()
+	must(t, err)
+	value := reply.Responses[0].GetResponseRange().Kvs[0].Value
+	var asReleased struct {
+		Generation catalog.Generation `cbor:"1,keyasint"`
+	}
+	wantErr(t, "decoding it", codec.Unmarshal(value[:len(value)-crc32.Size], &asReleased), codec.ErrRequiredField)
 }
