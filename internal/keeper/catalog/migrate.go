@@ -77,7 +77,7 @@ func (o *oldRecords) take(g Generation, ch change) {
 		}
 	case kind == kindGroup && g.History == Unrecorded:
 		var rec struct {
-			group.Record
+			Struck  bool `cbor:"21,keyasint"`
 			GivenUp bool `cbor:"20,keyasint"`
 		}
 		if codec.Unmarshal(ch.value, &rec) == nil {
@@ -101,16 +101,17 @@ func (o *oldRecords) history(g Generation, leastK int) History {
 
 // migrateHead gives a head a [Loss] under which it is believed just if it was before. Release 779d6422 wrote none, in
 // heads or generations. It told losses apart by the history and the date of the last, which ba470c3f wrote too.
-func migrateHead(g Generation, value []byte) (_ NameHead, changed bool) {
+func migrateHead(g Generation, value []byte) (head NameHead, changed bool) {
 	var old struct {
-		NameHead
 		History  *History `cbor:"3,keyasint"` // nil once it has been migrated
 		BehindMS int64    `cbor:"4,keyasint"`
 	}
-	if codec.Unmarshal(value, &old) != nil || old.History == nil || old.Loss != (Loss{}) && g.LastLoss != (Loss{}) {
+	if codec.Unmarshal(value, &old) != nil || codec.Unmarshal(value, &head) != nil || old.History == nil {
+		return NameHead{}, false
+	} else if head.Loss != (Loss{}) && g.LastLoss != (Loss{}) {
 		return NameHead{}, false
 	}
-	head, believed := old.NameHead, *old.History == g.History && old.BehindMS == g.BehindMS
+	believed := *old.History == g.History && old.BehindMS == g.BehindMS
 	if believed == (head.Loss == g.LastLoss) {
 		return NameHead{}, false
 	} else if head.Loss = g.LastLoss; !believed {
