@@ -72,7 +72,7 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Status.Standing != "" && (h.Dated > since || h.Status.Standing != api.Good) {
 			p := h.Status
-			if p.Answered = !h.StatusAt.IsZero(); p.Answered {
+			if p.NoReply = h.StatusAt.IsZero(); !p.NoReply {
 				p.Age = time.Since(h.StatusAt)
 			}
 			g.Statuses = append(g.Statuses, p)
@@ -160,7 +160,7 @@ func (t *hostTable) hear(from identity.ID, statuses []view.Status, skew time.Dur
 			if h.status.Heard == generation {
 				p.Heard = generation
 			}
-			if h.status, h.statusAt = p, (time.Time{}); p.Answered {
+			if h.status, h.statusAt = p, (time.Time{}); !p.NoReply {
 				h.statusAt = time.Now().Add(-p.Age)
 			}
 		} else {

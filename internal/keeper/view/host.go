@@ -49,7 +49,7 @@ type Status struct {
 	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
 	Version      api.Version     `cbor:"50,keyasint,omitzero"`
 	Age          time.Duration   `cbor:"20,keyasint"`           // of the reply; in gossip only
-	Answered     bool            `cbor:"93,keyasint,omitempty"` // there has been a reply; likewise
+	NoReply      bool            `cbor:"93,keyasint,omitempty"` // the host has never answered, so there is no age; likewise
 
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // greets reports whether etcd has anything to say to a key, at either port.
@@ -29,7 +30,7 @@ func greets(t *testing.T, c *quorumtest.Cluster, key *identity.Self) (peerPort, 
 	}
 	member := c.Configs[0].Members[0]
 	transport := &http.Transport{TLSClientConfig: config.Clone(), DisableKeepAlives: true}
-	config.NextProtos = []string{"holdfast/2"}
+	config.NextProtos = []string{fmt.Sprint("holdfast/", rpc.ThisProtocol)}
 	if reply, err := (&http.Client{Transport: transport}).Get("https://" + member.PeerAddr + "/members"); err == nil {
 		peerPort = true
 		_ = reply.Body.Close()
@@ -70,7 +71,7 @@ func TestAKeeperThatIsTooOldDoesNotReachEtcd(t *testing.T) {
 	t.Parallel()
 	c := quorumtest.Start(t, 1)
 	newLedger(t, c).write(1)
-	for name, welcome := range map[string]bool{"": false, "holdfast/1": false, "holdfast/2": true, "holdfast/3 holdfast/2": true} {
+	for name, welcome := range map[string]bool{"": false, "holdfast/1": false, "holdfast/3 holdfast/2": false, "holdfast/4": true, "holdfast/5 holdfast/4": true} {
 		config := &tls.Config{InsecureSkipVerify: true, NextProtos: strings.Fields(name), Certificates: []tls.Certificate{c.NewKeeper().TLSCertificate()}}
 		conn, err := tls.Dial("tcp", c.Configs[0].Members[0].ClientAddr, config)
 		if err == nil {
