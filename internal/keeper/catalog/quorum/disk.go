@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -66,6 +66,9 @@ func (d disk) prepare(self *identity.Self) error {
 	)
 }
 
+// databaseName matches the names that etcd gives to its database and to a leader's snapshot. Other programs leave files such as ._db and Thumbs.db.
+var databaseName = regexp.MustCompile(`^([0-9a-f]{16}\.snap\.)?db$`)
+
 // read returns as much of the disk as makes sense, even along with an error.
 func (d disk) read() (img image, err error) {
 	if !exists(d.current()) && exists(d.replaced()) { // A crash in the middle of a swap.
@@ -78,7 +81,7 @@ func (d disk) read() (img image, err error) {
 	}
 	for _, file := range files {
 		path := filepath.Join(datadir.ToSnapDir(d.current()), file.Name())
-		if !strings.HasSuffix(path, "db") {
+		if !databaseName.MatchString(file.Name()) {
 			continue
 		} else if applied, readErr := checkDatabase(path, d.intact); readErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", path, readErr))

@@ -157,3 +157,20 @@ func FuzzReadImage(f *testing.F) {
 		}
 	})
 }
+
+// B2782.
+func TestOnlyEtcdsOwnFilesCanBeDamaged(t *testing.T) {
+	for name, damage := range map[string]bool{
+		"snap/._db": false, "snap/Thumbs.db": false, "snap/._0000000000000009.snap.db": false, "wal/._0000000000000000-0000000000000000.wal": false,
+		"snap/db": true, "snap/0000000000000009.snap.db": true,
+	} {
+		d := disk{dir: t.TempDir()}
+		stageBlank(t, d, image{Term: 5})
+		if err := errors.Join(d.swap(false), os.WriteFile(filepath.Join(d.current(), "member", name), bytes.Repeat([]byte("stray"), 1000), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if img, err := d.read(); (err != nil) != damage || !damage && img.Term != 5 {
+			t.Errorf("with %s, read term %d: %v", name, img.Term, err)
+		}
+	}
+}
