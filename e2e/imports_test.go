@@ -11,7 +11,7 @@ import (
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
-	system/pause system/guard system/cpu system/disk system/sections system/logpipe
+	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns
 	rpc/latency rpc api config gather
 
 	client

@@ -55,6 +55,7 @@ An entry describes the code as it was then, so it may name files that have since
 | entry | in short |
 |---|---|
 | [A keeper that restarts with an old or empty disk](keeper-with-an-old-disk.md) | It catches up before it votes or answers. |
+| [A keeper must not depend on its own name, or on one name server](keepers-and-their-names.md) | It calls its own member locally, and passes over a silent name server. |
 | [Reading who had a seat from a signed assignment](a-shelf-keeps-its-assignment.md) | One pure function gives each seat to the highest assignment. |
 | [Packing lists follow the shelves, and only grow](lists-follow-the-shelves.md) | A file that k shelves prove joins its list at any time. |
 | [When a keeper may say `not_found` after losing its catalog](waiting-for-hosts-by-seats.md) | Keepers first hear from the hosts of nine tenths of the seats. |

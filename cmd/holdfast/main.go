@@ -6,10 +6,12 @@ import (
 	"os"
 
 	"github.com/ferrowood/holdfast/internal/app/cli"
+	"github.com/ferrowood/holdfast/internal/system/dns"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 func main() {
 	guard.Contain()
+	dns.SkipSilentServers()
 	os.Exit(cli.Main())
 }

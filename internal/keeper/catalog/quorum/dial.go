@@ -130,7 +130,11 @@ func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
 		}),
 	}
 	l.cfg.requireProtocol(dialer.Config)
-	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
+	addr := m.ClientAddr
+	if l.node != nil && m.Peer.ID == l.cfg.Self.ID() {
+		addr = l.cfg.localAddr(addr) // Its public address may need a name server, or a router that sends packets back.
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if errors.As(err, new(rpc.OldPeerError)) {
 		l.warnOfVersion.Do(func() {
 			l.cfg.logger().Error("cannot use a member's catalog; upgrade all keepers together", "keeper", m.Peer.Addr, "error", err)

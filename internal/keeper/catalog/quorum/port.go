@@ -52,11 +52,16 @@ type port struct {
 	guests     sync.Map      // *guest to identity.Holder
 }
 
-func listen(cfg Config, addr string, forClients bool) (*port, error) {
+// localAddr returns where this machine listens for what others send to addr.
+func (c Config) localAddr(addr string) string {
 	if _, number, err := net.SplitHostPort(addr); err == nil {
-		addr = hostOf(cfg.Listen) + ":" + number
+		return hostOf(c.Listen) + ":" + number
 	}
-	listener, err := net.Listen("tcp", addr)
+	return addr
+}
+
+func listen(cfg Config, addr string, forClients bool) (*port, error) {
+	listener, err := net.Listen("tcp", cfg.localAddr(addr))
 	if err != nil {
 		return nil, fmt.Errorf("open a port for etcd: %w", err)
 	}
