@@ -35,6 +35,8 @@ type Account struct {
 	// revoked, and whose files, if any, all have whole copies in other groups.
 	Superseded int           `json:"shelves_superseded,omitempty" cbor:"21,keyasint,omitempty"`
 	Grace      time.Duration `json:"-" cbor:"7,keyasint"`
+	// NeedsPublicAddr is as in [Welcome].
+	NeedsPublicAddr bool `json:"needs_public_address,omitempty" cbor:"16,keyasint,omitempty"`
 }
 
 // Conduct is what is held against a host now. Time wipes both counts.

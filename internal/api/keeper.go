@@ -75,6 +75,8 @@ type Welcome struct {
 	Resting []rpc.Peer `cbor:"5,keyasint,omitempty"`
 	// NeedsIPv4 tells a host that has joined that it answered only over IPv6, and so can hold no seat.
 	NeedsIPv4 bool `cbor:"9,keyasint,omitempty"`
+	// NeedsPublicAddr is likewise for a host that answered at a private address, in a public network.
+	NeedsPublicAddr bool `cbor:"16,keyasint,omitempty"`
 }
 
 // JoinRequest is a host's request to join. Its ID is the connection's.

@@ -50,16 +50,29 @@ func (h *Host) nextAddressCheck() <-chan time.Time {
 		return nil
 	}
 	wait := time.Duration(h.deadline())
-	if h.needsIPv4() { // Its shelves are moving meanwhile.
+	if h.addressIsUnfit() { // Its shelves are moving meanwhile.
 		wait = h.deadline().Grace() / 2
 	}
 	return time.After(wait/2 + rand.N(wait))
 }
 
-func (h *Host) needsIPv4() bool {
+func (h *Host) addressIsUnfit() bool {
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
-	return h.contact.needsIPv4
+	return h.contact.unfit.what != ""
 }
 
-const noIPv4 = "the keepers can call this host only over IPv6, which not every reader has, so it may hold no shelves"
+// unfitAddress returns why the keepers give no shelves to a host at an address, or zero.
+func unfitAddress(w api.Welcome, address nat.Address) problem {
+	switch {
+	case w.NeedsPublicAddr:
+		return problem{
+			what: "the keepers reach this host at a private address, which readers outside its network cannot call, so it may hold no shelves",
+			advice: "give a public IP address and port that lead to it with --advertise, in place of " + address.Addr +
+				". If every reader is inside, the network's admin can run `holdfast scope private`",
+		}
+	case w.NeedsIPv4:
+		return problem{what: "the keepers can call this host only over IPv6, which not every reader has, so it may hold no shelves", advice: address.Advice}
+	}
+	return problem{}
+}

@@ -42,7 +42,7 @@ type contact struct {
 	problem  *problem  // nil while pings come, unless its join is refused
 	news     api.News
 
-	needsIPv4 bool // see [api.Welcome.NeedsIPv4]
+	unfit problem // why its address may hold no shelves, or zero
 }
 
 // problem is why the keepers are not in touch.
@@ -173,10 +173,11 @@ func (h *Host) joinOnce(ctx context.Context, rankKey []byte) (nat.Address, error
 	h.learn(welcome.Set, welcome.Keepers)
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
-	if welcome.NeedsIPv4 && !h.contact.needsIPv4 {
-		h.log.Warn(noIPv4, "advice", address.Advice)
+	unfit := unfitAddress(welcome, address)
+	if unfit.what != "" && unfit != h.contact.unfit {
+		h.log.Warn(unfit.what, "advice", unfit.advice)
 	}
-	h.contact.needsIPv4 = welcome.NeedsIPv4
+	h.contact.unfit = unfit
 	if p := h.contact.problem; p != nil && p.refused {
 		h.contact.problem = nil
 	}

@@ -71,8 +71,8 @@ func (h *Host) Status() Status {
 	s.Addr, s.PingedAt = c.address.Addr, c.pingedAt
 	if c.problem != nil {
 		s.Problem, s.Advice = c.problem.what, c.problem.advice
-	} else if c.needsIPv4 {
-		s.Problem, s.Advice = noIPv4, c.address.Advice
+	} else if c.unfit.what != "" {
+		s.Problem, s.Advice = c.unfit.what, c.unfit.advice
 	}
 	return s
 }

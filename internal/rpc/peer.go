@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
@@ -103,4 +104,23 @@ func familyIn(ctx context.Context) Family {
 func remoteOf(conn net.Conn) netip.AddrPort {
 	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 	return netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
+}
+
+// OnInternet reports whether nodes that have these addresses between them can be called from the internet. IPv6 decides only
+// if none has IPv4 beyond loopback, since routers give public IPv6 addresses to machines that nobody outside is meant to call.
+func OnInternet(ips []netip.Addr) bool {
+	hasIPv4 := slices.ContainsFunc(ips, func(ip netip.Addr) bool { return FamilyOf(ip) == IPv4 && ScopeOf(ip) > ThisMachine })
+	return slices.ContainsFunc(ips, func(ip netip.Addr) bool { return ScopeOf(ip) == Internet && (FamilyOf(ip) == IPv4 || !hasIPv4) })
+}
+
+// SplitAddrs returns the IP addresses and the names among some peers' addresses.
+func SplitAddrs(peers []Peer) (ips []netip.Addr, names []string) {
+	for _, peer := range peers {
+		if at, err := netip.ParseAddrPort(peer.Addr); err == nil {
+			ips = append(ips, at.Addr())
+		} else if name, _, _ := net.SplitHostPort(peer.Addr); name != "" {
+			names = append(names, name)
+		}
+	}
+	return ips, names
 }

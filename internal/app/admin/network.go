@@ -43,6 +43,7 @@ type record struct {
 	Operators []Operator           `toml:"operators,omitempty"` // that this folder has issued
 	Adding    string               `toml:"adding,omitempty"`    // the ID of one whose config is being written
 	Seeds     []rpc.Peer           `toml:"seeds,omitempty"`     // see [WriteSeeds]
+	Private   *bool                `toml:"private,omitempty"`   // the admin's choice; see [record.scope]
 
 	// A record that has none of these is of an open network.
 	Closed             bool                    `toml:"closed,omitempty"`

@@ -114,7 +114,7 @@ func judgeFile(f api.FileReport) verdict {
 var hostVerdicts = map[api.Standing]verdict{
 	api.Good:    {safe, "This host is in good standing", "It answers its pings and its challenges in time."},
 	api.Slow:    {healing, "This host is slow", "It answers late or has lost a complaint lately, so it gets fewer new stores. Nothing is taken from it."},
-	api.Leaving: {healing, "This host is leaving", "It asked for its shelves to move, or answers only over IPv6. It serves them until they have moved."},
+	api.Leaving: {healing, "This host is leaving", "It asked for its shelves to move, or answers only over IPv6 or at a private address. It serves them until they have moved."},
 	api.Silent:  {healing, "This host is silent", "If it is back within the grace it keeps its shelves. After that they move."},
 	api.Gone:    {danger, "This host is gone", "Its shelves move to others. If it returns and proves those that have not moved yet, it keeps them."},
 	api.Banned:  {danger, "This host is banned", "It was caught lying more than once. Its shelves move, and it gets no more."},

@@ -143,7 +143,7 @@ func (r *Report) conclude(account api.Account, err error) {
 		r.Account, r.Why = &account, why(account)
 		if s := r.Running; account.Standing == api.Silent && s != nil && s.Problem == "" && time.Since(s.PingedAt) < newsTime {
 			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
-		} else if account.Standing == api.Leaving && !r.Leaving && s != nil && s.Problem != "" {
+		} else if account.Standing == api.Leaving && !r.Leaving && !account.NeedsPublicAddr && s != nil && s.Problem != "" {
 			r.Why = s.Problem // Its owner has not asked for that.
 		}
 		// Until the keepers know that it is going, they may count on it as a witness.

@@ -25,6 +25,8 @@ func why(a api.Account) string {
 		return fmt.Sprintf("it did not answer for %v, so its shelves move to others. That is no ban: once back, it keeps what has not moved", grace)
 	case a.Standing == api.Silent:
 		return fmt.Sprintf("the keepers cannot reach it. Nothing is taken from a host that is back within %v", grace)
+	case a.Standing == api.Leaving && a.NeedsPublicAddr:
+		return "its address is private, and readers outside its network cannot call that, so its shelves move to others. Give a public one with --advertise"
 	case a.Standing == api.Leaving:
 		return "you asked for its shelves to move to others"
 	case a.Standing == api.Slow && a.FailedReads > 0:

@@ -38,6 +38,8 @@ type Set struct {
 	// A set has at most one of the two; see [Set.SilentOnSides].
 	Sides   Sides `cbor:"12,keyasint,omitempty"`
 	NoSides bool  `cbor:"13,keyasint,omitempty"`
+	// Scope says whether hosts need public addresses.
+	Scope Scope `cbor:"16,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
 }
@@ -137,6 +139,9 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	}
 	if set.NoSides && len(set.Sides) > 0 {
 		return Set{}, errors.New("a set cannot have both sides and none")
+	}
+	if set.Scope > Private {
+		return Set{}, fmt.Errorf("a set has the unknown scope %d", set.Scope)
 	}
 	return set, cmp.Or(set.Sides.Validate(), set.Code.Validate())
 }

@@ -10,6 +10,12 @@ import (
 // Family returns IPv4 if the host has answered over that, and IPv6 if it has answered only over that.
 func (h Host) Family() rpc.Family { return rpc.FamilyOf(h.machineIP()) }
 
+// Private reports whether the host was last reached at an address that the internet does not route.
+func (h Host) Private() bool {
+	ip := h.machineIP()
+	return ip.IsValid() && rpc.ScopeOf(ip) != rpc.Internet
+}
+
 // machineIP returns the first address of the host's machine, which is an address or a subnet.
 func (h Host) machineIP() netip.Addr {
 	text, _, _ := strings.Cut(h.Machine, "/")

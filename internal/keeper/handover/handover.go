@@ -259,7 +259,7 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	}
 	seat := rec.Seats[index]
 	successor, ok := s.Catalog.Host(seat.Host)
-	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) || rec.Redraw.Due.Has(index) {
+	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) || rec.Redraw.Due.Has(index) || s.View().Host(seat.Host).OutOfReach() {
 		return api.Drop{}, fmt.Errorf("shelf %v may still be needed", stray.Label.Shelf)
 	} else if err := s.checkInvited(rec, index); err != nil { // The seat may have changed hands.
 		return api.Drop{}, err

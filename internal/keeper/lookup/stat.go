@@ -174,7 +174,7 @@ func (c copyOf) stateIfProved(v *view.View, index int, file string) string {
 	switch {
 	case file == api.FileLost && state == view.Lost && holder.Reachable() && !seats.Lacks(c.record, index, c.place.Offset):
 		return view.Suspect
-	case file == api.FileUnavailable && state == view.Suspect && !holder.Status.Missed && !seats.InDoubt(c.record, index):
+	case file == api.FileUnavailable && state == view.Suspect && !holder.Status.Missed && !holder.OutOfReach() && !seats.InDoubt(c.record, index):
 		return view.Held
 	}
 	return state

@@ -323,7 +323,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
 
-	num, leaving := h.record.Num, reply.Leaving || s.needsIPv4(h.record)
+	num, leaving := h.record.Num, reply.Leaving || s.outOfReach(h.record)
 	if p.Shed != 0 {
 		p.Free = 0 // Or a host could shed shelves and take new ones without end.
 	}

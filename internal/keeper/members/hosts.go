@@ -36,6 +36,7 @@ type host struct {
 	record     catalog.Host
 	invitation identity.InvitationID // zero for a guest; it may have been revoked since
 	family     rpc.Family            // of its record
+	private    bool                  // likewise
 	keeper     identity.ID
 	status     view.Status // from our own pings, or from its keeper's gossip
 	statusAt   time.Time   // when the ping that brought it was sent
@@ -101,7 +102,7 @@ func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID, 
 	if record.Peer != h.record.Peer {
 		h.called = rpc.Peer{}
 	}
-	h.record, h.invitation, h.family = record, invitation, record.Family()
+	h.record, h.invitation, h.family, h.private = record, invitation, record.Family(), record.Private()
 	t.last, t.changed = max(t.last, record.Num), true
 }
 
@@ -289,6 +290,7 @@ func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time
 	state.Record, state.Keeper, state.Status, state.StatusAt = h.record, h.keeper, h.status, h.statusAt
 	state.Shelves, state.ReadersPeer = shelves, h.readersPeer()
 	state.NeedsIPv4 = h.family == rpc.IPv6 && s.needsIPv4(h.record)
+	state.NeedsPublicAddr = h.private && set.Scope != identity.Private && s.needsPublicAddr(h.record)
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences != (judge.Offences{}) && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow

@@ -40,16 +40,11 @@ var lookUpKeepersTask = &task.Kind{Name: "look up the keepers' names", Limit: 1}
 
 // checkKeepersForIPv4 keeps [Service.keepersHaveIPv4] up to date. It looks names up once in a grace.
 func (s *Service) checkKeepersForIPv4(v *view.View) {
-	var names []string
-	for _, keeper := range append(v.Others(), s.Peer()) {
-		if at, err := netip.ParseAddrPort(keeper.Addr); rpc.FamilyOf(at.Addr()) == rpc.IPv4 {
-			s.keepersHaveIPv4.Store(new(true))
-			return
-		} else if name, _, _ := net.SplitHostPort(keeper.Addr); err != nil && name != "" {
-			names = append(names, name)
-		}
-	}
-	if len(names) == 0 {
+	ips, names := rpc.SplitAddrs(append(v.Others(), s.Peer()))
+	if slices.ContainsFunc(ips, func(ip netip.Addr) bool { return rpc.FamilyOf(ip) == rpc.IPv4 }) {
+		s.keepersHaveIPv4.Store(new(true))
+		return
+	} else if len(names) == 0 {
 		s.keepersHaveIPv4.Store(new(false))
 		return
 	}
@@ -63,9 +58,12 @@ func (s *Service) checkKeepersForIPv4(v *view.View) {
 	})
 }
 
+// lookUpFunc is the type of [net.Resolver.LookupNetIP].
+type lookUpFunc func(ctx context.Context, network, name string) ([]netip.Addr, error)
+
 // anyHasIPv4 reports whether one of some names leads to an IPv4 address. It fails if that depends on a name which cannot
 // be looked up. A machine's own name often leads to loopback there, and then ownIPv4 answers for it.
-func anyHasIPv4(ctx context.Context, names []string, lookUp func(ctx context.Context, network, name string) ([]netip.Addr, error), ownIPv4 bool) (_ bool, failed error) {
+func anyHasIPv4(ctx context.Context, names []string, lookUp lookUpFunc, ownIPv4 bool) (_ bool, failed error) {
 	for _, name := range names {
 		ips, err := lookUp(ctx, "ip", name)
 		if slices.ContainsFunc(ips, func(ip netip.Addr) bool { return rpc.FamilyOf(ip) == rpc.IPv4 && (ownIPv4 || !ip.IsLoopback()) }) {

@@ -11,9 +11,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-func TestWhetherTheKeepersNamesHaveIPv4(t *testing.T) {
-	records := map[string]string{"both": "2001:db8::1 ::ffff:192.0.2.1", "six": "2001:db8::1", "own": "127.0.1.1"}
-	lookUp := func(_ context.Context, _, name string) (ips []netip.Addr, _ error) {
+func lookUpIn(records map[string]string) lookUpFunc {
+	return func(_ context.Context, _, name string) (ips []netip.Addr, _ error) {
 		if records[name] == "" {
 			return nil, errors.New("no answer")
 		}
@@ -22,6 +21,10 @@ func TestWhetherTheKeepersNamesHaveIPv4(t *testing.T) {
 		}
 		return ips, nil
 	}
+}
+
+func TestWhetherTheKeepersNamesHaveIPv4(t *testing.T) {
+	lookUp := lookUpIn(map[string]string{"both": "2001:db8::1 ::ffff:192.0.2.1", "six": "2001:db8::1", "own": "127.0.1.1"})
 	for _, c := range []struct {
 		names               string
 		ownIPv4, has, known bool

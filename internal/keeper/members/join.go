@@ -86,7 +86,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	applicant.Peer, applicant.Machine = called.peer, called.machine
 	if unchanged && known.Peer == applicant.Peer && known.Machine == applicant.Machine {
 		return s.welcomeHost(known), nil
-	} else if s.needsIPv4(applicant) {
+	} else if s.outOfReach(applicant) {
 		applicant.Standing = api.Leaving
 	}
 	if starting {
@@ -133,7 +133,7 @@ func (s *Service) record(applicant catalog.Host, called answer, starting bool) e
 
 func (s *Service) welcomeHost(h catalog.Host) api.Welcome {
 	w := s.welcome()
-	w.NeedsIPv4 = s.needsIPv4(h)
+	w.NeedsIPv4, w.NeedsPublicAddr = s.needsIPv4(h), s.needsPublicAddr(h)
 	return w
 }
 

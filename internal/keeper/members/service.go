@@ -48,7 +48,8 @@ type Service struct {
 
 	countTook time.Duration // the last count of hosts; only the tick uses it
 
-	keepersHaveIPv4 atomic.Pointer[bool] // nil until that is known; see [Service.needsIPv4]
+	keepersHaveIPv4 atomic.Pointer[bool]         // nil until that is known; see [Service.needsIPv4]
+	keepersScope    atomic.Pointer[keepersScope] // likewise; see [Service.needsPublicAddr]
 }
 
 // Deps are the services that this one calls.
@@ -97,6 +98,7 @@ func (s *Service) Note(record catalog.Host) {
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
 func (s *Service) Tick(v *view.View) {
 	s.checkKeepersForIPv4(v)
+	s.checkKeepersScope(v)
 	if s.complaints.taken {
 		s.saveComplaints(v)
 	}

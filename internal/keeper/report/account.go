@@ -41,6 +41,7 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	}
 	a := api.Account{
 		Standing: h.Standing, Conduct: s.members.ConductOf(h), Seats: s.Catalog.ShelfCount(h.Num), Complete: complete, Grace: s.Deadline.Grace(),
+		NeedsPublicAddr: v.Host(h.Num).NeedsPublicAddr,
 	}
 	if seen := v.Host(h.Num); h.Standing == api.Good && seen.Record.Standing == api.Good {
 		a.Standing = seen.Standing()

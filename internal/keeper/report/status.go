@@ -90,6 +90,8 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportBans(v, &r)
 	s.reportGone(v, &r)
 	reportIPv6Only(v, &r)
+	s.reportPrivateHosts(v, &r)
+	s.reportUnsignedScope(v, &r)
 	s.countWriteOffs(&r)
 	s.reportTrash(v, &r)
 	s.names.Report(&r)

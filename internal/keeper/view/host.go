@@ -99,7 +99,9 @@ type Host struct {
 	ReadersPeer rpc.Peer
 	// NeedsIPv4 means that it counts as leaving because it answers only over IPv6.
 	NeedsIPv4 bool
-	Revoked   bool
+	// NeedsPublicAddr means the same of a private address in a public network.
+	NeedsPublicAddr bool
+	Revoked         bool
 }
 
 // Date notes whether there is news of the host since the last count.
@@ -155,7 +157,9 @@ func (h *Host) ApparentStanding() api.Standing {
 }
 
 // Answering reports whether the host may be given new shelves.
-func (h *Host) Answering() bool { return h.Standing() == api.Good || h.Standing() == api.Slow }
+func (h *Host) Answering() bool {
+	return (h.Standing() == api.Good || h.Standing() == api.Slow) && !h.OutOfReach()
+}
 
 // Reachable reports whether the host, whatever its standing, is there to be read.
 func (h *Host) Reachable() bool {
@@ -185,7 +189,7 @@ func HolderOf(h catalog.Host) seats.Holder {
 
 // Source returns what a reader is told of a host with that record, for any seat.
 func (h *Host) Source(record catalog.Host) api.Source {
-	sound := h.Status.Standing == api.Good && !h.SlowLink && len(record.Complaints) == 0 &&
+	sound := h.Status.Standing == api.Good && !h.SlowLink && !h.OutOfReach() && len(record.Complaints) == 0 &&
 		(record.Standing == api.Good || record.Standing == api.Leaving)
 	silent := h.Status.Standing == api.Silent || record.Standing == api.Gone || record.Standing == api.Banned
 	peer := record.Peer

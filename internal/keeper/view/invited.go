@@ -12,8 +12,11 @@ import (
 )
 
 // HasStandIn reports whether a group breaks the rules on invitations; see [planner.Swarm.StandIns].
+// A holder that is [Host.OutOfReach] is a stand-in too.
 // No store is acknowledged from such a group.
-func (v *View) HasStandIn(rec *group.Record) bool { return len(v.Swarm.StandIns(rec)) > 0 }
+func (v *View) HasStandIn(rec *group.Record) bool {
+	return v.SeatsOutOfReach(rec) > 0 || len(v.Swarm.StandIns(rec)) > 0
+}
 
 // MayHaveStandIns reports false if no group can have a stand-in, so that none need be searched.
 func (v *View) MayHaveStandIns() bool {

@@ -61,7 +61,7 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 // holderWillDo reports whether a seat's holder is in reach, is not gone, and may have the seat.
 func (v *View) holderWillDo(rec *group.Record, index int) bool {
 	h := v.Host(rec.Seats[index].Host)
-	return h.Reachable() && v.Holder(h.Num).Presence != seats.Gone && h.MaySit(rec.Code, index)
+	return h.Reachable() && !h.OutOfReach() && v.Holder(h.Num).Presence != seats.Gone && h.MaySit(rec.Code, index)
 }
 
 // CountsOnTrashed is [View.CountsOn] for a shelf that has been handed over, apart from its seat's known
@@ -87,7 +87,7 @@ func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	switch {
 	case fault.Kind == group.Lost || fault.Overdue == group.Replace || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
 		return Lost
-	case fault.Seed != slot.Seed{} || !v.Host(holder).Reachable() || v.Host(holder).Stale:
+	case fault.Seed != slot.Seed{} || !v.Host(holder).Reachable() || v.Host(holder).Stale || v.Host(holder).OutOfReach():
 		return Suspect
 	}
 	return Held

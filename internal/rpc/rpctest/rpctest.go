@@ -24,6 +24,7 @@ type Network struct {
 
 	// These go into the sets that are signed from now on.
 	Closed             bool
+	Scope              identity.Scope
 	PartSize           int64
 	RevokedInvitations []identity.InvitationID
 	Sides              identity.Sides
@@ -52,6 +53,7 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
 	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize, Former: n.Former}
 	set.Sides, set.NoSides = n.Sides, n.NoSides
+	set.Scope = n.Scope
 	set.RevokedInvitations = slices.Sorted(slices.Values(n.RevokedInvitations))
 	for _, keeper := range n.keepers {
 		if !slices.Contains(removed, keeper.ID()) {

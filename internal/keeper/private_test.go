@@ -1,0 +1,197 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// office is a swarm whose keeper has a public address, and shares a private network with some hosts.
+type office struct {
+	*swarm
+	inside []*node
+	sets   uint64
+}
+
+var (
+	insideIPs  = []string{"10.0.0.1", "100.64.0.1", "192.168.1.1", "169.254.0.1"}
+	outsiderIP = netip.MustParseAddr("203.0.113.1")
+)
+
+// newOffice starts as many hosts inside as a file needs. Its set has no scope, as in a network that has been upgraded.
+func newOffice(t *testing.T) *office {
+	o := &office{swarm: startUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 0, quorumtest.Deadline, false), sets: 1}
+	o.keeper.stop()
+	o.keeper.addr = "192.0.2.1:7400"
+	o.start(o.keeper)
+	o.client = o.clientOf(o.operator)
+	for _, ip := range insideIPs {
+		o.inside = append(o.inside, o.addHostAt(netip.MustParseAddr(ip)))
+		simtest.Network(t).Cut([]netip.Addr{outsiderIP}, []netip.Addr{netip.MustParseAddr(ip)})
+	}
+	return o
+}
+
+func (o *office) addHostAt(ip netip.Addr) *node {
+	o.placeHost = func(h *node) { h.addr, h.source = hostPortAt(ip), ip }
+	return o.addGuest()
+}
+
+func (o *office) addOutsideHosts(count int) {
+	for range count {
+		o.addHostAt(netip.AddrFrom4([4]byte{198, 18, byte(len(o.hosts)), 1}))
+	}
+}
+
+func (o *office) sign(scope identity.Scope) {
+	o.network.Scope, o.sets = scope, o.sets+1
+	o.announce(o.network.Set(o.sets, o.code, o.deadline))
+}
+
+func (o *office) awaitStanding(want api.Standing, hosts ...*node) {
+	o.Helper()
+	o.await("hosts to be "+string(want), func() bool {
+		reports := o.anyStatus().Hosts
+		return !slices.ContainsFunc(hosts, func(h *node) bool {
+			return !slices.ContainsFunc(reports, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Standing == want })
+		})
+	})
+}
+
+func (o *office) outsider() *client.Client {
+	return o.clientWith(o.network.Anyone(), nil, client.WithDialer(o.dialFrom(outsiderIP)))
+}
+
+func (o *office) wantReadFromOutside(f file) {
+	o.Helper()
+	var got bytes.Buffer
+	if err := o.outsider().Get(o.Context(), f.cid, &got); err != nil || !bytes.Equal(got.Bytes(), f.data) {
+		o.Errorf("a reader outside got %d bytes: %v", got.Len(), err)
+	}
+}
+
+func (o *office) wantRefused(data []byte) {
+	o.Helper()
+	ctx, cancel := context.WithTimeout(o.Context(), time.Duration(o.deadline))
+	defer cancel()
+	if _, err := o.client.Put(ctx, bytes.NewReader(data), int64(len(data))); client.CodeOf(err) != client.Busy {
+		o.Errorf("a store that only hosts with private addresses could take gave: %v", err)
+	}
+}
+
+// B2783.
+func TestHostsWithPrivateAddressesGetNoSeatsInAPublicNetwork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.inside = append(o.inside, o.addHostAt(netip.MustParseAddr("fd00::1")))
+		o.addOutsideHosts(1)
+		o.awaitStanding(api.Leaving, o.inside...)
+		o.awaitWarning("5 hosts with 0 seats have private addresses")
+		o.wantRefused(random(1000))
+		account, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, o.inside[0].self), o.keeper.peer(), api.AccountRequest{})
+		if err != nil || !account.NeedsPublicAddr {
+			t.Errorf("the volunteer is told %+v, %v", account, err)
+		}
+
+		o.addOutsideHosts(3)
+		f := o.put(1000)
+		o.awaitWhole(f, o.inside...)
+		o.wantReadFromOutside(f)
+		if status := o.anyStatus(); warns(status, "private addresses") {
+			t.Errorf("nothing depends on those hosts, yet: %q", status.Warnings)
+		}
+	})
+}
+
+func TestSeatsAtPrivateAddressesAreOnlySourcesOnceTheNetworkIsPublic(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.awaitStanding(api.Leaving, o.inside...)
+		o.sign(identity.Private)
+		o.awaitStanding(api.Good, o.inside...)
+		f := o.put(1000)
+		o.awaitWhole(f)
+
+		o.sign(identity.Public)
+		o.awaitWarning("1 stored copies of files have too few slots at public addresses")
+		o.wantRefused(f.data)
+		time.Sleep(3 * time.Duration(o.deadline))
+		if report, err := o.client.Stat(t.Context(), f.cid); err != nil || report.State != api.FileRepairing {
+			t.Errorf("inside, stat says %q: %v", report.State, err)
+		}
+		if report, err := o.outsider().Stat(t.Context(), f.cid); report.State != api.FileUnavailable && client.CodeOf(err) != client.Unavailable {
+			t.Errorf("outside, stat says %q: %v", report.State, err)
+		}
+		o.awaitFile(f)
+		if slices.ContainsFunc(o.inside, func(h *node) bool { return len(o.shelvesOn(h)) == 0 }) {
+			t.Error("a shelf was freed with no successor")
+		}
+
+		o.addOutsideHosts(4)
+		o.awaitWhole(f, o.inside...)
+		o.wantReadFromOutside(f)
+	})
+}
+
+func TestASeatFollowsItsHostsAddress(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.addOutsideHosts(4)
+		f := o.put(1000)
+		h := o.awaitWhole(f, o.inside...)[0]
+		moveTo := func(ip netip.Addr) {
+			h.stop()
+			h.addr, h.source = hostPortAt(ip), ip
+			o.start(h)
+		}
+		public := h.source
+		moveTo(netip.MustParseAddr("172.16.0.1"))
+		o.awaitStanding(api.Leaving, h)
+		time.Sleep(time.Duration(o.deadline))
+		if report, err := o.client.Stat(t.Context(), f.cid); err != nil || report.State != api.FileRepairing {
+			t.Errorf("stat says %q, %v", report.State, err)
+		}
+		moveTo(public)
+		if !slices.Contains(o.awaitWhole(f, o.inside...), h) {
+			t.Error("the host has lost its seat")
+		}
+	})
+}
+
+func TestAFileIsMovedOutOfAPrivateNetwork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.awaitStanding(api.Leaving, o.inside...)
+		o.sign(identity.Private)
+		f := o.put(1000)
+		o.addOutsideHosts(4)
+		for _, out := range o.hosts[len(o.inside):] {
+			for _, in := range o.inside {
+				simtest.Network(t).Cut([]netip.Addr{out.source}, []netip.Addr{in.source})
+			}
+		}
+		o.sign(identity.Public)
+		time.Sleep(5 * time.Duration(o.deadline))
+		var stuck error
+		if slices.Contains(o.holders(f), nil) {
+			stuck = errors.New("the file still depends on hosts with private addresses")
+		}
+		knownbug.Shows(t, "B2784", stuck)
+
+		o.awaitFile(f)
+		o.putData(f.data)
+		o.wantReadFromOutside(f)
+	})
+}

@@ -1,0 +1,12 @@
+# B2784: a file with fewer than k slots at public addresses is not moved out of a private network
+
+Status: open. Effect: repair.
+
+A new host pulls what it rebuilds, so one outside cannot use slots inside. It takes a file that was stored [before such hosts were refused seats](b2783-hosts-on-the-keepers-network.md), or while the network was private.
+
+Nothing is freed. The file can be read from inside, `stat` does not call it whole, and `status` counts it. Give its hosts public addresses, or store it again from inside.
+
+A fix would have the old host send its shelf to the new one.
+
+## Tests
+`TestAFileIsMovedOutOfAPrivateNetwork` in `internal/keeper` is expected to fail.

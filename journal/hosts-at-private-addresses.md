@@ -1,0 +1,34 @@
+# A host at a private address holds no seat in a public network
+
+## The problem
+A keeper had a public address, and five hosts reached it from 10.0.0.x, as in one office or cloud network. They joined under those addresses, and took five of a file's six seats.
+`stat` said `whole`, nothing warned, and a reader outside got exit 4 ([B2783](bugs/b2783-hosts-on-the-keepers-network.md)).
+
+## What such a host counts for
+| option | why not |
+|---|---|
+| A warning | The file is still acknowledged, and still cannot be read |
+| Treat it as a guest, with at most 8 seats of 24 | An outsider's file would survive 8 losses, where 16 are promised. An open network has no such limit |
+| Refuse its join | One that holds seats already could not report a new address, and its slots would be lost to repair |
+| **It counts as leaving,** as one with only IPv6 does | Chosen |
+
+Only the last was built. A leaving host gets no shelf from a store or a repair, is still proved and read from, and frees a shelf only after it has challenged a successor. None of that needed new code.
+But leaving alone flatters: its slots count as held, and its copy acknowledges a duplicate. So a holder that is *out of reach* also makes its slot `suspect`, is a stand-in, and is no successor for a stray.
+Those three now hold for a host with only IPv6 too.
+
+What counts is where a keeper last reached the host. So a name is judged by where it leads, and a host that moves is judged again within a beat. Loopback, link-local, RFC 1918, 100.64/10 and fc00::/7 are all private.
+
+## Which networks are public
+Key 16 of the set says so. `holdfast scope` signs the admin's choice, which then stands. Until then:
+- If all keepers have IP addresses, `init` and every later set go by those.
+- Otherwise the set says nothing, as in every released network, and the keepers look each other up. So an upgrade needs no signature, and stops no private network.
+
+`init` looks up no name, since that may lead nowhere yet, or elsewhere from the admin's machine. IPv6 decides only where no keeper has IPv4, since a home router gives public IPv6 to a wholly private network.
+
+A private network has no finer scopes. To shut loopback hosts out of a LAN could stop stores at an upgrade, and a host that calls from the LAN may not name loopback anyway (P68).
+
+## What is left
+- **Names that are private only from inside.** If every keeper's name leads to a private address on the keepers' machines, they take the network for private. `status` warns once a host with a public address has joined.
+  We did not let that host decide, since keys are free.
+- **A file with fewer than k slots outside** cannot be rebuilt there, since a rebuild pulls, and no file passes through a keeper ([B2784](bugs/b2784-no-rebuild-out-of-a-private-network.md)).
+- **A public address behind a firewall** that lets in only the keepers is [B172](bugs/b172-a-host-serves-only-keepers.md).
