@@ -8,8 +8,8 @@ Members allow a call the time of an election, at most 1.5 s, and etcd allows a d
 The keeper calls the address that it listens on. That needs no name and no route. The key is checked as before.
 
 ## The other members
-With that alone three members still find each other, by luck: their dials overlap, and a lookup goes on while any dial waits for it. It took them about 45 s, and we first mistook that for a test that proved something.
-A keeper that is no member has one dial at a time, and never got through.
+With that alone three members still find each other, by luck: their dials overlap, and a lookup goes on while any dial waits for it. So our first test passed without the fix.
+With a fourth keeper, which is no member and has one dial at a time, they did not all have a session after 120 s.
 
 | option | why not |
 |---|---|
