@@ -44,7 +44,11 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 		}
 		keys, bytes = keys+1, bytes+object.Content.Size()
 		for _, p := range object.Content.pieces {
-			add(Holding{Stored: p.holder(), Key: object.Key, IsObject: object.Content.Stored() == p.holder(), inParts: p.Length > s.client.partSize()})
+			holder := p.holder()
+			if p.Version == 0 && s.name.Owner != s.client.succession.Owner {
+				holder.Root = Root{} // That it is the file's is only its owner's word, so the file is to be read.
+			}
+			add(Holding{Stored: holder, Key: object.Key, IsObject: object.Content.Stored() == p.holder(), inParts: p.Length > s.client.partSize()})
 		}
 	}
 	return holdings, keys, bytes, gaps.Err()
@@ -73,7 +77,7 @@ func (c *Client) StatWorst(ctx context.Context, holdings []Holding) (Holding, Fi
 	return holdings[worstAt], worst, nil
 }
 
-// statHolding need not read a file whose root the name's owner has signed.
+// statHolding need not read a file whose root is in one of our own names.
 func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error) {
 	if h.inParts || h.Root == (Root{}) {
 		return c.Stat(ctx, h.CID)

@@ -126,6 +126,8 @@ var ErrHostSound = &rpc.Error{Code: rpc.Conflict, Message: "that host takes slot
 
 // CommitReply says that a store is committed, unless some first proofs failed or the fingerprints
 // disagree. Then the ticket still stands, and the client may replace hosts or abandon it.
+//
+// A commit vouches for the roots in its ticket, and never for their content IDs: no keeper or host has read the files.
 type CommitReply struct {
 	Stored   bool      `cbor:"1,keyasint"`
 	Failed   []int     `cbor:"2,keyasint,omitempty"` // indexes

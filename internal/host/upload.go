@@ -97,7 +97,7 @@ func uploadRefusal(err error) error {
 		return rpc.Errorf(rpc.Conflict, "%v", err)
 	case errors.Is(err, slot.ErrDamaged):
 		return rpc.Errorf(rpc.Usage, "what was sent does not match the ticket's root: %v", err)
-	case errors.Is(err, slot.ErrNotContent):
+	case errors.Is(err, slot.ErrNotContent), errors.Is(err, slot.ErrPadding):
 		return rpc.Errorf(rpc.Usage, "the file is wrongly encoded: %v", err)
 	case shelf.IsLoss(err): // cut short, or a failing disk
 		return rpc.Errorf(rpc.Unavailable, "%v", err)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -155,17 +154,6 @@ func TestGuestsThatLieInTheirFingerprintsStopNoStore(t *testing.T) {
 			_, err = s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
 		}
 		s.must(err)
-	})
-}
-
-func TestBytesThatAreNotTheirFileAreRefused(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		var acknowledged error
-		if s.putUnchecked(s.pack(load.NewFile(1, 1000)).Counterfeit()) == nil {
-			acknowledged = errors.New("noise was acknowledged under a file's content ID")
-		}
-		knownbug.Shows(t, "B840", acknowledged)
 	})
 }
 

@@ -1,7 +1,6 @@
 package keeper_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -17,20 +16,11 @@ import (
 
 // storeFalseCopy stores f with one byte changed, under f's content ID and tree.
 func (s *swarm) storeFalseCopy(f file) {
-	pack := func(data []byte) rogue.Encoded {
-		p, err := rogue.PackFrom(s.code, bytes.NewReader(data), int64(len(data)))
-		s.must(err)
-		return p
-	}
-	changed := slices.Clone(f.data)
-	changed[erasure.StripeSize]++
-	p := pack(changed).Impersonate(pack(f.data).Head)
+	p, err := rogue.FalseCopy(s.code, f.data, erasure.StripeSize)
+	s.must(err)
 	forger := rogue.NewOver(rpctest.Dial(s.T), s.network.Operator(), []rpc.Peer{s.keeper.peer()})
 	defer forger.Close()
-	s.await("the false copy to be stored", func() bool {
-		t, err := forger.Offer(s.Context(), p)
-		return err == nil && forger.Send(s.Context(), t, p, s.code.N) == nil && forger.Commit(s.Context(), t) == nil
-	})
+	s.await("the false copy to be stored", func() bool { return forger.Store(s.Context(), p) == nil })
 }
 
 func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {

@@ -29,8 +29,8 @@ under the file's own root. A list that "put --json" or "verify --json" wrote has
 the roots, and then one random stripe of each file is read, of at most 256 KiB.
 Any other file is read in full.
 
-A name has the roots of its large files. Small ones are packed, and each pack is read in
-full, and shown under the first path in it. The listing's own files are verified too.
+Your own names have the roots of their large files. Small ones are packed, and each pack is
+read in full, and shown under the first path in it. The listing's own files are verified too.
 
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable". A path whose last line

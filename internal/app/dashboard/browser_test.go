@@ -100,7 +100,7 @@ func isLive(b browser) {
 func linksLeadOn(b browser) {
 	swarm, server := start(b.T, storm())
 	b.do(chromedp.Navigate(server.URL), chromedp.SendKeys(chromedp.CSS("input"), someFile.String()+"\r"))
-	b.awaitHeadline("This file is safe, and healing")
+	b.awaitHeadline("This copy is safe, and healing")
 	b.await(`document.querySelectorAll(".slots li").length == 24`)
 	b.do(chromedp.Click(chromedp.CSS(".slots a")))
 	b.awaitHeadline("This host is silent")

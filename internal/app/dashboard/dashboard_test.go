@@ -153,7 +153,7 @@ func TestPages(t *testing.T) {
 		{allPages[2], 200, "100 Mbit/s up"},
 		{allPages[3], 200, "23 of its 24 slots are held"},
 		{allPages[3], 200, "proved 3 h ago"},
-		{Prefix + "find?q=+" + someFile.String(), 200, "This file is safe"},
+		{Prefix + "find?q=+" + someFile.String(), 200, "This copy is safe"},
 		{Prefix + "find?q=" + someHost.ID.String(), 200, "This host is silent"},
 		{Prefix + "find?q=%3Cscript%3Ealert(3)", 200, "40,000 hosts starting with"},
 		{Prefix + "hosts/" + identity.ID{1}.String(), 404, "No such host."},

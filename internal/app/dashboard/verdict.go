@@ -84,6 +84,9 @@ func judge(o api.SwarmOverview) verdict {
 	return verdict{safe, "The history is safe", fmt.Sprintf("Every file has all its slots, and could lose any %d of them.", least)}
 }
 
+// unread is for a copy that keepers have only had proved. Any operator can store other bytes under a content ID.
+const unread = " Only reading it shows that it has the bytes that this ID names, as holdfast stat does."
+
 func judgeFile(f api.FileReport) verdict {
 	held := 0
 	for _, s := range f.Slots {
@@ -106,9 +109,9 @@ func judgeFile(f api.FileReport) verdict {
 	case t == danger:
 		return verdict{t, "This file is close to loss", reason}
 	case t == healing:
-		return verdict{t, "This file is safe, and healing", reason}
+		return verdict{t, "This copy is safe, and healing", reason + unread}
 	}
-	return verdict{safe, "This file is safe", reason}
+	return verdict{safe, "This copy is safe", reason + unread}
 }
 
 var hostVerdicts = map[api.Standing]verdict{

@@ -44,17 +44,44 @@ func PackAs(entry slot.Entry, r io.Reader) (Encoded, error) {
 }
 
 // Falsify returns an encoded file with the same content ID, and noise in the slots
-// from first on.
+// from first on. Their padding stays zeros, or hosts would not take them.
 func (p Encoded) Falsify(first int) Encoded {
 	p.bodies, p.Roots = slices.Clone(p.bodies), slices.Clone(p.Roots)
 	for i := first; i < len(p.bodies); i++ {
 		p.bodies[i] = make([]byte, len(p.bodies[i]))
 		rand.Read(p.bodies[i])
+		for stripe := int64(0); i < p.Code.K && stripe < p.Layout().Stripes(); stripe++ {
+			_, length, at, _ := p.Layout().Stripe(stripe)
+			from, to := p.Code.PaddingIn(i, length)
+			clear(p.bodies[i][at:][from:to])
+		}
 		p.Roots[i], _ = p.Layout().SlotRoot(p.bodies[i]) // The length is right.
 		p.Miscoded = p.Size > 0
 	}
 	p.Root = p.root()
 	return p
+}
+
+// Mispad returns a file with a byte that is not zero at the end of its last stripe's padding, which it must have. Its slots are a codeword.
+func Mispad(code erasure.Code, data []byte) (Encoded, error) {
+	p, err := PackFrom(code, bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		return p, err
+	}
+	at, length, bodyAt, blockLen := p.Layout().Stripe(p.Layout().Stripes() - 1)
+	stripe, blocks := make([]byte, code.Padded(length)), make([][]byte, code.N)
+	copy(stripe, data[at:])
+	stripe[len(stripe)-1] = 1
+	for i := range blocks {
+		blocks[i] = p.bodies[i][bodyAt:][:blockLen]
+	}
+	coder, _ := erasure.For(code) // The code has served once already.
+	err = coder.Encode(blocks, stripe)
+	for i := range blocks {
+		p.Roots[i], _ = p.Layout().SlotRoot(p.bodies[i])
+	}
+	p.Root, p.Miscoded = p.root(), true
+	return p, err
 }
 
 // Counterfeit returns rightly encoded noise under p's content ID. Only a reader can tell.

@@ -133,3 +133,15 @@ func (c *Client) Commit(ctx context.Context, t Ticket) error {
 	}
 	return err
 }
+
+// Store offers, sends and commits a file, and checks nothing.
+func (c *Client) Store(ctx context.Context, p Encoded) error {
+	t, err := c.Offer(ctx, p)
+	if err == nil {
+		err = c.Send(ctx, t, p, len(t.Hosts))
+	}
+	if err != nil {
+		return err
+	}
+	return c.Commit(ctx, t)
+}

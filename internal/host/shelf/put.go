@@ -62,7 +62,11 @@ func (w *writer) receive(upload io.Reader) error {
 	if err := w.markUnfinished(); err != nil {
 		return err
 	}
-	return w.shelf.key.Write(w, w.at(), head, w.shelf.ID.Index, upload)
+	padding := head.Layout().NewPaddingChecker(w.shelf.ID.Index)
+	if err := w.shelf.key.Write(w, w.at(), head, w.shelf.ID.Index, io.TeeReader(upload, padding)); err != nil {
+		return err
+	}
+	return padding.Err()
 }
 
 // Expect logs the places that a rebuild is about to fill, and syncs the log, so
