@@ -11,6 +11,7 @@ import (
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
+	secrets
 	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns
 	rpc/latency rpc api config gather
 
@@ -32,7 +33,7 @@ var order = strings.Fields(`
 // isPure reports whether a package must know no disk or socket.
 func isPure(name string) bool {
 	return strings.HasPrefix(name, "format/") ||
-		slices.Contains([]string{"keeper/placement", "keeper/judge", "keeper/seats", "keeper/forecast", "keeper/repair/planner", "keeper/view", "app/plan"}, name)
+		slices.Contains([]string{"secrets", "keeper/placement", "keeper/judge", "keeper/seats", "keeper/forecast", "keeper/repair/planner", "keeper/view", "app/plan"}, name)
 }
 
 // roleOf returns the kind of node that a package is part of, if any.

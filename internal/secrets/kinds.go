@@ -1,0 +1,74 @@
+package secrets
+
+import (
+	"bytes"
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+)
+
+// The kinds of secret, as an error names them.
+const (
+	holdfastKey = "a Holdfast key"
+	invitation  = "a private invitation"
+	privateKey  = "a private key"
+	nodeKey     = "a node's or validator's key"
+	keystore    = "a keystore or wallet"
+	credentials = "a file of credentials"
+	hexSecret   = "a node's key or a JWT secret (if it is a digest, give it a name such as FILE.sha256)"
+)
+
+// kindOf returns the kind of secret that a file is, or "". start is all of the file, or as much as [needsWindow] asks for.
+func kindOf(filePath string, start []byte) string {
+	name := nameOf(filePath)
+	return cmp.Or(name.kind(), binaryKind(name, start), textKind(name, start))
+}
+
+// needsWindow reports whether a file's first block leaves its kind open.
+func needsWindow(block []byte) bool {
+	return hasBOM(block) || isText(block) || block[0] == derSequence || bytes.IndexByte(pgpSecretTags, block[0]) >= 0
+}
+
+// fileName is the end of a path, in lower case.
+type fileName struct{ folder, base string }
+
+func nameOf(filePath string) fileName {
+	folder, base := path.Split(filePath)
+	return fileName{strings.ToLower(path.Base(folder)), strings.ToLower(base)}
+}
+
+// kind knows the files that a program keeps a secret in, and whose bytes do not show that.
+func (n fileName) kind() string {
+	switch extension := path.Ext(n.base); {
+	case n.base == "wallet.dat", n.base == "secret_keys", n.base == "sui.keystore", n.base == "hsm_secret", // Bitcoin, Tezos, Sui, Lightning
+		strings.HasPrefix(n.folder, "keyring-") && extension == ".info": // Cosmos
+		return keystore
+	case extension == ".macaroon":
+		return credentials
+	}
+	return ""
+}
+
+func (n fileName) has(words ...string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(n.base, word) })
+}
+
+// saysKey is for bytes that could be a key or anything else.
+func (n fileName) saysKey() bool {
+	return n.has("key", "secret", "priv", "jwt", "seed", "mnemonic") && !n.has("pub") && !n.endsAsDigest() || n.folder == "keystore"
+}
+
+func (n fileName) endsAsDigest() bool {
+	return slices.Contains([]string{".sha256", ".sha256sum", ".sha3", ".sha512", ".b3", ".blake3", ".sum", ".checksum", ".digest", ".hash"}, path.Ext(n.base))
+}
+
+func (n fileName) saysDigest() bool {
+	return n.endsAsDigest() || n.has("sha256", "checksum", "checkpoint", "digest", "hash", "pub")
+}
+
+// saysOwnText reports whether the file is of a kind that people write, and that no chain keeps its history in.
+func (n fileName) saysOwnText() bool {
+	return slices.Contains([]string{".sh", ".ps1", ".bat", ".service", ".env", ".toml", ".conf", ".cfg", ".ini", ".pem", ".key", ".md", ".eml"}, path.Ext(n.base)) ||
+		n.has("invitation", "docker", "compose.y", "sh_history", "notes.txt")
+}

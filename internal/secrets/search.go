@@ -1,0 +1,153 @@
+package secrets
+
+import (
+	"io"
+	"slices"
+)
+
+// Window is how many of a file's first bytes are judged. No more than that are ever undecided.
+const Window = 64 << 10
+
+// Search follows one file through its bytes, in order. It is a run of *stretches*: the file's start, and then, if that is a
+// tar's header, each header and each member's start. A stretch is collected and judged, and what lies between two is passed over.
+//
+// The zero value is the search of a file that may be anything: it is over, and has found nothing.
+type Search struct {
+	stage stage
+	name  string // of the file, or of the member at hand
+	want  int    // the length of the stretch
+	got   []byte // of the stretch
+	skip  int64  // bytes before the stretch
+	tar   tarState
+	found *Found
+}
+
+// stage is what the next stretch is.
+type stage int
+
+const (
+	over stage = iota
+	fileStart
+	header
+	sparseMap
+	longName
+	paxRecords
+	memberStart
+)
+
+// NewSearch begins a search. The name has slashes, and is empty if the file has none.
+func NewSearch(name string) *Search { return &Search{stage: fileStart, name: name, want: blockSize} }
+
+// Clone returns a search that goes on from the same place.
+func (s *Search) Clone() *Search {
+	clone := *s
+	clone.got = slices.Clone(s.got)
+	return &clone
+}
+
+// IsClear reports whether the file is no secret, whatever bytes follow.
+func (s *Search) IsClear() bool { return s.stage == over && s.found == nil }
+
+// Undecided returns how many of the last bytes written may yet prove to be a secret's. Those before them may be published,
+// unless there has been an error.
+func (s *Search) Undecided() int {
+	if s.stage == fileStart || s.stage == memberStart {
+		return len(s.got)
+	}
+	return 0
+}
+
+// Write searches the file's next bytes. Its only error is a [*Found].
+func (s *Search) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0 && s.stage != over; {
+		skipped := min(s.skip, int64(len(rest)))
+		s.skip, rest = s.skip-skipped, rest[skipped:]
+		taken := min(s.want-len(s.got), len(rest))
+		if s.got, rest = append(s.got, rest[:taken]...), rest[taken:]; len(s.got) == s.want {
+			s.judgeStretch()
+		}
+	}
+	return len(p), s.err()
+}
+
+// WriteFrom is [Search.Write] for the first size bytes of r. It reads only those that are to be judged.
+func (s *Search) WriteFrom(r io.ReaderAt, size int64) error {
+	var buffer []byte
+	for at := int64(0); s.stage != over; {
+		skipped := min(s.skip, size-at)
+		if s.skip, at = s.skip-skipped, at+skipped; at == size {
+			break
+		}
+		length := int64(s.want - len(s.got))
+		if s.stage != fileStart {
+			length = max(length, 16*blockSize) // One read then has a header and its member's start, or several small members.
+		}
+		length = min(length, size-at)
+		buffer = slices.Grow(buffer[:0], int(length))[:length]
+		if n, err := r.ReadAt(buffer, at); n < len(buffer) {
+			return err
+		}
+		_, _ = s.Write(buffer) // A find ends the loop.
+		at += length
+	}
+	return s.err()
+}
+
+// End judges what is undecided, now that the file has no more bytes. Its only error is a [*Found].
+func (s *Search) End() error {
+	if s.Undecided() > 0 {
+		s.judgeStart()
+	}
+	s.expect(over, 0, 0)
+	return s.err()
+}
+
+func (s *Search) err() error {
+	if s.found == nil {
+		return nil
+	}
+	return s.found
+}
+
+// expect sets the next stretch.
+func (s *Search) expect(next stage, after int64, length int) {
+	s.stage, s.skip, s.want, s.got = next, after, length, s.got[:0]
+	if next == over {
+		s.got = nil
+	}
+}
+
+func (s *Search) judgeStretch() {
+	switch {
+	case s.stage != fileStart && s.stage != memberStart:
+		s.readTar()
+	case s.stage == fileStart && s.want == blockSize && beginsTar(s.got):
+		s.readHeader()
+	case s.want == blockSize && s.startLength() > blockSize && needsWindow(s.got):
+		s.want = s.startLength()
+	default:
+		s.judgeStart()
+	}
+}
+
+// startLength returns the most bytes that may be judged of the file or member at hand.
+func (s *Search) startLength() int {
+	if s.stage == memberStart {
+		return int(min(s.tar.size, Window))
+	}
+	return Window
+}
+
+func (s *Search) judgeStart() {
+	switch kind := kindOf(s.name, s.got); {
+	case kind != "":
+		if s.found = (&Found{Kind: kind}); s.stage == memberStart {
+			s.found.Member = s.name
+		}
+		s.expect(over, 0, 0)
+	case s.stage == memberStart:
+		s.expectHeader()
+	default:
+		s.expect(over, 0, 0)
+	}
+}
