@@ -93,6 +93,7 @@ type Client struct {
 	keeperWatch  keeperWatch
 	spareStripes spareStripes
 	partsAhead   bool                // see [WithPartsAhead]
+	allowSecrets bool                // see [WithSecretsAllowed]
 	spareSpools  *semaphore.Weighted // see [spools]
 
 	searches atomic.Int64 // under way
@@ -114,6 +115,7 @@ type options struct {
 	dial       rpc.Dial
 	hosts      []string
 
+	allowSecrets bool
 	keepersOnly  bool
 	maxReadAhead int
 	descriptors  int // that the process may have; zero if that is not known
@@ -198,6 +200,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		timingOf:   timingOf,
 	}
 	c.spareSpools, c.partsAhead = semaphore.NewWeighted(maxSpools-1), o.partsAhead
+	c.allowSecrets = o.allowSecrets
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, Proxy: http.ProxyFromEnvironment, MaxConns: c.maxConns, Watch: c.meter})
 	c.keepers, c.keeperWatch.client = api.NewKeepers(c.rpc, keepers), c
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead, Rate: o.rate, AwaitTurn: c.throttle.awaitTurn})

@@ -125,7 +125,7 @@ func nextPack(pieces []*piece) (pack []byte, rest []*piece) {
 
 // putSmallFiles stores packs or nodes. One that the swarm had already is read back, as the caller may delete what is in it.
 func (c *Client) putSmallFiles(ctx context.Context, files [][]byte, t *turn, opts ...PutOption) error {
-	opts = append(opts, WithReadBack(), WithProgress(t.noteProgress))
+	opts = append(opts, WithReadBack(), WithProgress(t.noteProgress), WithoutSearch())
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.SetLimit(smallFilesAtOnce)
 	for _, file := range files {

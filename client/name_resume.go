@@ -117,7 +117,7 @@ func (n *Name) copyUnlessListed(ctx context.Context, ref slot.VersionRef) (file 
 	}
 	b, err := c.versionBytes(ctx, n.id, ref)
 	if err == nil {
-		file.CID, err = c.Put(ctx, bytes.NewReader(b), int64(len(b)), WithRoot(&file.Root))
+		file.CID, err = c.Put(ctx, bytes.NewReader(b), int64(len(b)), WithRoot(&file.Root), WithoutSearch())
 	}
 	return file, err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -30,6 +31,8 @@ type putOptions struct {
 	readBack  bool
 	unpacked  bool
 	spare     int64 // see [WithSpareQuota]
+	fileName  string
+	searched  bool // see [WithoutSearch]
 }
 
 func putOptionsOf(opts []PutOption) putOptions {
@@ -55,18 +58,21 @@ func WithSpareQuota(bytes int64) PutOption { return func(o *putOptions) { o.spar
 func WithRoot(root *Root) PutOption { return func(o *putOptions) { o.root = root } }
 
 // Put stores the first size bytes of r, and returns their content ID once the
-// swarm has acknowledged them. Storing a file again is cheap, and harmless.
+// swarm has acknowledged them. Storing a file again is cheap, and harmless. A key file is refused with [ErrSecret].
 //
 // A large file is read more than once. If it reads differently, Put returns
 // [ErrChanged]. One of over 256 MiB is stored in parts. If Put fails, those that it has stored
 // stay and count against the quota, and the next Put of that file does not send them again.
 func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
+	o := putOptionsOf(opts)
 	if err := c.mayStore(size); err != nil {
 		return ContentID{}, err
+	} else if err := c.searchFile(ctx, r, size, o); err != nil {
+		return ContentID{}, err
 	} else if size > c.partSize() {
-		return c.putInParts(ctx, r, size, putOptionsOf(opts))
+		return c.putInParts(ctx, r, size, o)
 	}
-	return c.newStore(putOptionsOf(opts)).run(ctx, r, size)
+	return c.newStore(o).run(ctx, r, size)
 }
 
 // PutFile stores the file at path as [Client.Put] does, and returns its size too.
@@ -86,6 +92,7 @@ func (c *Client) PutOpened(ctx context.Context, f *os.File, opts ...PutOption) (
 	if err != nil {
 		return ContentID{}, 0, err
 	}
+	opts = append([]PutOption{WithFileName(f.Name())}, opts...)
 	if !before.Mode().IsRegular() {
 		return c.PutStream(ctx, f, opts...)
 	}
@@ -120,16 +127,16 @@ func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) 
 	if err := c.mayStore(0); err != nil {
 		return ContentID{}, 0, err
 	}
-	r = contextReader{ctx, r}
+	r = c.searchStream(contextReader{ctx, r}, putOptionsOf(opts))
 	buffer := borrow(spoolInMemory + bytes.MinRead)
 	defer giveBack(buffer)
 	start := bytes.NewBuffer((*buffer)[:0])
 	size, err := start.ReadFrom(io.LimitReader(r, spoolInMemory))
 	if err != nil {
-		return ContentID{}, 0, fmt.Errorf("read the file: %w", err)
+		return ContentID{}, 0, streamFailure("read the file", err)
 	}
 	if size < spoolInMemory {
-		cid, err := c.Put(ctx, bytes.NewReader(start.Bytes()), size, opts...)
+		cid, err := c.Put(ctx, bytes.NewReader(start.Bytes()), size, append(slices.Clip(opts), WithoutSearch())...)
 		return cid, size, err
 	}
 	return c.putSpooled(ctx, io.MultiReader(start, r), putOptionsOf(opts))

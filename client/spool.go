@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -105,7 +104,7 @@ func (j joinedSpools) ReadAt(p []byte, at int64) (n int, err error) {
 	return n, err
 }
 
-func spoolFailure(err error) error { return fmt.Errorf("spool the file (TMPDIR says where): %w", err) }
+func spoolFailure(err error) error { return streamFailure("spool the file (TMPDIR says where)", err) }
 
 // spoolPart copies up to limit bytes to the start of a spool, and reports whether they were the stream's last.
 func spoolPart(ctx context.Context, spool io.WriterAt, r *bufio.Reader, limit int64) (size int64, last bool, err error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -27,9 +26,10 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 	if err := c.mayStore(0); err != nil {
 		return Content{}, err
 	}
+	r, opts = c.searchStream(r, putOptionsOf(opts)), append(slices.Clip(opts), WithoutSearch())
 	start, err := io.ReadAll(io.LimitReader(contextReader{ctx, r}, MaxPacked+1))
 	if err != nil {
-		return Content{}, interrupted(ctx, fmt.Errorf("read the file: %w", err))
+		return Content{}, interrupted(ctx, streamFailure("read the file", err))
 	} else if len(start) == 0 {
 		return Content{}, nil
 	} else if len(start) <= MaxPacked && !putOptionsOf(opts).unpacked {
@@ -45,6 +45,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 
 // UploadOpened is [Client.Upload] for a file that the caller has just opened, and will close. It needs no temporary file.
 func (c *Client) UploadOpened(ctx context.Context, f *os.File, opts ...PutOption) (content Content, err error) {
+	opts = append([]PutOption{WithFileName(f.Name())}, opts...)
 	before, err := f.Stat()
 	switch {
 	case err != nil:

@@ -74,6 +74,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [The format of a slot](slot-format.md) | Stripes, the Merkle tree, and what a proof holds. |
 | [Formats that can grow](formats-that-can-grow.md) | Numbered fields, unknown rows, and a network's ID that is not its key. |
 | [Changing a shelf in place, safely across power cuts](changing-a-shelf-in-place.md) | The order of writes, tested by a power cut at each. |
+| [Keeping secrets out of the archive](keeping-secrets-out.md) | A file is judged by its name and its opening, so no key leaves and no transaction can have its block refused. |
 | [Making `put --remove` safe](removing-a-stored-file.md) | A file is deleted only once its ID is on a synced list and nobody is writing it. |
 | [Kinds of entry](kinds-of-entry.md) | Parts, lists and versions fit in the 81 bytes of a file's entry. |
 | [Files of any size, in parts](files-in-parts.md) | Parts are subtrees of the file's BLAKE3, so its content ID stays the same. |

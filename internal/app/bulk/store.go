@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -52,7 +51,9 @@ type Store struct {
 	// AwaitsRepair, unless it is nil, is told how many unchanged files of a name are about to wait for their repair.
 	AwaitsRepair func(files int)
 	// Except is the files to pass over: those that Report writes to, and the config.
-	Except   []fs.FileInfo
+	Except []fs.FileInfo
+	// Exclude matches the files and folders to leave out, of which nobody is told.
+	Exclude  Globs
 	Progress Progress
 
 	publisher  *publisher // nil unless the files go into a name
@@ -196,7 +197,9 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
 		err = s.CheckSpelling(path)
 	}
-	if err == nil && s.excepts(info) {
+	if err == nil && s.Exclude.match(path, "", info.IsDir()) {
+		return nil
+	} else if err == nil && s.excepts(info) {
 		s.Skipped(path)
 		return nil
 	} else if err != nil || !info.IsDir() {
@@ -222,6 +225,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		for _, entry := range entries {
 			path, name := within(folder, entry.Name()), prefix+entry.Name()
 			switch info, err := entry.Info(); {
+			case s.Exclude.match(path, name, entry.IsDir()):
 			case entry.IsDir():
 				walk(path, name+"/")
 			case err == nil && (info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info)):
@@ -285,16 +289,22 @@ func (s *Store) optionsFor(u upload) []client.PutOption {
 	opts := []client.PutOption{client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
-	})}
+	}), client.WithFileName(s.fileNameOf(u))}
 	if s.Remove {
 		opts = append(opts, client.WithReadBack())
 	}
 	return opts
 }
 
-var errSecret = errors.New("it has a Holdfast key or private invitation, and anyone could read it for ever, so it is not stored: move it out, or encrypt it first")
+// fileNameOf returns the path by which the search for secrets judges a file.
+func (s *Store) fileNameOf(u upload) string {
+	if u.path == Stdin && s.publisher != nil {
+		return s.publisher.keyOf(u)
+	}
+	return u.path
+}
 
-// open opens a file, if it is still the one that was meant, and may be published.
+// open opens a file, if it is still the one that was meant.
 func (s *Store) open(u upload) (*os.File, error) {
 	f, err := u.open()
 	if err != nil {
@@ -302,9 +312,6 @@ func (s *Store) open(u upload) (*os.File, error) {
 	} else if opened, err := f.Stat(); err != nil || s.excepts(opened) || u.top == "" && !u.isNamed(opened) {
 		f.Close()
 		return nil, cmp.Or(err, errReplaced)
-	} else if isSecret, err := config.IsSecret(f); isSecret || err != nil {
-		f.Close()
-		return nil, cmp.Or(err, errSecret)
 	}
 	return f, nil
 }

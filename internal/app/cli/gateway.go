@@ -53,6 +53,7 @@ put a proxy in front.`,
 	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
 	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health at /")
 	addMetricsFlag(cmd, &watching.metrics)
+	allowSecrets := addAllowSecretsFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if min(settings.MaxUploads, settings.MaxDownloads) < 1 {
@@ -66,7 +67,8 @@ put a proxy in front.`,
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
 		}
-		c, err := openClient(config, client.WithSource(*source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead), client.WithPartsAhead())
+		c, err := openClient(config, client.WithSource(*source), client.WithHosts(*hosts...), client.WithMaxReadAhead(gateway.MaxReadAhead), client.WithPartsAhead(),
+			client.WithSecretsAllowed(*allowSecrets))
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,10 @@ or a version of the name that has it is acknowledged.
 It leaves alone a file that is open for writing, or has changed within --min-age.
 Where the system does not show a file's writers, --min-age must be given.
 
+Anyone can read what is stored, for ever. So a private key, a wallet or one of
+Holdfast's own secrets fails, and so does a plain tar that has one. Compressed files
+are not searched. Leave keys out with --exclude.
+
 A link in a folder is not followed, and counts as a failure. Only files' paths and
 bytes are stored: not their modes or times, nor empty folders.
 
@@ -58,14 +62,20 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 	remove := cmd.Flags().Bool("remove", false, "delete each file once it is acknowledged and listed; needs --list or --name")
 	minAge := unit.Duration(time.Minute)
 	cmd.Flags().Var(&minAge, "min-age", "with --remove, leave alone a file that has changed within this long")
+	exclude := cmd.Flags().StringArray("exclude", nil, "leave out the files and folders that match this `glob`, such as '*.key' or config/; may be repeated")
+	allowSecrets := addAllowSecretsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if i := slices.Index(paths, bulk.Stdin); i >= 0 && slices.Contains(paths[i+1:], bulk.Stdin) {
 			return usagef("standard input can be stored only once")
 		} else if *remove && *listPath == "" && *name == "" {
 			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted, or else --name LABEL")
 		}
+		globs, err := bulk.ParseGlobs(*exclude)
+		if err != nil {
+			return err
+		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
+			job := &bulk.Store{Sink: c, Exclude: globs, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
 			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
 			for _, own := range config.ClientFiles(path) {
@@ -79,9 +89,14 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 				return putName(ctx, cmd, c, job, paths, *name, flags.quiet)
 			}
 			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
-		}, client.WithSource(*source))
+		}, client.WithSource(*source), client.WithSecretsAllowed(*allowSecrets))
 	}
 	return cmd
+}
+
+// addAllowSecretsFlag adds the switch that [client.WithSecretsAllowed] describes.
+func addAllowSecretsFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("allow-secrets", false, "also store private keys and other secrets, which anyone can then read for ever")
 }
 
 func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []string, listPath string, quiet bool) error {

@@ -14,6 +14,7 @@ paths:
       description: >
         Answers once the swarm has acknowledged the file: every slot is on a distinct host that has passed
         a proof. Storing the same bytes again is safe, and gives the same content ID.
+        A private key, or a plain tar that has one, gets 422.
       security:
         - token: []
       requestBody:
@@ -42,6 +43,7 @@ paths:
         "411": {$ref: "#/components/responses/Usage"}
         "413": {$ref: "#/components/responses/Usage"}
         "415": {$ref: "#/components/responses/Usage"}
+        "422": {$ref: "#/components/responses/Failed"}
         "500": {$ref: "#/components/responses/Failed"}
         "503": {$ref: "#/components/responses/TryLater"}
   /ipfs/{cid}:
@@ -129,7 +131,7 @@ components:
       required: [code, error]
       properties:
         code: {enum: [failed, usage, not_found, unavailable, busy, denied]}
-        cause: {enum: [catalog_lost], description: "The ID is unknown to a catalog that was once lost, and so never answers 404. Do not retry."}
+        cause: {enum: [catalog_lost, secret], description: "The ID is unknown to a catalog that was once lost, and so never answers 404; or the body is a key file. Do not retry."}
         error: {type: string, description: What happened and what to do next.}
   responses:
     File:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -35,6 +36,8 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case body.err != nil:
 		refuse(w, http.StatusBadRequest, client.Usage, "the body broke off, so nothing was stored: "+body.err.Error())
+	case errors.Is(err, client.ErrSecret):
+		refusal{Code: client.CodeOf(err), Error: err.Error(), Cause: "secret"}.send(w, http.StatusUnprocessableEntity)
 	case err != nil:
 		g.fail(w, r, err)
 	default:

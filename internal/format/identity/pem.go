@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -65,17 +64,6 @@ func DecodePEM(text []byte) (*Self, error) {
 		return nil, errors.New("the certificate is for another key")
 	}
 	return &Self{holder: holder, key: key, cert: cert, networkCert: networkCert, trust: NewTrust(network)}, nil
-}
-
-// HasPrivateKey reports whether some text has a private key of ours: one that comes with a network, or with a keeper's certificate.
-func HasPrivateKey(text []byte) bool {
-	begins := func(kind string) bool { return bytes.Contains(text, []byte("-----BEGIN "+kind+"-----")) }
-	if !begins(pemKey) {
-		return false
-	}
-	_, rest := decodePEM(text, pemKey)
-	cert, _ := decodePEM(rest, pemCert)
-	return begins(pemNetwork) || bytes.Contains(cert, []byte(KeeperDNSName))
 }
 
 func encodePEM(kind string, der []byte) []byte {

@@ -85,16 +85,16 @@ func testGoneCallers(t *testing.T, a, b server) {
 func testAbortBesideComplete(t *testing.T, f server, keeper *swarm.Node) {
 	f.want(t, 200, "PUT /b/raced", "old")
 	u := f.begin(t, "/b/raced")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
 	check(t, keeper.Pause())
 	complete, abort := f.dial(t), f.dial(t)
-	complete.send(t, f.wire(t, "POST "+u, completion(partXML(1, "new"))))
+	complete.send(t, f.wire(t, "POST "+u, completion(partXML(1, storedAtOnce))))
 	time.Sleep(300 * time.Millisecond) // Either may win. This makes the order in which both once did likely.
 	abort.send(t, f.wire(t, "DELETE "+u, ""))
 	time.Sleep(300 * time.Millisecond)
 	check(t, keeper.Resume())
 	got := [2]int{complete.status(t), abort.status(t)}
-	want, oneWon := map[[2]int]string{{200, 404}: "new", {404, 204}: "old"}[got]
+	want, oneWon := map[[2]int]string{{200, 404}: storedAtOnce, {404, 204}: "old"}[got]
 	if !oneWon {
 		t.Fatalf("the Complete and the Abort got %v", got)
 	}
@@ -107,15 +107,15 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.want(t, 200, "PUT /b", "")
 	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", "new")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
 	overtaken := f.begin(t, "/b/overtaken")
-	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", "new")
+	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", storedAtOnce)
 	away := s.Hosts()[:2] // The parts can still be proved, so a Complete fails only at its version.
 	for _, host := range away {
 		check(t, host.Kill())
 	}
-	f.want(t, 503, "POST "+overtaken, completion(partXML(1, "new")))
-	f.want(t, 503, "POST "+u, completion(partXML(1, "new")))
+	f.want(t, 503, "POST "+overtaken, completion(partXML(1, storedAtOnce)))
+	f.want(t, 503, "POST "+u, completion(partXML(1, storedAtOnce)))
 	check(t, keeper.Kill())
 	f.want(t, 503, "DELETE "+u, "") // The front cannot know what became of the Complete.
 	for _, host := range away {
@@ -127,8 +127,8 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	}
 	f.want(t, 404, "GET /b/doubted", "")
 	f.untilSure("PUT /b/overtaken", "later")
-	f.want(t, 200, "POST "+overtaken, completion(partXML(1, "new"))) // Its first try took no effect.
-	f.wantObject(t, "/b/overtaken", "new")
+	f.want(t, 200, "POST "+overtaken, completion(partXML(1, storedAtOnce))) // Its first try took no effect.
+	f.wantObject(t, "/b/overtaken", storedAtOnce)
 }
 
 // untilSure repeats a request while it gets 503, for two minutes at most.
@@ -253,9 +253,9 @@ func TestACompleteOutlastsItsCallersTimeout(t *testing.T) {
 		})
 		return err
 	}
-	check(t, complete("a", (*swarm.Node).Resume))
-	f.wantObject(t, "/b/large", strings.Repeat("a", 130))
-	if err := complete("b", (*swarm.Node).Kill); err == nil || !strings.Contains(err.Error(), "ServiceUnavailable") {
+	check(t, complete(storedAtOnce+"a", (*swarm.Node).Resume))
+	f.wantObject(t, "/b/large", strings.Repeat(storedAtOnce+"a", 130))
+	if err := complete(storedAtOnce+"b", (*swarm.Node).Kill); err == nil || !strings.Contains(err.Error(), "ServiceUnavailable") {
 		t.Errorf("with its parts lost, the Complete gave %v", err)
 	}
 }

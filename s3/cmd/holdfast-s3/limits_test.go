@@ -69,10 +69,10 @@ func addOperator(t *testing.T, s *swarm.Swarm, name, quota string) server {
 func testAbortOverQuota(t *testing.T, s *swarm.Swarm) {
 	f := addOperator(t, s, "full", "100000")
 	u := f.begin(t, "/full/a")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", "one")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
 	for f.do("PUT /full/b", "").status == 200 {
 	}
-	f.want(t, 403, "POST "+u, completion(partXML(1, "one")))
+	f.want(t, 403, "POST "+u, completion(partXML(1, storedAtOnce)))
 	f.want(t, 204, "DELETE "+u, "")
 }
 

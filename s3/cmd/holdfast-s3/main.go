@@ -24,7 +24,7 @@ const help = `Serve an operator's names as S3 buckets.
 Anyone can read a bucket, and a delete frees no space.
 
 Usage:
-  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]...
+  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]... [--allow-secrets]
   holdfast-s3 credentials [--config FILE] [--json]
   holdfast-s3 version
 
@@ -32,6 +32,7 @@ Flags:
   --config FILE   an operator's config (default $HOLDFAST_CONFIG)
   --listen ADDR   where to serve plain HTTP (default ` + defaultAddr + `)
   --domain NAME   a host name of this front; BUCKET.NAME then serves that bucket
+  --allow-secrets also store private keys, which anyone can then read for ever
   --json          print the credentials as JSON, not as shell variables
 
 Example:
@@ -70,6 +71,7 @@ type command struct {
 	config, listen             string
 	domains                    front.Domains
 	credentials, json, version bool
+	allowSecrets               bool
 }
 
 func parse(args []string) (cmd command, _ error) {
@@ -78,6 +80,7 @@ func parse(args []string) (cmd command, _ error) {
 	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
 	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
 	flags.Var(&cmd.domains, "domain", "")
+	flags.BoolVar(&cmd.allowSecrets, "allow-secrets", false, "")
 	flags.BoolVar(&cmd.json, "json", false, "")
 	flags.BoolVar(&cmd.version, "version", false, "")
 	err := flags.Parse(args)
@@ -100,7 +103,7 @@ func parse(args []string) (cmd command, _ error) {
 }
 
 func (cmd command) run() error {
-	c, err := client.Open(cmd.config, client.WithMaxReadAhead(maxReadAhead))
+	c, err := client.Open(cmd.config, client.WithMaxReadAhead(maxReadAhead), client.WithSecretsAllowed(cmd.allowSecrets))
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,9 @@ func (f server) begin(t *testing.T, path string, headers ...string) string {
 	return path + "?uploadId=" + created.UploadId
 }
 
+// storedAtOnce is a first part that is long enough to show that its upload is no secret, so it does not wait for the Complete.
+var storedAtOnce = strings.Repeat("\x00new", 128)
+
 func partXML(number int, data string) string {
 	return fmt.Sprintf(`<Part><PartNumber>%d</PartNumber><ETag>"%x"</ETag></Part>`, number, md5.Sum([]byte(data)))
 }

@@ -76,7 +76,7 @@ func hashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 }
 
 // joinChecksums works out an object's checksum from those of its parts, of which it has at least one.
-func joinChecksums(algorithm types.ChecksumAlgorithm, kind types.ChecksumType, parts []part) (checksum, error) {
+func joinChecksums(algorithm types.ChecksumAlgorithm, kind types.ChecksumType, parts []*part) (checksum, error) {
 	if algorithm == "" {
 		return checksum{}, nil
 	}
@@ -91,14 +91,14 @@ func joinChecksums(algorithm types.ChecksumAlgorithm, kind types.ChecksumType, p
 	whole := parts[0].checksum
 	for _, p := range parts[1:] {
 		var err error
-		if whole.value, err = utils.AddCRCChecksum(algorithm, whole.value, p.checksum.value, p.content.Size()); err != nil {
+		if whole.value, err = utils.AddCRCChecksum(algorithm, whole.value, p.checksum.value, p.size); err != nil {
 			return checksum{}, err
 		}
 	}
 	return whole, nil
 }
 
-func checksumOfChecksums(algorithm types.ChecksumAlgorithm, parts []part) (checksum, error) {
+func checksumOfChecksums(algorithm types.ChecksumAlgorithm, parts []*part) (checksum, error) {
 	sum, err := utils.NewCompositeChecksumReader(hashType(algorithm))
 	if err != nil {
 		return checksum{}, invalidRequest(fmt.Sprintf("a %s cannot be composite", algorithm))

@@ -18,6 +18,8 @@ const (
 	spaceEvery = 10 * time.Second
 	// An upload within both of these is quick to prove, and always gets its true status.
 	quickBytes, quickParts = 1 << 30, 128
+	// quickSpooled bytes of its parts may have yet to be stored.
+	quickSpooled = 1 << 20
 
 	earlyStatus = "HTTP/1.1 200 OK\r\nContent-Type: application/xml\r\nConnection: close\r\nX-Accel-Buffering: no\r\n"
 )

@@ -19,6 +19,10 @@ func (f *front) s3Error(err error) error {
 	} else if f.life.Err() != nil {
 		return s3err.APIError{Code: "ServiceUnavailable", Description: "the front is stopping", HTTPStatusCode: http.StatusServiceUnavailable}
 	}
+	if errors.Is(err, client.ErrSecret) {
+		f.log.Warn("a secret was refused", "err", err)
+		return invalidRequest(err.Error())
+	}
 	code, status := "InternalError", http.StatusInternalServerError
 	switch client.CodeOf(err) {
 	case client.Usage:

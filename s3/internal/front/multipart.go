@@ -30,7 +30,8 @@ func (f *front) CreateMultipartUpload(request context.Context, in s3response.Cre
 	attributes.Modified = startOf(request)
 	out.Bucket, out.Key = *in.Bucket, *in.Key
 	out.UploadId, err = f.uploads.add(&upload{
-		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]part{},
+		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]*part{},
+		spooled: map[int32]*part{}, partSearch: partSearch{search: f.client.NewSecretSearch(strings.Clone(*in.Key))},
 		algorithm: types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))),
 		kind:      types.ChecksumType(strings.Clone(string(in.ChecksumType))),
 	})
@@ -46,13 +47,17 @@ func (f *front) UploadPart(request context.Context, in *s3.UploadPartInput) (*s3
 	if u.algorithm != "" && algorithm != u.algorithm {
 		return nil, s3err.GetChecksumTypeMismatchErr(u.algorithm, algorithm)
 	}
-	p, err := f.receive(in.Body, *in.ContentLength, algorithm, checksumIn(in), client.WithoutPacking())
+	sent, err := newBody(in.Body, *in.ContentLength, algorithm, checksumIn(in))
 	if err != nil {
 		return nil, err
 	}
-	out := &s3.UploadPartOutput{ETag: quoted(p.content.ETag())}
+	p, err := f.takePart(callerOf(request), u, *in.PartNumber, sent)
+	if err != nil {
+		return nil, err
+	}
+	out := &s3.UploadPartOutput{ETag: quoted(p.etag)}
 	p.checksum.addTo(out)
-	return out, u.setPart(callerOf(request), *in.PartNumber, p)
+	return out, nil
 }
 
 // UploadPartCopy reads the range and stores it again, since the part's ETag is the MD5 of those bytes.
@@ -75,13 +80,17 @@ func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInp
 		return out, err
 	}
 	defer body.Close()
-	p, err := f.receive(body, length, u.algorithm, checksum{}, client.WithoutPacking())
+	sent, err := newBody(body, length, u.algorithm, checksum{})
 	if err != nil {
 		return out, err
 	}
-	out.ETag, out.LastModified = quoted(p.content.ETag()), time.Now().UTC()
+	p, err := f.takePart(callerOf(request), u, *in.PartNumber, sent)
+	if err != nil {
+		return out, err
+	}
+	out.ETag, out.LastModified = quoted(p.etag), time.Now().UTC()
 	p.checksum.addTo(&out)
-	return out, u.setPart(callerOf(request), *in.PartNumber, p)
+	return out, nil
 }
 
 // CompleteMultipartUpload gives a request that is repeated the first one's answer, and does not write again.
@@ -89,7 +98,7 @@ func (f *front) CompleteMultipartUpload(request context.Context, in *s3.Complete
 	u, err := f.uploads.get(*in.UploadId, *in.Bucket, *in.Key)
 	if err != nil {
 		return out, "", err
-	} else if u.received.Load() > quickBytes || u.listed.Load() > quickParts {
+	} else if u.received.Load() > quickBytes || u.listed.Load() > quickParts || u.unstored.Load() > quickSpooled {
 		keepCallerWaiting(request)
 	}
 	u.mu.Lock()
@@ -126,7 +135,7 @@ func digestOf(parts []types.CompletedPart) [sha256.Size]byte {
 
 // complete writes an upload to its key, and ends it. The caller holds its lock.
 func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMultipartUploadInput) error {
-	o, err := u.join(in)
+	o, err := f.join(u, in)
 	if err == nil {
 		err = f.checkNoneLost(o.Content)
 	}
@@ -189,8 +198,14 @@ func (f *front) checkNoneLost(content client.Content) error {
 }
 
 // join returns the object that a request to complete the upload describes, if it has the size and checksum given there.
-func (u *upload) join(in *s3.CompleteMultipartUploadInput) (client.Object, error) {
+func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Object, error) {
+	if u.refusal != nil {
+		return client.Object{}, u.refusal
+	}
 	parts, err := u.chosenParts(*in.UploadId, in.MultipartUpload.Parts)
+	if err == nil {
+		err = f.storeChosen(u, parts)
+	}
 	if err != nil {
 		return client.Object{}, err
 	}
@@ -211,12 +226,12 @@ func (u *upload) join(in *s3.CompleteMultipartUploadInput) (client.Object, error
 	return o, err
 }
 
-func (u *upload) chosenParts(id string, chosen []types.CompletedPart) (parts []part, _ error) {
+func (u *upload) chosenParts(id string, chosen []types.CompletedPart) (parts []*part, _ error) {
 	var last int32
 	for _, c := range chosen {
 		number, etag := aws.ToInt32(c.PartNumber), aws.ToString(c.ETag)
 		p, ok := u.parts[number]
-		if !ok || !backend.AreEtagsSame(etag, p.content.ETag()) || !p.checksum.satisfies(checksumIn(&c)) {
+		if !ok || !backend.AreEtagsSame(etag, p.etag) || !p.checksum.satisfies(checksumIn(&c)) {
 			return nil, s3err.GetInvalidPartErr(id, number, etag)
 		} else if number <= last {
 			return nil, s3err.GetInvalidPartOrderErr(id)

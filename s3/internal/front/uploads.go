@@ -35,30 +35,58 @@ type upload struct {
 	ended     atomic.Bool  // set under mu
 	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
 	received  atomic.Int64 // bytes, in all parts
-	parts     map[int32]part
-	inDoubt   *completion // one that failed after its version may have been offered
+	unstored  atomic.Int64 // bytes, in spooled
+	parts     map[int32]*part
+	spooled   map[int32]*part // those of parts that may not be stored yet
+	inDoubt   *completion     // one that failed after its version may have been offered
 	completed *completion
+	partSearch
 }
 
-// setPart keeps a part unless its caller has gone, and may have sent that number again.
-func (u *upload) setPart(from caller, number int32, p part) error {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+// checkOpen returns the answer to a part, if the upload takes no more. The caller holds its lock.
+func (u *upload) checkOpen() error {
 	if u.ended.Load() {
 		return s3err.GetNoSuchUploadErr(u.id)
-	} else if err := from.checkWaiting(); err != nil {
-		return err
+	}
+	return u.refusal
+}
+
+// keep adds or replaces a part. The caller holds the lock.
+func (u *upload) keep(number int32, p *part) {
+	if old := u.parts[number]; old != nil {
+		old.discard()
+	}
+	if u.unlistSpool(number); !p.isStored.Load() {
+		u.spooled[number] = p
+		u.unstored.Add(p.size)
 	}
 	u.parts[number] = p
-	u.received.Add(p.content.Size())
+	u.received.Add(p.size)
 	u.listed.Store(int64(len(u.parts)))
-	return nil
+}
+
+// unlistSpool needs the lock.
+func (u *upload) unlistSpool(number int32) {
+	if p := u.spooled[number]; p != nil {
+		u.unstored.Add(-p.size)
+		delete(u.spooled, number)
+	}
+}
+
+// dropParts needs the lock.
+func (u *upload) dropParts() {
+	for _, p := range u.spooled {
+		p.discard()
+	}
+	u.parts, u.spooled, u.search = nil, nil, nil
+	u.listed.Store(0)
+	u.changed.fire()
 }
 
 // end records how the upload was completed, or with nil, that it never will be. The caller holds its lock.
 func (u *upload) end(how *completion) {
-	u.parts, u.completed = nil, how
-	u.listed.Store(0)
+	u.dropParts()
+	u.completed = how
 	u.ended.Store(true)
 }
 
@@ -118,7 +146,14 @@ func (s *uploads) hasRoomForPart(u *upload) bool {
 
 // forgetAbandoned needs the lock.
 func (s *uploads) forgetAbandoned() {
-	maps.DeleteFunc(s.byID, func(_ string, u *upload) bool { return time.Since(u.used) > uploadTimeout })
+	maps.DeleteFunc(s.byID, func(_ string, u *upload) bool {
+		if time.Since(u.used) <= uploadTimeout || !u.mu.TryLock() {
+			return false
+		}
+		defer u.mu.Unlock()
+		u.end(u.completed) // That frees its spools.
+		return true
+	})
 }
 
 // forgetOldestEnded reports whether any upload had ended. The caller holds the lock.

@@ -28,7 +28,11 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	if _, err := f.existing(*in.Bucket); err != nil { // before the body takes any quota
 		return out, err
 	}
-	body, err := f.receive(in.Body, *in.ContentLength, in.ChecksumAlgorithm, checksumIn(&in))
+	sent, err := newBody(in.Body, *in.ContentLength, in.ChecksumAlgorithm, checksumIn(&in))
+	if err != nil {
+		return out, err
+	}
+	body, err := f.receive(sent, client.WithFileName(*in.Key))
 	if err != nil {
 		return out, err
 	}

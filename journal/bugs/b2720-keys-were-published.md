@@ -1,0 +1,15 @@
+# B2720: keys were published by pipes, the gateway and S3, and chains' keys by `put`
+
+Status: fixed.
+
+## How it showed
+A second model stored an operator's config with `put -`, a private invitation with `aws s3 cp`, and a validator's key with `put node/`. Each exited 0, and a guest read them back.
+
+## Cause
+Only the command searched, only files, and only for Holdfast's own keys.
+
+## Fix
+`client` searches all that it is given, and knows the usual key files, also in a plain tar. See [the design](../keeping-secrets-out.md), which has the costs.
+
+## Tests
+`TestNoByteOfAKeyReachesAHost` in `e2e` and in `s3/cmd/holdfast-s3`, `TestEveryWayInRefusesAKeyUnlessSecretsAreAllowed` in `client`, and those of `internal/secrets`.

@@ -1,0 +1,295 @@
+package front
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+// A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Unless
+// the upload is a tar, the start of part 1 clears all of it, and parts are stored as they arrive. Until then, and throughout a tar, each
+// part goes to a spool. It is cleared when those before it have been searched, and if it ends within the start of a member, the next too.
+//
+// A part that is not cleared is acknowledged all the same, as its sender may send no other until then. It is stored by whichever
+// request clears it, at the latest by the Complete. So a request waits only for room, or for requests that are under way.
+//
+// When a part is replaced with other bytes, those after it are *doubted*: they may be replaced too, and a search through a mix of two tars
+// would lose its place and clear anything. It stops at a doubted part until that is sent again, the Complete lists it, or room runs out.
+// See journal/keeping-secrets-out.md.
+
+const (
+	// maxPartWait is how long a part waits for room, and again for earlier parts. Twice that is within the minute that S3's clients wait.
+	maxPartWait = 15 * time.Second
+	// maxBehindDoubted bytes of later parts show that a sender means to keep those that it has not replaced.
+	maxBehindDoubted = 1 << 30
+	// spoolsStoredAtOnce is how many parts one request stores together.
+	spoolsStoredAtOnce = 8
+)
+
+// partSearch is how far the search of an upload has come. The upload's lock guards it.
+type partSearch struct {
+	search   *client.SecretSearch // has been given the parts from 1 to searched
+	searched int32
+	refusal  error // set for good once a secret is found
+
+	arriving    []int32 // the numbers of the parts whose requests have yet to set them
+	clearStarts int     // of the requests for part 1 that are under way, those whose first bytes clear the upload
+	changed     signal
+}
+
+// needsNoSearch reports whether a part with some number is cleared, whatever it has.
+func (u *upload) needsNoSearch(number int32) bool {
+	return number > 1 && u.clearStarts > 0 || number > u.searched && u.search.IsClear()
+}
+
+// isCleared reports whether a part that the upload has may be stored.
+func (u *upload) isCleared(number int32) bool {
+	last := u.searched
+	for undecided := int64(u.search.Undecided()); undecided > 0; last-- {
+		undecided -= u.parts[last].size
+	}
+	return number <= last || u.needsNoSearch(number)
+}
+
+// takePart receives a part, and returns once it is stored or must wait for others.
+func (f *front) takePart(from caller, u *upload, number int32, b body) (*part, error) {
+	var start *client.SecretSearch // if the part's first bytes clear the upload
+	arrived := u.noteArriving(number)
+	if number == 1 {
+		buffered, search := bufio.NewReaderSize(b.Reader, client.SecretWindow), f.client.NewSecretSearch(u.key)
+		b.Reader = buffered
+		first, _ := buffered.Peek(client.SecretWindow) // The body repeats its error, and the search of the spool its find.
+		if _, _ = search.Write(first); search.IsClear() {
+			start = search
+			defer u.noteClearStart()()
+		}
+	}
+	p, err := f.receivePart(u, number, b, start != nil)
+	if err == nil {
+		err = f.setPart(from, u, number, p, start)
+	}
+	if arrived(); err != nil {
+		return nil, err
+	}
+	if err := u.awaitEarlierParts(number, p); err != nil {
+		return nil, err
+	}
+	return p, f.storeCleared(u)
+}
+
+// update changes the search under the lock, and wakes those who wait for it.
+func (u *upload) update(change func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	change()
+	u.changed.fire()
+}
+
+func (u *upload) noteArriving(number int32) (undo func()) {
+	u.update(func() { u.arriving = append(u.arriving, number) })
+	return func() {
+		u.update(func() {
+			at := slices.Index(u.arriving, number)
+			u.arriving = slices.Delete(u.arriving, at, at+1)
+		})
+	}
+}
+
+func (u *upload) noteClearStart() (undo func()) {
+	u.update(func() { u.clearStarts++ })
+	return func() { u.update(func() { u.clearStarts-- }) }
+}
+
+// receivePart stores a body if it is cleared, and otherwise spools it.
+func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*part, error) {
+	for due, madeRoom := time.After(maxPartWait), false; ; {
+		u.mu.Lock()
+		closed, changed, isNext := u.checkOpen(), u.changed.awaited(), number <= u.searched+1
+		isCleared = isCleared || closed == nil && u.needsNoSearch(number)
+		u.mu.Unlock()
+		if closed != nil {
+			return nil, b.refuse(closed)
+		} else if isCleared {
+			return f.receive(b, client.WithoutPacking(), client.WithoutSearch())
+		}
+		giveBack, freed := f.spoolRoom.take(b.size, isNext)
+		if giveBack != nil {
+			p, err := b.spool(giveBack)
+			return p, f.s3Error(err)
+		} else if !madeRoom {
+			if err := f.makeRoom(u); err != nil {
+				return nil, b.refuse(err)
+			}
+			madeRoom = true
+			continue
+		}
+		select {
+		case <-changed:
+		case <-freed:
+		case <-due:
+			return nil, b.refuse(slowDown("too many parts wait to be searched for secrets: send an upload's parts in order, numbered 1, 2, 3, and abort uploads that are not needed"))
+		}
+	}
+}
+
+// setPart keeps a part, and searches on, unless its caller has gone and may have sent that number again.
+func (f *front) setPart(from caller, u *upload, number int32, p *part, start *client.SecretSearch) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err := cmp.Or(u.checkOpen(), from.checkWaiting()); err != nil {
+		p.discard()
+		return err
+	}
+	old := u.parts[number]
+	u.keep(number, p)
+	if start != nil {
+		u.search, u.searched = start, 1
+	} else if old != nil && old.etag != p.etag {
+		for later, other := range u.parts {
+			other.isDoubted = other.isDoubted || later > number
+		}
+		if number <= u.searched {
+			f.restartSearch(u)
+		}
+	}
+	err := f.searchOn(u)
+	p.isTended = err == nil
+	return err
+}
+
+// searchOn searches the parts that come next. The caller holds the lock.
+func (f *front) searchOn(u *upload) error {
+	for p := u.parts[u.searched+1]; p != nil && !p.isDoubted && !u.search.IsClear(); p = u.parts[u.searched+1] {
+		if err := f.searchPart(u.search, p); err != nil {
+			f.restartSearch(u)
+			return f.failSearch(u, err)
+		}
+		u.searched++
+	}
+	return nil
+}
+
+// makeRoom stores those of an upload's parts that it can: their store may have failed, or they may lie behind doubted parts that are to stay.
+func (f *front) makeRoom(u *upload) (err error) {
+	u.update(func() {
+		if u.checkOpen() == nil && u.unstored.Load() >= maxBehindDoubted {
+			for _, p := range u.parts {
+				p.isDoubted = false
+			}
+			err = f.searchOn(u)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return f.storeCleared(u)
+}
+
+func (f *front) restartSearch(u *upload) { u.search, u.searched = f.client.NewSecretSearch(u.key), 0 }
+
+// failSearch refuses all of an upload if err is a secret. The caller holds its lock.
+func (f *front) failSearch(u *upload, err error) error {
+	if err = client.Refusal(err); !errors.Is(err, client.ErrSecret) {
+		return f.s3Error(err)
+	}
+	u.refusal = f.s3Error(err)
+	u.dropParts()
+	return u.refusal
+}
+
+// searchPart reads a part back from the hosts if it has been stored. Only a part that is replaced or left out makes that necessary.
+func (f *front) searchPart(search *client.SecretSearch, p *part) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if search.IsClear() {
+		return nil
+	} else if !p.isStored.Load() {
+		return search.WriteFrom(p.spool, p.size)
+	}
+	for from, step := int64(0), int64(client.SecretWindow); from < p.size && !search.IsClear(); from, step = from+step, p.size {
+		if err := f.client.CopyContent(f.life, p.content, search, from, min(from+step, p.size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitEarlierParts keeps a sender from running ahead of a part that is slow.
+func (u *upload) awaitEarlierParts(number int32, p *part) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	waiting, stop := context.WithTimeout(context.Background(), maxPartWait)
+	defer stop()
+	isEarlier := func(other int32) bool { return other < number }
+	for waiting.Err() == nil && u.checkOpen() == nil && !p.isStored.Load() && !u.isCleared(number) && slices.ContainsFunc(u.arriving, isEarlier) {
+		changed := u.changed.awaited()
+		u.mu.Unlock()
+		select {
+		case <-changed:
+		case <-waiting.Done():
+		}
+		u.mu.Lock()
+	}
+	p.isTended = false
+	return u.refusal
+}
+
+// storeCleared stores the parts that are cleared and that no other request is seeing to.
+func (f *front) storeCleared(u *upload) error {
+	var parts []*part
+	u.mu.Lock()
+	for number, p := range u.spooled {
+		if !p.isTended && u.isCleared(number) {
+			parts, p.isTended = append(parts, p), true
+		}
+	}
+	u.mu.Unlock()
+	err := f.storeSpooled(parts)
+	u.update(func() {
+		for _, p := range parts {
+			p.isTended = false
+		}
+		for number, p := range u.spooled {
+			if p.isStored.Load() {
+				u.unlistSpool(number)
+			}
+		}
+	})
+	return err
+}
+
+// storeSpooled leaves a part in its spool if its store fails, so the sender need not send an acknowledged part again.
+func (f *front) storeSpooled(parts []*part) error {
+	stores, ctx := errgroup.WithContext(f.life)
+	stores.SetLimit(spoolsStoredAtOnce)
+	for _, p := range parts {
+		if !p.isStored.Load() && ctx.Err() == nil {
+			stores.Go(func() error { return p.store(f.life, f.client) })
+		}
+	}
+	return f.s3Error(cmp.Or(stores.Wait(), f.life.Err()))
+}
+
+// storeChosen searches what is left of the parts that complete an upload, and stores those that are spooled. The caller holds its lock.
+func (f *front) storeChosen(u *upload, parts []*part) error {
+	search, rest := f.client.NewSecretSearch(u.key), parts
+	if n := int(u.searched); n > 0 && n <= len(parts) && parts[n-1] == u.parts[u.searched] { // Numbers ascend, so those are all from 1 on.
+		search, rest = u.search.Clone(), parts[n:]
+	}
+	for _, p := range rest {
+		if err := f.searchPart(search, p); err != nil {
+			return f.failSearch(u, err)
+		}
+	}
+	if err := search.End(); err != nil {
+		return f.failSearch(u, err)
+	}
+	return f.storeSpooled(parts)
+}
