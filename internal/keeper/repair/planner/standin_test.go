@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -201,6 +203,39 @@ func TestNoMoveToTheRightSideLeavesAFileMoreDependentOnOne(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: seats %v move, want %v", name, got, c.want)
+		}
+	}
+}
+
+// Each step makes any one of the moves that are wanted. Only a tie may cost a seat, and only until the next step.
+func TestAnyOldGroupComesIntoLineWithoutLosingProtection(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		hosts, ofA, ofGuests := []byte(strings.Repeat("B", 24)), rng.Float64(), rng.Float64()
+		for i := range hosts {
+			if i >= 16 && rng.Float64() < 2*ofGuests {
+				hosts[i] = 'g'
+			} else if rng.Float64() < ofA {
+				hosts[i] = 'A'
+			}
+		}
+		protection := func() int { return min(8, bytes.Count(hosts, []byte("A")), bytes.Count(hosts, []byte("B"))) }
+		began, best, short := string(hosts), protection(), false
+		for {
+			w := newSidedWorld(string(hosts) + "AB")
+			needs := w.swarm().Replacements(w.groups[group.ID{}], nil)
+			if len(needs) == 0 {
+				break
+			}
+			index := needs[rng.IntN(len(needs))].Shelf.Index
+			hosts[index] = "AB"[index%2]
+			if now := protection(); now < best && (short || now != 7 || bytes.Count(hosts, []byte("g")) < 8) {
+				t.Fatalf("%s came to %s", began, hosts)
+			}
+			best, short = max(best, protection()), protection() < best
+		}
+		if string(hosts[:16]) != strings.Repeat("AB", 8) {
+			t.Fatalf("%s stopped at %s", began, hosts)
 		}
 	}
 }
