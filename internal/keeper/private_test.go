@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +16,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -193,5 +198,37 @@ func TestAFileIsMovedOutOfAPrivateNetwork(t *testing.T) {
 		o.awaitFile(f)
 		o.putData(f.data)
 		o.wantReadFromOutside(f)
+	})
+}
+
+func TestAHostThatGoesByANameIsJudgedByWhereThatLeads(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o, dial := newOffice(t), rpctest.Dial(t)
+		private, public := netip.MustParseAddr("10.9.9.9"), netip.MustParseAddr("198.51.100.9")
+		var leadsTo atomic.Value
+		leadsTo.Store(private)
+		o.keeper.stop()
+		o.keeper.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return dial(ctx, network, strings.Replace(addr, "host.test", leadsTo.Load().(netip.Addr).String(), 1))
+		}
+		o.start(o.keeper)
+		h := o.newNode(o.network.Anyone(), hostPortAt(private))
+		h.run = func(ctx context.Context, l net.Listener) error {
+			running, err := host.New(host.Config{Self: o.afresh(h.self), FS: h.files(), Addr: "host.test:7500", Keepers: []rpc.Peer{o.keeper.peer()}, Dial: o.dialFrom(private)})
+			if err != nil {
+				return err
+			}
+			return running.Run(ctx, mergeListeners(l, simtest.Sockets(t, public).Listen(7500)))
+		}
+		o.awaitStanding(api.Leaving, o.start(h))
+		for _, step := range []struct {
+			from, to netip.Addr
+			standing api.Standing
+		}{{private, public, api.Good}, {public, private, api.Leaving}} {
+			leadsTo.Store(step.to)
+			heal := simtest.Network(t).Cut([]netip.Addr{simtest.Loopback}, []netip.Addr{step.from}) // or the keeper would keep its connection
+			o.awaitStanding(step.standing, h)
+			heal()
+		}
 	})
 }
