@@ -86,33 +86,40 @@ func (c *Client) nodes(ctx context.Context) listing.Source {
 	}
 }
 
-// node does not wait for the hosts of one that has just been waited for in vain, or each key in a gap would take that long.
-// No node gets over half of the time that is left, so that a gap leaves some for the other keys.
 func (c *Client) node(ctx context.Context, cid ContentID) (*listing.Node, error) {
 	return c.names.nodes.get(ctx, cid, func() (*listing.Node, int, error) {
-		reading := ctx
-		if deadline, ok := ctx.Deadline(); ok {
-			var cancel context.CancelFunc
-			reading, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-			defer cancel()
-		}
-		if _, failed := c.names.awaitedNodes.Load(cid); failed {
-			reading = WithoutRetries(reading)
-		}
-		b, err := c.smallFile(reading, cid)
+		b, err := c.nodeBytes(ctx, cid)
 		if err != nil {
-			if ctx.Err() == nil && reading.Value(noRetriesKey{}) == nil {
-				c.names.awaitedNodes.Store(cid, true)
-				time.AfterFunc(awaitedLife, func() { c.names.awaitedNodes.Delete(cid) })
-			}
-			if ctx.Err() == nil && reading.Err() != nil { // The caller's own time has not run out.
-				err = rpc.Errorf(Unavailable, "node %v did not arrive: %v", cid, err)
-			}
 			return nil, 0, err
 		}
 		node, err := listing.DecodeNode(b)
 		return node, nodeInMemory * len(b), err
 	})
+}
+
+// nodeBytes asks for a node once. If that fails it waits for the node's hosts, for at most half of the time that is left, so that a gap
+// leaves some for the other keys. It does not wait again for one that it has lately waited for, or each key in a gap would take that long.
+func (c *Client) nodeBytes(ctx context.Context, cid ContentID) ([]byte, error) {
+	b, err := c.smallFile(WithoutRetries(ctx), cid)
+	if _, awaited := c.names.awaitedNodes.Load(cid); CodeOf(err) != Unavailable || awaited || ctx.Value(noRetriesKey{}) != nil {
+		return b, err
+	}
+	waiting := ctx
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	b, again := c.smallFile(waiting, cid)
+	if again == nil || ctx.Err() != nil {
+		return b, again
+	}
+	c.names.awaitedNodes.Store(cid, true)
+	time.AfterFunc(awaitedLife, func() { c.names.awaitedNodes.Delete(cid) })
+	if waiting.Err() != nil { // The caller's own time has not run out.
+		return nil, err
+	}
+	return nil, again
 }
 
 // asDependency rewords the error of a file that a name points at. That such a file is unknown says nothing of whether

@@ -27,10 +27,11 @@ No format changes: the gap is the pointer to the lost node, which every later ve
 ## Wrong guesses
 - **The earlier version's own lost node can always be kept, under a narrower range.** A property test broke that after 1,152 cases. A node's range widens when its neighbour is deleted, so on its return it could bring back keys outside the filled range. Such a version now fills nothing of that gap.
 - **A file in a gap fails by itself.** `put` stops after eight refusals in a row, and so skipped the sound files behind the gap. A gap no longer counts as a refusal.
+- **Any read of a node can be cut at half of the time that is left.** In the check's scenario `names`, `ls --timeout 5s` with no keeper then reported a gap for a sound node, when little time was left ([B2640](bugs/b2640-ls-with-no-keeper-is-slow.md)). Now only the wait after a failed try is cut.
 
 ## Waiting
 A read waits up to 30 s for a node's hosts. So that a gap costs that once, a walk waits for no node after its first failure, and a client waits for one node once in five minutes, though it asks at every use.
-No node gets over half of the time that is left before a deadline, or `ls --timeout 10s` would end at the gap. `get --name --timeout` restores what it can first, and then waits for the gaps.
+That wait takes at most half of the time that is left before a deadline, or `ls --timeout 10s` would end at the gap. `get --name --timeout` restores what it can first, and then waits for the gaps.
 
 ## What it costs
 - A front that still has the node in memory sees no gap, and lists its keys rightly. Other readers do see one.
