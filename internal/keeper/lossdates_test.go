@@ -177,7 +177,7 @@ func TestStatusWarnsOfALossFromBeforeATimeWithNoKeeper(t *testing.T) {
 		}
 		s.start(host)
 		s.awaitAllWell(f)
-		time.Sleep(s.deadline.Day()) // which ends the host's spell of absences
+		host = s.hostsBut(host)[0]
 		lose()
 	})
 }
