@@ -13,6 +13,7 @@ It then listed a name of three versions on 20 hosts at 4 of 12, with the only ke
 | 779d6422, release 0.1.0 | 3.3 s | 0.3 s |
 | e2e3c82a | 5.1 s | 2.5 s |
 
+Seed 1 of that scenario later ended so in three runs of three, on three cores of a busy machine: once with ba470c3f, and twice with the change to gaps.
 No test shows it yet, and it was not measured on a quiet machine.
 
 ## Cause
