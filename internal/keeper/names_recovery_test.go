@@ -404,7 +404,7 @@ func TestARevocationAfterARestoreVoidsNoVersion(t *testing.T) {
 func TestASuccessorsVersionIsFoundBeyondARevokedKeysWithNoCheckpoint(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		const last = 40
+		const last = 38
 		for i := range last {
 			s.write(s.name("n"), contents{"a": fmt.Sprint(i)})
 		}

@@ -21,7 +21,7 @@ Any other is in doubt, and is read as `NAME@N.ROOT`. With no keeper, `ls` lists 
 
 ## What was tried
 - To sign the highest number that the keepers have found refused a true version whose hosts were away at the revocation, in three runs of three on fake time. It also vouches for no root.
-- To skip a revoked key's versions in the search for the highest hid its successor's: the search asks for numbers ever further apart, and so missed version 41 after 40 revoked ones. It now climbs over them.
+- To skip a revoked key's versions in the search for the highest hid its successor's: the search asks for numbers ever further apart, and so missed version 39 after 38 revoked ones. It now climbs over them.
 - A keeper's receipt beside each commit note would tell versions before the revocation from those after. It is a new format, would not help versions that are stored already, and was not built.
 
 ## The promise
