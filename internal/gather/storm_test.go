@@ -7,6 +7,8 @@ import (
 	"flag"
 	"io"
 	"math/rand/v2"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,29 +16,63 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/harddisk"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/latency"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
+// stormCase describes a storm. [stormCase.bind] says what its fields mean.
+type stormCase struct {
+	k, n, d, hosts, files, mib, shelves, atOnce, piece int
+	mbit, gone, seeks, busy                            float64
+	long                                               int64
+	told                                               bool
+	grace                                              time.Duration
+}
+
 var (
-	stormK      = flag.Int("storm.k", 8, "of the lane code")
-	stormN      = flag.Int("storm.n", 24, "of the lane code")
-	stormD      = flag.Int("storm.d", 16, "of the lane code")
-	stormHosts  = flag.Int("storm.hosts", 40, "hosts in the simulated storm, of which one in 20 is slow")
-	stormLink   = flag.Float64("storm.mbit", 1.5, "their links")
-	stormFiles  = flag.Int("storm.files", 3, "files on each shelf")
-	stormSize   = flag.Int("storm.mib", 1, "the size of each")
-	stormEach   = flag.Int("storm.shelves", 9, "shelves to rebuild, for each host")
-	stormGone   = flag.Float64("storm.gone", 0, "share of a shelf's helpers that are gone")
-	stormTold   = flag.Bool("storm.told", true, "slow hosts know that they are")
-	stormAtOnce = flag.Int("storm.atonce", 3, "rebuilds that a host runs at once")
-	stormPiece  = flag.Int("storm.piece", burst, "bytes that a host sends in one turn")
-	stormSeeks  = flag.Float64("storm.seeks", 0, "seeks a second that a disk has left for helping; 0 is no limit")
-	stormGrace  = flag.Duration("storm.grace", 0, "of the rebuilds; 0 is none")
+	quickStorm = stormCase{k: 8, n: 24, d: 16, hosts: 40, mbit: 1.5, files: 3, mib: 1, shelves: 9, told: true, atOnce: 3, piece: burst, long: disk.LongRead}
+	// targetStorm has the target's rates and sizes. Its links are what repair gets of 100 Mbit/s.
+	targetStorm = stormCase{
+		k: 8, n: 24, d: 16, hosts: 40, mbit: 84, files: 3, mib: 160, shelves: 8, gone: 0.05, atOnce: 2, piece: 64 << 10,
+		seeks: harddisk.Usual.Seeks, busy: 0.27, long: disk.LongRead, grace: 5 * time.Minute,
+	}
+	flaggedStorm = quickStorm.bind()
 )
+
+// targetFloor is the share of the deadline that the target's links need when 5% of 2 PB are lost at once.
+const targetFloor = 0.55
+
+// bind returns a copy that the flags change.
+func (c stormCase) bind() *stormCase {
+	flag.BoolFunc("storm.target", "start from the target's rates and sizes, on hard disks; give it first", func(string) error { c = targetStorm; return nil })
+	flag.IntVar(&c.k, "storm.k", c.k, "of the lane code")
+	flag.IntVar(&c.n, "storm.n", c.n, "of the lane code")
+	flag.IntVar(&c.d, "storm.d", c.d, "of the lane code")
+	flag.IntVar(&c.hosts, "storm.hosts", c.hosts, "hosts in the simulated storm, of which one in 20 is slow")
+	flag.Float64Var(&c.mbit, "storm.mbit", c.mbit, "their links")
+	flag.IntVar(&c.files, "storm.files", c.files, "files on each shelf")
+	flag.IntVar(&c.mib, "storm.mib", c.mib, "the size of each")
+	flag.IntVar(&c.shelves, "storm.shelves", c.shelves, "shelves to rebuild, for each host")
+	flag.Float64Var(&c.gone, "storm.gone", c.gone, "share of a shelf's helpers that are gone")
+	flag.BoolVar(&c.told, "storm.told", c.told, "slow hosts know that they are")
+	flag.IntVar(&c.atOnce, "storm.atonce", c.atOnce, "rebuilds that a host runs at once")
+	flag.IntVar(&c.piece, "storm.piece", c.piece, "bytes that a host sends in one turn")
+	flag.Float64Var(&c.seeks, "storm.seeks", c.seeks, "seeks a second of each hard disk; 0 is a disk that takes no time")
+	flag.Float64Var(&c.busy, "storm.busy", c.busy, "share of a hard disk's time that proofs and other work take, in bursts")
+	flag.Int64Var(&c.long, "storm.long", c.long, "bytes that one seek reads or writes")
+	flag.DurationVar(&c.grace, "storm.grace", c.grace, "of the rebuilds; 0 is none")
+	return &c
+}
+
+func (c stormCase) lanes() erasure.Code {
+	return erasure.Code{Kind: erasure.Lanes, K: c.k, N: c.n, D: c.d}
+}
+
+func (c stormCase) sizes() []int { return slices.Repeat([]int{c.mib * mib}, c.files) }
 
 // peer is a host in a storm: a helper of others, and a rebuilder itself. All
 // groups hold the same files, so it can serve any shelf from the swarm's.
@@ -47,33 +83,12 @@ type peer struct {
 	reads    atomic.Int32
 	sent     atomic.Int64
 	saidUp   int64
-	disk     link     // which carries seeks
-	cached   sync.Map // by diskPlace
-}
-
-type diskPlace struct {
-	group  group.ID
-	offset int64
-}
-
-// seek waits for the disk to read some places of a group's shelf, unless it has read them before.
-func (p *peer) seek(ctx context.Context, id group.ID, offsets []int64) error {
-	for _, offset := range offsets {
-		if ctx.Err() != nil || p.disk.rate == 0 {
-			break
-		}
-		read, begun := p.cached.LoadOrStore(diskPlace{id, offset}, make(chan struct{}))
-		if !begun {
-			_ = p.disk.carry(context.Background(), 1)
-			close(read.(chan struct{}))
-		}
-		<-read.(chan struct{})
-	}
-	return ctx.Err()
+	disk     *stormDisk
 }
 
 type storm struct {
 	*swarm
+	shape stormCase
 	peers map[identity.ID]*peer
 }
 
@@ -102,21 +117,17 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	helper.sent.Add(overhead)
 	var out flushed
 	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad(), Permitted: true}
-	var seeks []int64
+	var extents []disk.Extent
 	for _, span := range req.Spans {
-		seeks = append(seeks, span.Offset)
+		extents = append(extents, disk.Extent{From: span.Offset, To: span.Offset + frontBytes})
 	}
-	reply.Plan = func(from, to int64) {
-		for ; from < to; to -= mib {
-			seeks = append(seeks, to)
-		}
-	}
+	reply.Plan = func(from, to int64) { extents = append(extents, disk.Extent{From: from, To: to}) }
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
 	helper.reads.Add(1)
 	done := sync.OnceFunc(func() { helper.reads.Add(-1) })
-	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], *stormPiece))
+	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], p.storm.shape.piece))
 	if out.at > 0 {
 		chunks = slices.Insert(chunks, 0, out.Bytes()[:out.at])
 	}
@@ -125,7 +136,7 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 		defer close(sent)
 		defer done()
 		for i, chunk := range chunks {
-			if i == min(out.at, 1) && helper.seek(ctx, req.Shelf.Group, seeks) != nil {
+			if i == min(out.at, 1) && helper.disk.read(ctx, req.Shelf.Group, extents) != nil {
 				return
 			} else if helper.up.carry(ctx, len(chunk)) != nil {
 				return
@@ -155,65 +166,122 @@ func (a *arrival) Read(p []byte) (int, error) {
 	return a.Reader.Read(p)
 }
 
-// Every host rebuilds three shelves at a time, or one if it is slow, while it helps the others. The
-// flags scale it up, for the figures in journal/choosing-sources.md and journal/what-helpers-read.md.
+// Every host rebuilds three shelves at a time, or one if it is slow, while it helps the others. The flags scale it up, for
+// the figures in journal/choosing-sources.md, journal/what-helpers-read.md and journal/test-beds-for-healing.md.
 func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
-	shapes := []erasure.Code{{Kind: erasure.Regenerating, D: 15}, {Kind: erasure.Lanes, K: *stormK, N: *stormN, D: *stormD}}
-	simulateUnder(t, shapes, slices.Repeat([]int{*stormSize * mib}, *stormFiles), func(t *testing.T, files *swarm) {
-		s := &storm{swarm: files, peers: map[identity.ID]*peer{}}
-		s.delay = 30 * time.Millisecond
-		var ids []identity.ID
-		var links float64
-		for i := range *stormHosts {
-			rate := *stormLink * mbit
-			if i%20 == 0 {
-				rate /= 5
-			}
-			p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: link{rate: *stormSeeks}}
-			if p.saidUp = int64(rate); !*stormTold {
-				p.saidUp = int64(*stormLink * mbit)
-			}
-			s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
-		}
-
-		shelves := *stormHosts * *stormEach * s.code.N / 24 // The same hosts hold more shelves of a wider code.
-		var taken, made atomic.Int64
-		var work sync.WaitGroup
-		var most time.Duration // until nine shelves in ten are made, while links can still be full
-		started := time.Now()
-		for id, p := range s.peers {
-			g := over(p, new(latency.Tracker), Options{})
-			for range max(int(float64(*stormAtOnce)*p.down.rate/(*stormLink*mbit)), 1) {
-				work.Go(func() {
-					for taken.Add(1) <= int64(shelves) {
-						gaps, err := g.Rebuild(t.Context(), s.jobAmong(ids, id))
-						if err != nil || gaps.Holes != nil {
-							t.Errorf("%+v, %v", gaps, err)
-						}
-						if made.Add(1) == int64(shelves*9/10) {
-							most = time.Since(started)
-						}
-					}
-				})
-			}
-		}
-		work.Wait()
-		took := time.Since(started)
-		s.settle()
-
-		lost, sent, read := float64(shelves**stormFiles)*float64(s.places[0].Entry.Layout().Body()), 0.0, 0.0
-		for _, p := range s.peers {
-			sent += float64(p.sent.Load())
-		}
-		for _, h := range s.hosts {
-			read += float64(h.shelf.read.Load())
-		}
-		floor := lost * s.floor() / links
-		t.Logf("%.3f bytes a byte, and %.2f read for each; nine in ten after %.2f times their floor, all after %.2f, which is %v", sent/lost, read/sent, most.Seconds()/floor/0.9, took.Seconds()/floor, took.Round(time.Second))
-		if sent/lost > 1.1*s.floor() {
-			t.Errorf("%.3f bytes a byte: more than a tenth was wasted", sent/lost)
+	c := *flaggedStorm
+	simulateUnder(t, []erasure.Code{{Kind: erasure.Regenerating, D: 15}, c.lanes()}, c.sizes(), func(t *testing.T, files *swarm) {
+		if f := c.play(t, files); f.sent > 1.1*files.floor() {
+			t.Errorf("%.3f bytes a byte: more than a tenth was wasted", f.sent)
 		}
 	})
+}
+
+func TestAStormOnHardDisksIsChargedForThem(t *testing.T) {
+	c := targetStorm
+	c.files, c.mib, c.shelves = 1, 8, 3
+	simulateUnder(t, []erasure.Code{c.lanes()}, c.sizes(), func(t *testing.T, files *swarm) {
+		c.busy = 0
+		f := c.play(t, files)
+		// Each shelf takes two seeks at each of d helpers, for the front and for the lane.
+		if least := harddisk.Usual.Time(float64(2*c.d*c.shelves), 0); f.diskTime < least || f.took < least {
+			t.Errorf("the storm took %v, and a disk was busy for %v; its seeks alone take %v", f.took, f.diskTime, least)
+		}
+		c.busy = 0.5
+		if busy := c.play(t, files); busy.diskTime < f.diskTime+harddisk.Burst/2 {
+			t.Errorf("a disk was busy for %v with other work, and for %v without", busy.diskTime, f.diskTime)
+		}
+	})
+}
+
+// stormFigures are those that tests judge. [stormCase.play] logs more.
+type stormFigures struct {
+	sent           float64       // bytes for each that was lost
+	took, diskTime time.Duration // the second is the mean host's
+}
+
+func newStorm(c stormCase, files *swarm) (s *storm, ids []identity.ID, links float64) {
+	s = &storm{swarm: files, shape: c, peers: map[identity.ID]*peer{}}
+	s.delay = 30 * time.Millisecond
+	for i := range c.hosts {
+		rate := c.mbit * mbit
+		if i%20 == 0 {
+			rate /= 5
+		}
+		p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: newStormDisk(c)}
+		if p.saidUp = int64(rate); !c.told {
+			p.saidUp = int64(c.mbit * mbit)
+		}
+		s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
+	}
+	return s, ids, links
+}
+
+func (c stormCase) play(t *testing.T, files *swarm) stormFigures {
+	s, ids, links := newStorm(c, files)
+	shelves := c.hosts * c.shelves * s.code.N / 24 // The same hosts hold more shelves of a wider code.
+	var taken, made atomic.Int64
+	var work sync.WaitGroup
+	var most time.Duration // until nine shelves in ten are made, while links can still be full
+	raging, end := context.WithCancel(t.Context())
+	started, heap := time.Now(), watchHeap(raging)
+	for id, p := range s.peers {
+		g := over(p, new(latency.Tracker), Options{})
+		go p.disk.doOtherWork(raging, c.busy)
+		for range max(int(float64(c.atOnce)*p.down.rate/(c.mbit*mbit)), 1) {
+			work.Go(func() {
+				for taken.Add(1) <= int64(shelves) {
+					job := s.jobAmong(ids, id)
+					job.Made = func(_, _ int64, block []byte) { p.disk.write(raging, len(block)) }
+					if gaps, err := g.Rebuild(t.Context(), job); err != nil || gaps.Holes != nil {
+						t.Errorf("%+v, %v", gaps, err)
+					}
+					if made.Add(1) == int64(shelves*9/10) {
+						most = time.Since(started)
+					}
+				}
+			})
+		}
+	}
+	work.Wait()
+	end()
+	f := stormFigures{took: time.Since(started)}
+	s.settle()
+
+	lost, sent, read := float64(shelves*c.files)*float64(s.places[0].Entry.Layout().Body()), 0.0, 0.0
+	for _, p := range s.peers {
+		if sent += float64(p.sent.Load()); p.disk != nil {
+			f.diskTime += time.Duration(p.disk.busy.Load()) / time.Duration(c.hosts)
+		}
+	}
+	for _, h := range s.hosts {
+		read += float64(h.shelf.read.Swap(0))
+	}
+	floor := lost * s.floor() / links
+	f.sent = sent / lost
+	t.Logf("heal time %.2f of the target's deadline, on %.0f MiB a host; %.3f bytes a byte, and %.2f read for each; disks busy %.2f; nine in ten after %.2f times their floor, all after %.2f, which is %v",
+		targetFloor*f.took.Seconds()/floor, float64(<-heap)/mib/float64(c.hosts), f.sent, read/sent, f.diskTime.Seconds()/f.took.Seconds(),
+		most.Seconds()/floor/0.9, f.took.Seconds()/floor, f.took.Round(time.Second))
+	return f
+}
+
+// watchHeap sends, once ctx has ended, the most that the live heap has grown by. That includes replies that are on their way.
+func watchHeap(ctx context.Context) <-chan int64 {
+	live := func() int64 {
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	runtime.GC()
+	before, growth := live(), make(chan int64, 1)
+	go func() {
+		most := before
+		for sleep(ctx, 100*time.Millisecond) == nil {
+			most = max(most, live())
+		}
+		growth <- most - before
+	}()
+	return growth
 }
 
 // jobAmong returns the rebuild of a shelf whose helpers are drawn at random.
@@ -224,8 +292,8 @@ func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
 			sources = append(sources, api.Source{Index: 1 + len(sources), Peer: rpc.Peer{ID: ids[i]}})
 		}
 	}
-	sources = slices.DeleteFunc(sources, func(api.Source) bool { return rand.Float64() < *stormGone })
-	job := Job{Shelf: new(memShelf), Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}, Grace: *stormGrace}
+	sources = slices.DeleteFunc(sources, func(api.Source) bool { return rand.Float64() < s.shape.gone })
+	job := Job{Shelf: checkingShelf{}, Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}, Grace: s.shape.grace}
 	binary.BigEndian.PutUint64(job.ID.Group[:], rand.Uint64())
 	return job
 }

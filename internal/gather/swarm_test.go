@@ -463,7 +463,7 @@ func (m *memShelf) WriteAt(p []byte, at int64) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if end := int(at) + len(p); end > cap(m.bytes) {
-		m.bytes = append(make([]byte, 0, 4*end), m.bytes...)
+		m.bytes = append(make([]byte, 0, end+min(3*end, 32*mib)), m.bytes...)
 	}
 	m.bytes = m.bytes[:max(len(m.bytes), int(at)+len(p))]
 	return copy(m.bytes[at:], p), nil
