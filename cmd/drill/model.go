@@ -15,7 +15,7 @@ import (
 
 func newModel(c *common) *cobra.Command {
 	p, kind := model.Target(), "lanes"
-	var likeStorm, likeTrueWeight bool
+	var likeStorm, likeTrueWeight, targetsStorm bool
 	cmd := &cobra.Command{
 		Use:     "model",
 		Aliases: []string{"simulate"}, // as the journal has it
@@ -26,6 +26,7 @@ default it is a month at the target, which takes 20 minutes and 4 GB of memory.
 If interrupted, it prints the figures so far.`,
 		Example: `  drill model
   drill model --hosts 2000 --groups 50000 --days 10
+  drill model --targets-storm --hard-disks --age 30
   drill model --like-true-weight`,
 		Args:        cobra.NoArgs,
 		Annotations: withoutHoldfast,
@@ -34,6 +35,8 @@ If interrupted, it prints the figures so far.`,
 				rebase(cmd.Flags(), func() { p = twinOf(promises.QuickStorm()) })
 			} else if likeTrueWeight {
 				rebase(cmd.Flags(), func() { p = twinOf(promises.TrueWeightStorm()) })
+			} else if targetsStorm {
+				rebase(cmd.Flags(), func() { p = model.TargetsStorm() })
 			}
 			p.Seed = c.seed
 			return runModel(cmd, p, kind)
@@ -46,6 +49,8 @@ If interrupted, it prints the figures so far.`,
 	// journal/scale-of-the-first-release.md. See journal/healing-a-region.md.
 	f.BoolVar(&likeStorm, "like-storm", false, "start from the case that \"drill storm\" runs for real")
 	f.BoolVar(&likeTrueWeight, "like-true-weight", false, "start from that of \"drill storm --true-weight\"")
+	f.BoolVar(&targetsStorm, "targets-storm", false, "start from one loss of 5% at once, from 2,000 hosts on equal links at the weight of 2 PB")
+	f.Float64Var(&p.Age, "age", p.Age, "`days` of churn, with no storm, before all others; after 30 hosts hold what they always will")
 	f.Float64Var(&p.Days, "days", p.Days, "of faults; a day is 48 deadlines")
 	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "the swarm's repair deadline")
 	f.StringVar(&kind, "code", kind, "rs, msr or lanes")
@@ -65,6 +70,15 @@ If interrupted, it prints the figures so far.`,
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
 	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")
 	f.Float64Var(&p.Usable, "usable", p.Usable, "`share` of a link that carries repair's payload")
+
+	// --hard-disks shows what disks add to a storm. It is off because its costs are those of the lane code at the target's
+	// sizes. Turn it on with --targets-storm. See journal/test-beds-for-healing.md.
+	f.BoolVar(&p.Disks.Hard, "hard-disks", p.Disks.Hard, "give each host a hard disk, on which repair costs as follows")
+	f.Float64Var(&p.Disks.LaneSeeks, "lane-seeks", p.Disks.LaneSeeks, "`seeks` for each MB of a lane that is sent")
+	f.Float64Var(&p.Disks.StandInSeeks, "stand-in-seeks", p.Disks.StandInSeeks, "`seeks` for each MB that a stand-in sends")
+	f.Float64Var(&p.Disks.WriteSeeks, "write-seeks", p.Disks.WriteSeeks, "`seeks` for each MB that is rebuilt")
+	f.Float64Var(&p.Disks.Busy, "disk-busy", p.Disks.Busy, "`share` of a disk's time that other work takes")
+	f.Float64Var(&p.Disks.Usable, "disk-usable", p.Disks.Usable, "`share` of the rest that repair can fill")
 
 	f.Float64Var(&p.Churn, "churn", p.Churn, "`share` of the hosts that leave each day")
 	f.Float64Var(&p.Reboots, "reboots", p.Reboots, "`share` a day that are silent for less than the grace")
@@ -108,7 +122,7 @@ func twinOf(s promises.Storm) model.Params {
 		Days: 2 * calm, Deadline: s.Deadline, Code: p.Code,
 		Hosts: s.Hosts, Regions: s.Regions, Keepers: s.Keepers, Groups: int(held) * s.Hosts / s.N / int(shelf),
 		ShelfSize: shelf, Files: max(1, int(shelf)*s.K/int(s.MeanSize)), Space: 10 * held,
-		Link: s.Link, SlowShare: s.SlowShare, SlowSpeed: s.SlowSpeed, Usable: p.Usable, FillEvenly: true,
+		Link: s.Link, SlowShare: s.SlowShare, SlowSpeed: s.SlowSpeed, Usable: p.Usable, Disks: p.Disks, FillEvenly: true,
 		FirstStorm: calm, StormEvery: 1, Over: s.Over,
 	}
 }

@@ -34,7 +34,7 @@ func (w *world) scheduleFaults() {
 	w.daily(w.Cheats, w.cheat)
 	w.daily(w.Spells, w.dawdle)
 	for day := w.FirstStorm; day >= 0 && day < w.Days; day += w.StormEvery {
-		w.agenda.add(epoch+w.days(day), w.startStorm)
+		w.agenda.add(epoch+w.days(w.Age+day), w.startStorm)
 	}
 }
 
@@ -45,7 +45,7 @@ func (w *world) daily(share float64, strike func(*host)) {
 	}
 	var after func(last time.Duration)
 	after = func(last time.Duration) {
-		at := last + w.days(min(w.Days, w.rng.ExpFloat64()/share/float64(w.Hosts)))
+		at := last + w.days(min(w.Age+w.Days, w.rng.ExpFloat64()/share/float64(w.Hosts)))
 		if at >= w.end {
 			return
 		}
@@ -155,7 +155,7 @@ func (w *world) startStorm() {
 	region := w.rng.IntN(w.Regions)
 	if !w.storm.raging() {
 		w.storm = &storm{}
-		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Before: w.forecast(), Heals: Heals{deadline: w.Deadline}})
+		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Held: spreadOf(w.holdings()), Before: w.forecast(), Heals: Heals{deadline: w.Deadline}})
 	}
 	for _, h := range w.hosts {
 		if h != nil && h.region == region && !h.left {

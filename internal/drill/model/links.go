@@ -6,13 +6,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
-// link is a host's line, as a fluid: no packets, no round trips, no disk.
+// link is a host's line, as a fluid: no packets and no round trips. Its disk is one too.
 type link struct {
 	rate              float64 // bytes a second that repair may use, each way; zero while it is down
 	helping, building int32   // rebuilds that may read from it, and its own
 	owed              float64 // by its own rebuilds
 	up, down          flow
 	sent, received    float64
+	disk              flow    // of seconds, if it is a hard one
+	written           float64 // bytes, during this step
 }
 
 // flow is one direction of a link, during one step.
@@ -23,9 +25,10 @@ type flow struct {
 
 // rebuild is a host's work on one shelf.
 type rebuild struct {
-	builder group.HostNum
-	helpers []group.HostNum
-	owed    float64 // bytes of the shelf that are yet to be made
+	builder  group.HostNum
+	helpers  []group.HostNum
+	standIns uint64  // those of them that have no lane for this shelf
+	owed     float64 // bytes of the shelf that are yet to be made
 }
 
 // offer returns the next user's even part. What it leaves goes to the others.
@@ -40,6 +43,9 @@ func (w *world) begin(s seat, builder group.HostNum) rebuild {
 	r := rebuild{builder: builder, helpers: make([]group.HostNum, 0, len(g.Seats)), owed: float64(g.Contents.Span)}
 	for index, seat := range g.Seats {
 		if (g.dropped|s.bit())>>index&1 == 0 {
+			if _, hasLane := w.Code.Lane(index, s.index()); !hasLane {
+				r.standIns |= 1 << len(r.helpers)
+			}
 			r.helpers = append(r.helpers, seat.Host)
 			w.links[seat.Host].helping++
 		}
@@ -78,6 +84,9 @@ func (w *world) carry(length time.Duration) {
 		l := &w.links[i]
 		l.up, l.down = flow{l.rate * seconds, l.helping}, flow{l.rate * seconds, l.building}
 	}
+	if w.Disks.Hard {
+		w.spinDisks(seconds)
+	}
 	for _, turn := range w.rng.Perm(len(w.keepers)) {
 		k := w.keepers[turn]
 		for i := range k.moves {
@@ -98,6 +107,9 @@ func (w *world) advance(r *rebuild) {
 		if offers[i] = w.links[num].up.offer(); w.links[num].rate > 0 {
 			inReach++
 		}
+		if w.Disks.Hard {
+			offers[i] = min(offers[i], w.links[num].disk.offer()/w.cost(r, i))
+		}
 	}
 	d, share := w.Code.D, 1/float64(w.Code.Symbols())
 	if inReach < d {
@@ -112,12 +124,16 @@ func (w *world) advance(r *rebuild) {
 		return
 	}
 	total := each * float64(d)
+	if w.Disks.Hard {
+		r.preferLanes(offers, each, total)
+		offered = total
+	}
 	for i, num := range r.helpers {
 		l, part := &w.links[num], min(offers[i], each)*(total/offered)
-		l.up.left, l.sent = l.up.left-part, l.sent+part
+		l.up.left, l.disk.left, l.sent = l.up.left-part, l.disk.left-part*w.cost(r, i), l.sent+part
 	}
 	to.down.left, to.received = to.down.left-total, to.received+total
-	to.owed -= each / share
+	to.owed, to.written = to.owed-each/share, to.written+each/share
 	if r.owed -= each / share; r.owed < 1 {
 		w.stop(r)
 	}

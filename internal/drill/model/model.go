@@ -3,8 +3,8 @@
 //
 // Packages placement, judge and repair make every decision, on real group
 // records. What is modelled is all that lies around them: the hosts and their
-// faults (faults.go), the links (links.go), and the keeper's other tasks between
-// one policy and the next (watch.go, keeper.go). It leaves out disks, round trips,
+// faults (faults.go), the links and disks (links.go, disks.go), and the keeper's other tasks between
+// one policy and the next (watch.go, keeper.go). It leaves out round trips,
 // readers and stores, keepers that fail, holes, complaints and lying helpers. Real storms
 // have taken longer, so read its heal times as lower bounds:
 // journal/scale-of-the-first-release.md compares them.
@@ -40,6 +40,7 @@ const (
 type world struct {
 	Params
 	deadline settings.Deadline
+	costs    diskCosts
 	rng      *rand.Rand
 	now, end time.Duration // end is that of the faults
 	agenda   agenda
@@ -71,8 +72,8 @@ func Run(ctx context.Context, p Params, progress func(*Report)) (*Report, error)
 	if err := p.validate(); err != nil {
 		return nil, err
 	}
-	w := &world{Params: p, deadline: settings.Deadline(p.Deadline), rng: rand.New(rand.NewPCG(p.Seed, 0)), now: epoch}
-	w.end, w.report = epoch+p.days(p.Days), newReport(p)
+	w := &world{Params: p, deadline: settings.Deadline(p.Deadline), costs: p.diskCosts(), rng: rand.New(rand.NewPCG(p.Seed, 0)), now: epoch}
+	w.end, w.report = epoch+p.days(p.Age+p.Days), newReport(p)
 	if err := w.populate(); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 type Params struct {
 	Seed     uint64
 	Days     float64 // of faults. The run goes on until all is healed
+	Age      float64 // further days of faults, before those, in which there is no storm
 	Deadline time.Duration
 	Code     erasure.Code
 
@@ -28,6 +29,7 @@ type Params struct {
 	SlowSpeed  float64   // of Link
 	Usable     float64   // the share of a link that carries repair's payload
 	FillEvenly bool      // the first shelves are placed without regard to links
+	Disks      Disks
 
 	// Shares of the hosts, each day.
 	Churn   float64 // leave without a word, and are replaced by empty ones
@@ -49,7 +51,7 @@ func Target() Params {
 		Days: 30, Deadline: time.Duration(settings.DefaultDeadline), Code: code,
 		Hosts: 40_000, Regions: 20, Groups: 1_000_000, Keepers: 4,
 		ShelfSize: 250e6, Files: 60, Space: 300e9,
-		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85,
+		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85, Disks: usualDisks,
 		Churn: 0.1, Reboots: 1.0 / 7, Outages: 0.005, Cheats: 0.001, Spells: 0.002,
 		FirstStorm: 0.1, StormEvery: 9.9, Over: 1.0 / 3,
 	}
@@ -63,6 +65,12 @@ func (p Params) validate() error {
 		return errors.New("--regions, --groups, --keepers and --files must be above zero")
 	case min(p.Usable, p.SlowSpeed) <= 0 || max(p.Usable, p.SlowShare) > 1:
 		return errors.New("--usable, --slow-share and --slow-speed lie between 0 and 1")
+	case p.Age < 0:
+		return errors.New("--age must not be below zero")
+	case p.Disks.Hard && p.Code.Kind != erasure.Lanes:
+		return errors.New("--hard-disks knows only the costs of --code lanes")
+	case p.Disks.Hard && (min(p.Disks.LaneSeeks, p.Disks.StandInSeeks, p.Disks.WriteSeeks, p.Disks.Busy) < 0 || p.Disks.Busy >= 1 || p.Disks.Usable <= 0 || p.Disks.Usable > 1):
+		return errors.New("--disk-busy and --disk-usable lie between 0 and 1, and seeks must not be below zero")
 	case p.Code.N > maxSeats || p.Hosts < 2*p.Code.N:
 		return errors.New("--n must be at most 64, and --hosts at least twice that")
 	case float64(p.Groups)*float64(p.Code.N)*float64(p.ShelfSize) > 0.9*float64(p.Hosts)*float64(p.Space):

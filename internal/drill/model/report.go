@@ -31,12 +31,14 @@ type Report struct {
 	Sent, Received Spread // in 30 days, at the pace of each volunteer that stayed a day or more
 
 	volunteers []usage
+	holdings   []float64 // now, in order
 }
 
 // Storm holds the heal times of all hosts that fell silent while one raged.
 type Storm struct {
 	Day   float64
 	Hosts int
+	Held  Spread // as it began
 	Heals
 	Before, After time.Duration // admission's forecasts
 }
@@ -90,6 +92,7 @@ func (r *Report) Print(w io.Writer) {
 	line("quietly dropped", "%v", &r.Dropped)
 	for _, s := range r.Storms {
 		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v; forecast %v, and afterwards %v", s.Hosts, &s.Heals, round(s.Before), round(s.After))
+		line("  in short", "healed in %.2f of the deadline; the median host held %.2f times the mean", float64(s.Longest)/float64(p.Deadline), s.Held.Median/s.Held.Mean)
 	}
 	line("still missing", "%d shelves", r.Unhealed)
 	line("heal time", "%v, %.2f of the deadline", round(r.HealTime()), float64(r.HealTime())/float64(p.Deadline))

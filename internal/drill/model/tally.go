@@ -104,6 +104,7 @@ func (w *world) tally() *Report {
 			held = append(held, float64(h.held)*float64(w.ShelfSize))
 		}
 	}
+	r.holdings = w.holdings()
 	var sent, received []float64
 	for _, u := range r.volunteers {
 		months := float64(u.stay) / float64(month)
