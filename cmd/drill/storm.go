@@ -11,7 +11,7 @@ import (
 
 func newStorm(c *common) *cobra.Command {
 	p := promises.QuickStorm()
-	var trueWeight, target, simulated bool
+	var trueWeight, target, readers, simulated bool
 	cmd := &cobra.Command{
 		Use:   "storm",
 		Short: "Time the healing of a lost region, under load, on links that the kernel caps",
@@ -27,7 +27,9 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
   drill storm --target --random 0.05 --over 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if target {
+			if readers {
+				rebase(cmd.Flags(), func() { p = promises.ReadersStorm() })
+			} else if target {
 				rebase(cmd.Flags(), func() { p = promises.TargetStorm() })
 			} else if trueWeight {
 				rebase(cmd.Flags(), func() { p = promises.TrueWeightStorm() })
@@ -54,6 +56,9 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
 	// --target is the storm of record. It is off for the same reasons. See journal/the-targets-storm.md.
 	f.BoolVar(&target, "target", false, "like --true-weight with 2m, 2mbit, --large-share 0.95, --scaled, --slow-untold and --liar (26 GB of disk)")
+	// --readers shows what a storm costs small fetches. It is off for the same reasons. Turn it on after a change to how
+	// repair shares links and disks. See journal/test-beds-for-healing.md.
+	f.BoolVar(&readers, "readers", false, "like --target with 60 hosts, 4m, weight 3, files of 20 to 70 MB, 4 restores, 6 reboots and no liar (15 GB of disk)")
 	// --sim gives the same figures for a seed however busy the machine is, in about a minute of one core and 2.4 GB. It is off
 	// because it is no guide to hosts that must find their own limits. Turn it on to compare two rules. See
 	// journal/one-drill.md.
@@ -70,10 +75,15 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.Float64Var(&p.Weight, "weight", p.Weight, "n/k of all files is what all links could send in this many `deadlines`")
 	f.Var(&p.MinSize, "min-size", "of a file")
 	f.Var(&p.MeanSize, "mean-size", "of a file")
-	f.Float64Var(&p.LargeShare, "large-share", p.LargeShare, "`share` of the bytes that lies in further files, of 8 to 16 MiB")
+	f.Float64Var(&p.LargeShare, "large-share", p.LargeShare, "`share` of the bytes that lies in further, large files")
+	f.Var(&p.LargeMin, "large-min", "of those files; 0 is 8MiB")
+	f.Var(&p.LargeMax, "large-max", "of those files; 0 is 16MiB")
 	// --scaled keeps audits from taking many times their share of slow links. It is off so that a storm runs under the
 	// default settings. Turn it on to learn what the target would do. See journal/the-targets-storm.md.
 	f.BoolVar(&p.Scaled, "scaled", p.Scaled, "give proofs and probes the target's share of a link, and round trips its share of the deadline")
+	// --aged shows what a storm waits for once old hosts hold more than young ones. It is off so that figures compare with
+	// earlier ones. Turn it on after a change to placement. See journal/test-beds-for-healing.md.
+	f.BoolVar(&p.Aged, "aged", p.Aged, "fill the hosts as a month of churn leaves them in \"drill model\"")
 	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
 
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
@@ -94,6 +104,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.Float64Var(&p.Calm, "calm", p.Calm, "`deadlines` of calm before the first loss")
 	f.Float64Var(&p.Random, "random", p.Random, "lose this `share` of the hosts, drawn at random, instead of a region")
 	f.Float64Var(&p.Over, "over", p.Over, "`deadlines` over which they leave; 0 is at once")
+	f.IntVar(&p.Reboots, "reboots", p.Reboots, "`hosts` that stay, and are each off for a third of the grace in the storm")
 	f.Float64Var(&p.GiveUp, "give-up", p.GiveUp, "`deadlines` after which to stop waiting")
 
 	f.IntVar(&p.Restores, "restores", p.Restores, "operators who restore throughout")

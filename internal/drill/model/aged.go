@@ -31,7 +31,8 @@ func (w *world) holdings() (held []float64) {
 // They are quantiles of a swarm on equal links, whose shelves the real planner has placed. That takes some seconds.
 func AgedShares(ctx context.Context, seed uint64, hosts int) ([]float64, error) {
 	p := TargetsStorm()
-	p.Hosts, p.Groups, p.Keepers, p.SlowShare = p.Hosts/5, p.Groups/5, 1, 0
+	// As at the target, hosts far outnumber one host's shelves. Otherwise each loss keeps all of them busy, whatever their weights.
+	p.Hosts, p.Groups, p.Space, p.Keepers, p.SlowShare = 1000, 4000, 55e9, 1, 0
 	p.Seed, p.Age, p.FirstStorm = seed, Aged, -1
 	r, err := Run(ctx, p, nil)
 	if err != nil {

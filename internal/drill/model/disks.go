@@ -15,7 +15,7 @@ type Disks struct {
 
 // usualDisks are today's. Usable is fitted so that a new swarm heals as it did on sixty machines,
 // and stands for the time that a batch waits for its slowest helper. See journal/test-beds-for-healing.md.
-var usualDisks = Disks{LaneSeeks: 4.8, StandInSeeks: 19.7, WriteSeeks: 0.2, Busy: 0.37, Usable: 0.67}
+var usualDisks = Disks{LaneSeeks: 4.8, StandInSeeks: 19.7, WriteSeeks: 0.2, Busy: 0.37, Usable: 0.68}
 
 // laneReads is the bytes read for each byte of a lane that is sent, with its proofs.
 const laneReads = 1.5

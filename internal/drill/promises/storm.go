@@ -34,6 +34,12 @@ const (
 	liarStream
 )
 
+// These lie past the traffic's.
+const (
+	ageStream uint64 = 1<<16 + iota
+	rebootStream
+)
+
 // fillAtOnce is how many stores fill a swarm together.
 const fillAtOnce = 16
 
@@ -64,6 +70,7 @@ type storm struct {
 	losses  *verdict.Losses
 
 	slow, victims []*node
+	rebooting     []*node
 	liar          *node
 	mask          *liar.Host  // in front of it
 	healed        record.Time // see [record.Storm]
@@ -168,12 +175,17 @@ func (s *storm) prepare(ctx context.Context) error {
 	}
 	if err := s.awaitWhole(ctx); err != nil {
 		return err
-	} else if s.victims, err = s.chooseVictims(); err != nil || !s.p.Liar {
+	}
+	s.tellOfHoldings()
+	if s.victims, err = s.chooseVictims(); err != nil {
 		return err
+	} else if s.p.Liar {
+		if err := s.chooseLiar(ctx); err != nil {
+			return fmt.Errorf("make a host lie: %w", err)
+		}
 	}
-	if err := s.chooseLiar(ctx); err != nil {
-		return fmt.Errorf("make a host lie: %w", err)
-	}
+	staying := slices.DeleteFunc(s.hosts(), func(h *node) bool { return h == s.liar || slices.Contains(s.victims, h) })
+	s.rebooting = shuffled(load.NewRand(s.Seed, rebootStream), staying)[:s.p.Reboots]
 	return nil
 }
 
@@ -242,6 +254,7 @@ func (s *storm) strikeAndHeal(ctx context.Context) (unfinished, err error) {
 		defer allLeft.Store(true)
 		return s.leave(ctx)
 	})
+	work.Go(func() error { return s.reboot(ctx) })
 	work.Go(func() (err error) {
 		unfinished, err = s.awaitHealing(ctx, &allLeft)
 		return err
@@ -264,6 +277,25 @@ func (s *storm) leave(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reboot switches hosts off and on again, starting at even gaps over the storm's first third of a deadline.
+func (s *storm) reboot(ctx context.Context) error {
+	var reboots errgroup.Group
+	for i, h := range s.rebooting {
+		restart := s.strike(ctx, "storm-reboot")
+		restart.rng = load.NewRand(s.Seed+uint64(i), rebootStream)
+		reboots.Go(func() error {
+			if err := load.Sleep(ctx, s.p.deadlines(float64(i+1)/float64(len(s.rebooting))/3)); err != nil {
+				return err
+			}
+			s.log.Printf("rebooting: %s", h.label)
+			off, on := kill(restart, []*node{h})
+			stayOff := func() error { return load.Sleep(ctx, settings.Deadline(s.p.Deadline).Grace()/3) }
+			return restart.during(restart.fault([]*node{h}, record.Down), off, stayOff, on)
+		})
+	}
+	return reboots.Wait()
 }
 
 // cutOff drops hosts' packets before it kills them, so that no reset gives them away.

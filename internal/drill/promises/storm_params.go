@@ -22,8 +22,10 @@ type StormShape struct {
 	K, N                    int
 	Helpers                 int       // zero for the code's default
 	MinSize, MeanSize       unit.Size // of the files that are not in LargeShare
-	LargeShare              float64   // of the bytes, which lie in files of 8 to 16 MiB
+	LargeShare              float64   // of the bytes, which lie in large files
+	LargeMin, LargeMax      unit.Size // of those; zero for that of [LargeFiles]
 	Scaled                  bool      // proofs, probes and round trips weigh as much as at the target
+	Aged                    bool      `json:",omitempty"` // hosts are filled as churn leaves them
 }
 
 // Storm describes a storm. Times are in deadlines and traffic is in shares of
@@ -48,6 +50,8 @@ type Storm struct {
 	Random float64 // the share of hosts that leaves; zero for one region
 	Over   float64 // from the first departure to the last
 	GiveUp float64 // after the first departure
+
+	Reboots int // hosts that stay, and are each off for less than the grace in the storm
 
 	Restores   int
 	FetchShare float64 // of the swarm's upload
@@ -92,6 +96,10 @@ func (p Storm) validate() error {
 		return errors.New("shares lie between 0 and 1, and --slow-speed above zero")
 	case !(p.LargeShare >= 0 && p.LargeShare <= 1):
 		return errors.New("--large-share lies between 0 and 1")
+	case p.largeFiles().Min <= 0 || p.largeFiles().Max < p.largeFiles().Min:
+		return errors.New("--large-max must be at least --large-min, and that above zero")
+	case p.Reboots < 0 || p.Reboots > 0 && p.Reboots >= p.Hosts-p.leaving():
+		return errors.New("--reboots must be fewer than the hosts that stay, and not below zero")
 	case p.Restores < 0 || p.Restores > 250:
 		return errors.New("--restores lies between 0 and 250")
 	case p.MinSize <= 0 || min(p.MeanSize, p.FetchMax, p.StoreMax) < p.MinSize:
@@ -159,6 +167,10 @@ func (p Storm) String() string {
 // LargeFiles are as small as the target's large files come, since one slot of them already takes a drill's link a twentieth of the deadline.
 var LargeFiles = load.Mix{Min: int64(8 * unit.MiB), Max: int64(16 * unit.MiB)}
 
+func (p Storm) largeFiles() load.Mix {
+	return load.Mix{Min: cmp.Or(int64(p.LargeMin), LargeFiles.Min), Max: cmp.Or(int64(p.LargeMax), LargeFiles.Max)}
+}
+
 // archivePart is so many bytes of files of one mix.
 type archivePart struct {
 	mix   load.Mix
@@ -167,7 +179,7 @@ type archivePart struct {
 
 func (p Storm) archiveParts() []archivePart {
 	total := p.slotBytes() * p.fileShare()
-	return []archivePart{{load.MixWithMean(int64(p.MinSize), int64(p.MeanSize)), total * (1 - p.LargeShare)}, {LargeFiles, total * p.LargeShare}}
+	return []archivePart{{load.MixWithMean(int64(p.MinSize), int64(p.MeanSize)), total * (1 - p.LargeShare)}, {p.largeFiles(), total * p.LargeShare}}
 }
 
 // archive returns the files that fill the swarm.

@@ -104,6 +104,11 @@ func (p Storm) fill(ctx context.Context, log *log.Logger) (m manifest, err error
 		return m, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if p.Aged {
+		if err := p.limitSpaceByAge(ctx, s, log); err != nil {
+			return m, fmt.Errorf("age the swarm: %w", err)
+		}
+	}
 	if err := operator.Fill(ctx, load.NewGateway(s.Gateway), m.Files, fillAtOnce, p.Deadline, log); err != nil {
 		return m, fmt.Errorf("fill the swarm: %w", err)
 	}

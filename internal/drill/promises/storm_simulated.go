@@ -30,6 +30,9 @@ func (p Storm) Simulate(ctx context.Context, trace io.Writer, log *log.Logger) (
 	if err := errors.Join(err, p.validate()); err != nil {
 		return nil, err
 	}
+	if p.Aged {
+		return nil, errors.New("--aged needs processes; leave out --sim")
+	}
 	shape := sim.Config{Settings: network, Keepers: p.Keepers, Members: 1, Hosts: p.Hosts, Regions: p.Regions, Link: perSecond(1000 * unit.Mbit), Log: trace}
 	if p.Keepers >= 3 {
 		shape.Members = 3

@@ -32,6 +32,16 @@ func TargetStorm() Storm {
 	return p
 }
 
+// ReadersStorm is [TargetStorm] as it is hardest on readers: each slot takes a link for a good part of a minute,
+// more operators restore, and hosts reboot. It takes 15 GB of disk.
+func ReadersStorm() Storm {
+	p := TargetStorm()
+	p.Hosts, p.LargeMin, p.LargeMax = 60, 20e6, 70e6
+	p.Deadline, p.Weight = 4*time.Minute, 3 // Half of a deadline would otherwise go on one slot.
+	p.Restores, p.Reboots, p.Calm, p.Liar = 4, 6, 0.5, false
+	return p
+}
+
 // settings returns those of the storm's network.
 //
 // A proof and a probe have the same size on any link. So with the default settings, a swarm whose links send

@@ -53,8 +53,10 @@ func (s *storm) pass(ctx context.Context, d time.Duration) (record.Time, error) 
 
 // readMeters records the running totals at the edge of a phase, and returns the time.
 func (s *storm) readMeters() (record.Time, error) {
-	// The liar reads from the host behind it, which would count those bytes as sent.
-	totals, err := s.bed.meters(slices.DeleteFunc(s.hosts(), func(h *node) bool { return h == s.liar || slices.Contains(s.victims, h) }))
+	// The liar reads from the host behind it, which would count those bytes as sent. A reboot resets a host's counts.
+	totals, err := s.bed.meters(slices.DeleteFunc(s.hosts(), func(h *node) bool {
+		return h == s.liar || slices.Contains(s.victims, h) || slices.Contains(s.rebooting, h)
+	}))
 	s.note(totals)
 	s.traffic.NoteRestores()
 	return record.Now(), err
