@@ -12,6 +12,7 @@
 //	liar, rogue, mutate   a proxy that makes a real host lie; clients and keys that break the rules
 //	verdict               the judge
 //	swarm, netns, simrun  processes; the kernel's cuts and caps; the simulator's program
+//	harddisk              the hard disk of the model and of tests, and its emulation
 //
 // Gateways run without their cache in every drill but "files", since it could hide a file that the swarm has
 // lost. Processor time and memory are measured on Linux only, and leave out the drill's own.
