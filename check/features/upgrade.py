@@ -169,6 +169,7 @@ def play(chaos: Faults) -> None:
         chaos.wait(1)
         chaos.step("invitation hosts", "--close", owed=True)
         chaos.step("invitation hosts", "--close", "--yes", owed=True)
+        chaos.step("invitation sides", "--none", owed=True)  # Step 7, which is for a closed network.
         record_slot_length(chaos)
         chaos.wait(2)
         record_versions(chaos, [never])
