@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -70,9 +72,10 @@ func TestEachFolderIsStampedAndOneOfALaterFormatIsLeftAlone(t *testing.T) {
 		check(t, os.WriteFile(stamp, nil, 0o600))
 		was := contentsOf(t, c.dir)
 		for _, command := range c.commands {
-			got := run(t, append(strings.Fields(command), "--dir", c.dir)...)
-			if got.status == done || !strings.Contains(got.stderr.String(), "Upgrade holdfast") || !maps.Equal(was, contentsOf(t, c.dir)) {
-				t.Fatalf("the folder was not refused, or was changed: %v", got)
+			ctx, cancel := context.WithTimeout(t.Context(), waitLimit) // A node that took the folder would run for ever.
+			said, err := exec.CommandContext(ctx, holdfast, append(strings.Fields(command), "--dir", c.dir)...).CombinedOutput()
+			if cancel(); err == nil || !strings.Contains(string(said), "Upgrade holdfast") || !maps.Equal(was, contentsOf(t, c.dir)) {
+				t.Fatalf("%s did not refuse the folder, or changed it: %v: %s", command, err, said)
 			}
 		}
 		check(t, os.Remove(stamp))

@@ -25,6 +25,8 @@ These were argued, and not built. None has a cost worth measuring.
 
 - **The stamp decides only who may run.** No conversion goes by it. So a folder with no stamp, a lost stamp, an erased `data` and one from a backup are all the same case: open it, and stamp it.
 - **A disk that takes no file** does not stop a node, which can still serve. It tries again each second. So for up to a second after the disk is mended, it may write unstamped.
+  A real host on a tmpfs started when that was read-only, full and out of inodes. The full one was stamped at once, and the others once they were mended.
+  But the lock cannot be replaced while it is held, so those two keep released programs out only from the next start. To replace it at exit would write to the mount point of a disk that has gone.
 - **Released programs read no stamp.** But each locks a file first, and fails if that is a folder. That already kept 0f04413 out, at `lock`. Now `lock/held` is a folder too, and the lock is `lock/taken`.
   The real ba470c3f then exited 1 as a host, as a keeper and in three admin commands, and no file changed. Its message is only `lock/held: is a directory`. An unknown key in `host.toml` would stop it too,
   but the file is rewritten from flags, and a keeper's comes from the admin.
