@@ -15,10 +15,11 @@ Two demands pull against each other. No byte of a key may leave. And nothing tha
 | Refuse any text with a secret that is valid in this network | Not built. Every invited volunteer could then keep a block out, and so could anyone once an invitation had leaked |
 | **Go by the name and the opening** | Chosen. The owner chose one, and the format the other. Only kinds of file that people write are searched within |
 
-The cost is that an invitation in the middle of a plain `.txt` file now passes, which ba470c3f refused. From the bytes it cannot be told from a block that was dumped as text.
+At first an invitation in the middle of any plain `.txt` file passed, which ba470c3f refused. A second model put most of that back: a mail header is an opening, and so is a first line that has only words up to one that a person writes, such as `Hi` or `your` ([B2900](bugs/b2900-keys-passed-in-letters-and-some-tars.md)).
+A note with any other opening and no telling name still passes ([B2901](bugs/b2901-a-secret-in-a-terse-note.md)).
 
 - **64 hex digits** are a geth node key, a JWT secret or a SHA-256. A refusal can be undone and a leak cannot, so they are refused unless the name says digest.
-- **A block can mimic a tar.** A stranger may choose the bytes at 100 to 512, where the checksum and the magic lie. So the first 100 must also be a name: no control characters, nearly all UTF-8, and padded with zeros. The search never looks for a header in a member's data.
+- **A block can mimic a tar.** A stranger may choose the bytes at 100 to 512, where the checksum and the magic lie. So the first 100 must also be a name: no control characters, nearly all UTF-8 unless it is shorter than a hash, and padded with zeros. The search looks for a header in a member's data only at the start of one that is named `*.tar`.
 - **What cannot be helped:** a file whose bytes a stranger chose from the first, or after a few printable ones, can be a key file or a tar of one. No test can tell two equal files apart.
 
 ## Where it is applied

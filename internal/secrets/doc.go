@@ -4,7 +4,7 @@
 // Those two say which kind of file it is, and only a kind that its owner writes, such as a script, is searched within.
 // Nothing else is, because anyone can put a key into a transaction, and the block that has it must still be stored.
 //
-// Each member of a plain tar is judged as a file. What is compressed or encrypted, or in a tar within a tar, is not seen.
+// Each member of a plain tar is judged as a file. What is compressed or encrypted is not seen.
 // See journal/keeping-secrets-out.md.
 package secrets
 

@@ -70,5 +70,5 @@ func (n fileName) saysDigest() bool {
 // saysOwnText reports whether the file is of a kind that people write, and that no chain keeps its history in.
 func (n fileName) saysOwnText() bool {
 	return slices.Contains([]string{".sh", ".ps1", ".bat", ".service", ".env", ".toml", ".conf", ".cfg", ".ini", ".pem", ".key", ".md", ".eml"}, path.Ext(n.base)) ||
-		n.has("invitation", "docker", "compose.y", "sh_history", "notes.txt")
+		n.has("invit", "readme", "note.txt", "notes.txt", "mail.txt", "docker", "compose.y", "sh_history", "identity.yaml", "private-keys.yaml") // The last two are Aptos's.
 }

@@ -2,6 +2,7 @@ package secrets
 
 import (
 	"io"
+	"math"
 	"slices"
 )
 
@@ -14,10 +15,12 @@ const Window = 64 << 10
 // The zero value is the search of a file that may be anything: it is over, and has found nothing.
 type Search struct {
 	stage stage
-	name  string // of the file, or of the member at hand
-	want  int    // the length of the stretch
-	got   []byte // of the stretch
-	skip  int64  // bytes before the stretch
+	name  string  // of the file, or of the member at hand
+	want  int     // the length of the stretch
+	got   []byte  // of the stretch
+	skip  int64   // bytes before the stretch
+	at    int64   // bytes that have been passed over or collected
+	ends  []int64 // of the members that are tars themselves, and that the stretch is in
 	tar   tarState
 	found *Found
 }
@@ -41,7 +44,7 @@ func NewSearch(name string) *Search { return &Search{stage: fileStart, name: nam
 // Clone returns a search that goes on from the same place.
 func (s *Search) Clone() *Search {
 	clone := *s
-	clone.got = slices.Clone(s.got)
+	clone.got, clone.ends = slices.Clone(s.got), slices.Clone(s.ends)
 	return &clone
 }
 
@@ -63,6 +66,7 @@ func (s *Search) Write(p []byte) (int, error) {
 		skipped := min(s.skip, int64(len(rest)))
 		s.skip, rest = s.skip-skipped, rest[skipped:]
 		taken := min(s.want-len(s.got), len(rest))
+		s.at += skipped + int64(taken)
 		if s.got, rest = append(s.got, rest[:taken]...), rest[taken:]; len(s.got) == s.want {
 			s.judgeStretch()
 		}
@@ -75,7 +79,7 @@ func (s *Search) WriteFrom(r io.ReaderAt, size int64) error {
 	var buffer []byte
 	for at := int64(0); s.stage != over; {
 		skipped := min(s.skip, size-at)
-		if s.skip, at = s.skip-skipped, at+skipped; at == size {
+		if s.skip, s.at, at = s.skip-skipped, s.at+skipped, at+skipped; at == size {
 			break
 		}
 		length := int64(s.want - len(s.got))
@@ -109,12 +113,24 @@ func (s *Search) err() error {
 	return s.found
 }
 
-// expect sets the next stretch.
+// expect sets the next stretch. One that does not fit in the member that it is in gives way to the header after that member.
 func (s *Search) expect(next stage, after int64, length int) {
+	for next != over && after+int64(length) > s.room() {
+		next, after, length = header, s.room(), blockSize
+		s.ends, s.tar = s.ends[:len(s.ends)-1], tarState{}
+	}
 	s.stage, s.skip, s.want, s.got = next, after, length, s.got[:0]
 	if next == over {
 		s.got = nil
 	}
+}
+
+// room returns how many bytes are left of the innermost member that is a tar.
+func (s *Search) room() int64 {
+	if len(s.ends) == 0 {
+		return math.MaxInt64
+	}
+	return s.ends[len(s.ends)-1] - s.at
 }
 
 func (s *Search) judgeStretch() {
@@ -122,6 +138,9 @@ func (s *Search) judgeStretch() {
 	case s.stage != fileStart && s.stage != memberStart:
 		s.readTar()
 	case s.stage == fileStart && s.want == blockSize && beginsTar(s.got):
+		s.readHeader()
+	case s.want == blockSize && s.beginsInnerTar():
+		s.ends = append(s.ends, s.at+min(s.restOfData(), s.room()))
 		s.readHeader()
 	case s.want == blockSize && s.startLength() > blockSize && needsWindow(s.got):
 		s.want = s.startLength()
@@ -133,7 +152,7 @@ func (s *Search) judgeStretch() {
 // startLength returns the most bytes that may be judged of the file or member at hand.
 func (s *Search) startLength() int {
 	if s.stage == memberStart {
-		return int(min(s.tar.size, Window))
+		return len(s.got) + int(min(min(s.tar.size, Window)-int64(len(s.got)), s.room()))
 	}
 	return Window
 }

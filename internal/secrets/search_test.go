@@ -131,6 +131,7 @@ func FuzzEveryWayOfReadingAgrees(f *testing.F) {
 	for _, format := range []tar.Format{tar.FormatGNU, tar.FormatPAX} {
 		f.Add("", tarOf(format, file{strings.Repeat("n", 200), "a"}, file{"nodekey", hex64}), uint16(100))
 	}
+	f.Add("", tarOf(0, file{"a.tar", tarOf(0, file{"a", "a"})}, file{"nodekey", hex64}), uint16(101))
 	f.Fuzz(func(t *testing.T, name, data string, step uint16) {
 		if step%2 == 0 && len(data) >= blockSize {
 			data = withChecksum(data)

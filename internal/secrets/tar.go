@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-// This follows ustar, GNU and PAX archives. archive/tar cannot: it pulls its bytes, so it can be neither set aside between
+// This follows V7, ustar, GNU and PAX archives. archive/tar cannot: it pulls its bytes, so it can be neither set aside between
 // two parts of an upload nor asked what it has yet to judge.
 
 const (
@@ -17,6 +17,8 @@ const (
 	maxMemberSize = 1 << 60
 	// maxRecords is the most bytes of a long name or of PAX records that are read. archive/tar takes no more either.
 	maxRecords = 1 << 20
+	// maxDepth is how many tars within each other are followed, which bounds a search's memory.
+	maxDepth = 16
 )
 
 type tarState struct {
@@ -31,13 +33,22 @@ type tarState struct {
 // beginsTar reports whether a file's first block is a tar's header. A stranger may have chosen a block's bytes from some offset on,
 // magic and checksum included, but not the first, which are the chain's own. In a tar those are a name, padded with zeros.
 func beginsTar(block []byte) bool {
-	if magic := string(block[257:265]); magic != "ustar\x0000" && magic != "ustar  \x00" {
+	// A V7 header has no magic, and nor has the label that GNU tar puts first.
+	if magic := block[257:265]; string(magic) != "ustar\x0000" && string(magic) != "ustar  \x00" && !isZeros(magic) {
 		return false
 	}
 	name, padding, _ := bytes.Cut(block[:100], []byte{0})
-	const maxNotUTF8 = utf8.UTFMax - 1 // A long name is cut anywhere, and an old one may have an accent in Latin-1.
+	const (
+		maxNotUTF8 = utf8.UTFMax - 1 // A long name is cut anywhere, and an old one may have an accent in Latin-1.
+		hashSize   = 32              // A block may begin with a hash, so only a shorter name may be in any encoding.
+	)
 	return len(name) > 0 && isZeros(padding) && !bytes.ContainsFunc(name, unicode.IsControl) &&
-		len(name)-len(bytes.ToValidUTF8(name, nil)) <= maxNotUTF8 && hasChecksum(block)
+		(len(name) < hashSize || len(name)-len(bytes.ToValidUTF8(name, nil)) <= maxNotUTF8) && hasChecksum(block)
+}
+
+// beginsInnerTar reports whether the member at hand is a tar, and its owner has named it so.
+func (s *Search) beginsInnerTar() bool {
+	return s.stage == memberStart && len(s.ends) < maxDepth && strings.HasSuffix(nameOf(s.name).base, ".tar") && beginsTar(s.got)
 }
 
 func isZeros(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
@@ -91,7 +102,7 @@ func (s *Search) readTar() {
 	}
 }
 
-// readHeader ends the search at a block that is no header. To look for the next one would be to search inside a member.
+// readHeader ends the search of a tar at a block that is no header. To look for the next one would be to search inside a member.
 func (s *Search) readHeader() {
 	block, t := s.got, &s.tar
 	if isZeros(block) { // Another tar may follow the end of this one.
@@ -99,7 +110,10 @@ func (s *Search) readHeader() {
 		return
 	}
 	size, ok := number(block[124:136])
-	if !ok || !hasChecksum(block) {
+	if ok = ok && hasChecksum(block); !ok && len(s.ends) > 0 {
+		s.expect(header, s.room(), blockSize)
+		return
+	} else if !ok {
 		s.expect(over, 0, 0)
 		return
 	}
@@ -161,9 +175,10 @@ func (s *Search) skipData() {
 }
 
 // expectHeader passes over the rest of the data whose start is the stretch at hand.
-func (s *Search) expectHeader() {
-	padded := (s.tar.size + blockSize - 1) / blockSize * blockSize
-	s.expect(header, padded-int64(len(s.got)), blockSize)
+func (s *Search) expectHeader() { s.expect(header, s.restOfData(), blockSize) }
+
+func (s *Search) restOfData() int64 {
+	return (s.tar.size+blockSize-1)/blockSize*blockSize - int64(len(s.got))
 }
 
 // readRecords takes lines of the form "LENGTH KEY=VALUE".

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"regexp"
 	"slices"
 
@@ -50,7 +51,7 @@ func textKind(name fileName, text []byte) string {
 		return objectKind(body)
 	case hasPrefix(statement, keyOpenings...):
 		return privateKey
-	case bytes.Contains(comments, []byte("#!/")), hasPrefix(statement, ownOpenings...), name.saysOwnText(), beginsSettings(statement):
+	case bytes.Contains(comments, []byte("#!/")), hasPrefix(statement, ownOpenings...), name.saysOwnText(), beginsSettings(statement), beginsLetter(statement):
 		return cmp.Or(wordKind(name, body), kindWithin(text))
 	}
 	return wordKind(name, body)
@@ -70,8 +71,11 @@ func skipComments(text []byte) []byte {
 }
 
 var (
-	// keyOpenings begin the keys of PuTTY, ssh.com, age, Tor as Bitcoin keeps it, and a private IPFS network.
-	keyOpenings = []string{"PuTTY-User-Key-File-", "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY", "AGE-SECRET-KEY-1", "ED25519-V3:", "/key/swarm/psk/"}
+	// keyOpenings begin the keys of PuTTY, ssh.com, age, Tor as Bitcoin keeps it, a private IPFS network, and Lotus as it exports them.
+	keyOpenings = []string{
+		"PuTTY-User-Key-File-", "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY", "AGE-SECRET-KEY-1", "ED25519-V3:", "/key/swarm/psk/",
+		hex.EncodeToString([]byte(`{"Type":"bls","PrivateKey"`)), hex.EncodeToString([]byte(`{"Type":"secp256k1","PrivateKey"`)),
+	}
 	// ownOpenings begin files that have nothing of a stranger's, and so are searched within.
 	ownOpenings = []string{
 		"-----BEGIN ", "Bag Attributes", "Key Attributes", "Private-Key:", "RSA Private-Key:", "subject=", "Certificate:", // PEM, as OpenSSL writes it
@@ -88,12 +92,24 @@ func beginsSettings(statement []byte) bool {
 }
 
 var (
+	// mailOpening wants an address after From and To, which also begin a transaction.
+	mailOpening = regexp.MustCompile(`^((From|To|Delivered-To|Return-Path):? ([\pL "'.,-]*<)?[\w.+-]+@|Subject: |MIME-Version: |Received: (from|by) |-+ ?(Forwarded|Original) [Mm]essage)`)
+	// noteOpening wants nothing but words before the one that shows a person, since a stranger's memo may share a line with a height.
+	noteOpening = regexp.MustCompile(`^([\pL'’]+,? )*(?i:hi|hello|hey|dear|thanks|please|here|you|your|my|our|we|invite|invitation|holdfast)([ ,.:!'’]|$)`)
+)
+
+// beginsLetter knows an email, and a note from one person to another.
+func beginsLetter(statement []byte) bool {
+	return mailOpening.Match(statement) || noteOpening.Match(statement)
+}
+
+var (
 	armouredKey = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*(PRIVATE KEY|SECRET KEY)( BLOCK)?-----`)
 	agentKey    = regexp.MustCompile(`Key: \((protected-)?private-key`)
 	// A setting counts only with a value of the right form, so that a guide or a template passes.
 	awsSetting     = regexp.MustCompile(`(SECRET_ACCESS_KEY|secret_access_key) *= *["']?[\w/+]{40}`)
 	stellarSetting = regexp.MustCompile(`NODE_SEED *= *"S[A-Z2-7]{55}`)
-	keySetting     = regexp.MustCompile(`(PRIVATE_KEY|private_key|JWT_SECRET) *= *["']?(0x)?[0-9a-fA-F]{64}`)
+	keySetting     = regexp.MustCompile(`(PRIVATE_KEY|private_key|JWT_SECRET) *[=:] *["']?(0x)?[0-9a-fA-F]{64}`)
 	// invitationWord matches an invitation within other text, such as a command, even if it has been wrapped.
 	invitationWord = regexp.MustCompile(`holdfast1:([\w\s-]+)\.`)
 )
