@@ -88,6 +88,7 @@ func textKeys(t testing.TB) map[string]string {
 		"after parameters": armoured("EC PARAMETERS") + armoured("EC PRIVATE KEY"),
 		"after a chain":    strings.Repeat(armoured("CERTIFICATE"), 30) + armoured("PRIVATE KEY"),
 		"from PKCS 12":     "Bag Attributes\n    localKeyID: 01\n" + armoured("PRIVATE KEY"),
+		"printed":          "ED25519 Private-Key:\npriv:\n    01:23:ab:cd\n",
 		"PuTTY":            "PuTTY-User-Key-File-3: ssh-ed25519\nEncryption: none\n",
 		"age":              "# created: 2027\nAGE-SECRET-KEY-1MADEUP\n",
 		"gpg-agent":        "Created: 20270101T000000\nKey: (private-key (ecc (curve Ed25519)\n",
@@ -119,6 +120,8 @@ func TestKeysAreKnownHoweverTheyWereSaved(t *testing.T) {
 			"as it is":  func(s string) string { return s },
 			"BOM":       func(s string) string { return "\xef\xbb\xbf" + s },
 			"CRLF":      func(s string) string { return strings.ReplaceAll(s+"\n", "\n", "\r\n") },
+			"CR":        func(s string) string { return strings.ReplaceAll(s+"\n", "\n", "\r") },
+			"fenced":    func(s string) string { return "```text\n" + s + "\n```\n" },
 			"UTF-16 LE": utf16(unicode.LittleEndian), "UTF-16 BE": utf16(unicode.BigEndian),
 			"comments": func(s string) string { return "\n" + strings.Repeat("# caf\xe9\n", 200) + "// old\n/* a\nb */\n  " + s },
 		} {

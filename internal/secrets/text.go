@@ -43,7 +43,7 @@ func textKind(name fileName, text []byte) string {
 	if !isText(comments) || !isText(body[:min(len(body), blockSize)]) {
 		return ""
 	}
-	statement, _, _ := bytes.Cut(body[:min(len(body), blockSize)], []byte("\n"))
+	statement, _ := cutLine(body[:min(len(body), blockSize)])
 	switch statement = bytes.TrimSpace(statement); {
 	case hasPrefix(text, "# This invitation is private"):
 		return invitation
@@ -57,11 +57,18 @@ func textKind(name fileName, text []byte) string {
 	return wordKind(name, body)
 }
 
+func cutLine(text []byte) (line, rest []byte) {
+	if end := bytes.IndexAny(text, "\r\n"); end >= 0 {
+		return text[:end], text[end:]
+	}
+	return text, nil
+}
+
 func skipComments(text []byte) []byte {
 	for {
 		switch text = bytes.TrimSpace(text); {
-		case hasPrefix(text, "#", "//", ";", "-- "):
-			_, text, _ = bytes.Cut(text, []byte("\n"))
+		case hasPrefix(text, "#", "//", ";", "-- ", "```"): // The last is Markdown's fence, as a paste may have.
+			_, text = cutLine(text)
 		case hasPrefix(text, "/*"):
 			_, text, _ = bytes.Cut(text, []byte("*/"))
 		default:
@@ -74,11 +81,12 @@ var (
 	// keyOpenings begin the keys of PuTTY, ssh.com, age, Tor as Bitcoin keeps it, a private IPFS network, and Lotus as it exports them.
 	keyOpenings = []string{
 		"PuTTY-User-Key-File-", "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY", "AGE-SECRET-KEY-1", "ED25519-V3:", "/key/swarm/psk/",
+		"Private-Key:", "RSA Private-Key:", "ED25519 Private-Key:", "X25519 Private-Key:", // as OpenSSL prints them
 		hex.EncodeToString([]byte(`{"Type":"bls","PrivateKey"`)), hex.EncodeToString([]byte(`{"Type":"secp256k1","PrivateKey"`)),
 	}
 	// ownOpenings begin files that have nothing of a stranger's, and so are searched within.
 	ownOpenings = []string{
-		"-----BEGIN ", "Bag Attributes", "Key Attributes", "Private-Key:", "RSA Private-Key:", "subject=", "Certificate:", // PEM, as OpenSSL writes it
+		"-----BEGIN ", "Bag Attributes", "Key Attributes", "subject=", "Certificate:", // PEM, as OpenSSL writes it
 		"Key: (", // gpg-agent
 		"holdfast1:", "holdfast ", "key = '''", `key = """`, "export ",
 	}
@@ -155,7 +163,7 @@ func wordKind(name fileName, body []byte) string {
 	if len(body) > longest {
 		return ""
 	}
-	switch word := bytes.Trim(body, `"`); {
+	switch word := bytes.Trim(body, "\"`\r\n"); {
 	case hex32.Match(word) && (name.saysKey() || !name.saysDigest()):
 		return hexSecret
 	case byteArray.Match(word), name.saysKey() && longerHex.Match(word):
