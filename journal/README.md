@@ -91,6 +91,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [The network's key signs the set of keepers, the code and the deadline](the-network-signs-a-set.md) | A removed keeper can give no more orders. |
 | [The trash, `untrash` and `purge`](the-trash-and-the-ways-out.md) | A week in which to undo an attack. |
 | [One table of offences and one probe, but not one limiter](one-table-and-one-probe.md) | What was merged, and what had to stay apart. |
+| [Repair must not feed itself](repair-must-not-feed-itself.md) | One stall is one offence, dismissals pause, and test reads keep to a share of a link. |
 | [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
 | [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |
 | [Fingerprints: the keeper checks a file's encoding at the store](fingerprints.md) | A short sum from each host shows whether the slots belong together. |

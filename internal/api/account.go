@@ -45,6 +45,8 @@ type Conduct struct {
 	BanAt       int `json:"ban_at" cbor:"2,keyasint"`       // lies
 	FailedReads int `json:"failed_reads" cbor:"3,keyasint"` // times a keeper confirmed that it failed its readers
 	DismissAt   int `json:"dismiss_at" cbor:"4,keyasint"`   // failed reads, at which all its shelves move
+	// ShutOutFor is the length of the suspension or dismissal that it is under for failing its readers, or zero.
+	ShutOutFor time.Duration `json:"-" cbor:"70,keyasint,omitempty"`
 }
 
 // ErrNoCallBack matches the refusal of a host that a keeper could not ping.

@@ -59,8 +59,12 @@ type SwarmReport struct {
 
 	KeeperVersions []KeeperVersion `json:"keeper_versions" cbor:"110,keyasint"` // of those that have a session
 
-	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`  // that have had no session, or as members no vote, for a grace
-	KeepersFailing bool `json:"keepers_failing" cbor:"33,keyasint"` // some work has no keeper that can do it. The first warnings say why
+	// DismissalsPaused means that so many hosts have been sent away for failing their readers that further ones are only suspended.
+	DismissalsPaused bool `json:"dismissals_paused" cbor:"285,keyasint,omitempty"`
+
+	KeepersResting int  `json:"keepers_resting" cbor:"284,keyasint,omitempty"` // that cannot do their work, and have asked the others to
+	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`             // that have had no session, or as members no vote, for a grace
+	KeepersFailing bool `json:"keepers_failing" cbor:"33,keyasint"`            // some work has no keeper that can do it. The first warnings say why
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds" cbor:"34,keyasint"` // since the oldest proof that is still owed fell due
 	HostsOverdue   int     `json:"hosts_overdue" cbor:"35,keyasint"`           // on which that is past its limit
@@ -79,6 +83,8 @@ type HostReport struct {
 	Shelves  int         `json:"shelves" cbor:"5,keyasint"`
 	Version  Version     `json:"version,omitzero" cbor:"50,keyasint,omitzero"`
 	BanWaits bool        `json:"ban_waits,omitempty" cbor:"6,keyasint"` // for the admin
+	// Dismissed means that it is gone for failing its readers, and may not come back for a day.
+	Dismissed bool `json:"dismissed,omitempty" cbor:"70,keyasint,omitempty"`
 
 	// Invitation and InvitationID say which invitation the host is invited by. A guest has neither.
 	Invitation   string                `json:"invitation,omitempty" cbor:"40,keyasint,omitempty"`

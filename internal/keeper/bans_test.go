@@ -155,13 +155,15 @@ func TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats(t *testing.T) {
 		for _, h := range s.spare {
 			s.await("a spare host to be gone", func() bool { return s.standing(h) == api.Gone })
 		}
-		for range judge.DismissAt {
+		for range judge.DismissAt * 2 * judge.SuspendAt { // Each round of checks costs it some.
 			s.put(ownGroup)
 		}
 		h := s.holders[0]
 		front := s.putFrontOn(h)
 		front.proxy.Behave(liar.Conduct{Vice: liar.Trickle})
-		s.await("the dismissal", func() bool { return s.standing(h) == api.Gone })
+		s.await("the dismissal", func() bool {
+			return slices.ContainsFunc(s.anyStatus().Hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Standing == api.Gone && r.Dismissed })
+		})
 		front.proxy.Behave(liar.Conduct{})
 		resting := append(slices.Clone(s.holders[1:]), s.keeper) // which makes the day cheap
 		stop(resting...)

@@ -24,6 +24,7 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"admin will decide whether it is banned":          {running, api.Account{Standing: api.Slow, Conduct: api.Conduct{Lies: 4, BanAt: 3}}, nil},
 		"banned: it gave wrong bytes 3 times":             {running, api.Account{Standing: api.Banned, Conduct: api.Conduct{Lies: 3}}, nil},
 		"gone: it did not answer for 5m":                  {running, api.Account{Standing: api.Gone, Grace: 5 * time.Minute, Complete: true, Conduct: api.Conduct{DismissAt: 3}}, nil},
+		"it may start afresh within 1h":                   {running, api.Account{Standing: api.Gone, Complete: true, Conduct: api.Conduct{FailedReads: 2, DismissAt: 3, ShutOutFor: time.Hour}}, nil},
 		"a keeper has just reached it":                    {Report{Running: &host.Status{PingedAt: time.Now()}}, api.Account{Standing: api.Silent}, nil},
 		"silent: the keepers cannot reach it":             {running, api.Account{Standing: api.Silent}, nil},
 		"with its trash it takes 500MB more than --space": {Report{Used: 15e8, Trash: 1e9, Space: 1e9}, api.Account{}, nil},

@@ -19,8 +19,8 @@ func why(a api.Account) string {
 		return fmt.Sprintf("it gave wrong bytes %s. Test this machine's memory and disk, then join again in a new folder", count(a.Lies, "time", "times"))
 	case a.Lies >= a.BanAt && a.BanAt > 0:
 		return fmt.Sprintf("it gave wrong bytes %s, and the network's admin will decide whether it is banned. Test this machine's memory and disk", count(a.Lies, "time", "times"))
-	case a.Standing == api.Gone && a.FailedReads >= a.DismissAt:
-		return "it kept failing its readers, so its shelves move to others. That is no ban: check its link and disk, and it may start afresh in a day"
+	case a.Standing == api.Gone && a.ShutOutFor > 0:
+		return fmt.Sprintf("it kept failing its readers, so its shelves move to others. That is no ban: check its link and disk, and it may start afresh within %v", unit.Duration(a.ShutOutFor))
 	case a.Standing == api.Gone:
 		return fmt.Sprintf("it did not answer for %v, so its shelves move to others. That is no ban: once back, it keeps what has not moved", grace)
 	case a.Standing == api.Silent:
@@ -55,7 +55,7 @@ func (r *Report) warnings() (all []string) {
 	}
 	if a := r.Account; a != nil && a.Standing != api.Banned {
 		warn(a.Lies > 0, "it has given wrong bytes %s lately, and is banned at %d. Faulty memory does that: test it, and run `holdfast inspect --dir %s`", count(a.Lies, "time", "times"), a.BanAt, r.Dir)
-		warn(a.FailedReads > 0 && a.FailedReads < a.DismissAt, "it has failed its readers %s lately, and loses its shelves at %d. Set --up to what the link truly gives", count(a.FailedReads, "time", "times"), a.DismissAt)
+		warn(a.FailedReads > 0 && a.FailedReads < a.DismissAt, "it has failed its readers %s lately, and loses its shelves at %d, or sooner if it keeps failing. Set --up to what the link truly gives", count(a.FailedReads, "time", "times"), a.DismissAt)
 		warn(a.NoSuccessors && a.Seats > 0, "too few other hosts are there to take its shelves. Keep it running until more join")
 	}
 	if s := r.Running; s != nil {

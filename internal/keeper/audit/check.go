@@ -46,7 +46,9 @@ func (s *Service) checkReturn(h members.OwnHost, a *hostAudit) {
 		s.startCheck(returnTask, h.Record, c, nil)
 		return
 	}
-	h.Monitor.NoteServed()
+	if h.Record.Offences.Penalty(s.Deadline, time.Now()) < judge.Suspension { // Its having nothing to serve must not end one.
+		h.Monitor.NoteServed()
+	}
 }
 
 // startCheck begins to check a complaint, unless its shelf is being checked or its stripe just
@@ -137,8 +139,8 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 		// The stall stands. An excuse does not help a host that has lately failed another read.
 	case outcome == judge.Void || found.unserved > 0:
 		err := s.saveComplaint(ctx, host, open)
-		if err == nil && outcome == judge.Stalled && s.load.InStorm() && !s.loadedByRepair(host.Num) && s.uptimeOf(host.Num).absent == began.absent {
-			// Only the storm excuses it. Were its other shelves to wait for the next verdict, they could not be rebuilt in time.
+		if err == nil && outcome == judge.Stalled && s.busyWithRepair(host.Num) && !s.loadedByRepair(host.Num) && s.uptimeOf(host.Num).absent == began.absent {
+			// Only repairs excuse it. Were its other shelves to wait for the next verdict, they could not be rebuilt in time.
 			err = s.editComplaints(ctx, host.Num, func(saved []catalog.Complaint) []catalog.Complaint {
 				record := host
 				record.Complaints = saved
@@ -163,7 +165,8 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	if outcome.Loss() {
 		s.members.MonitorOf(host.Num).NoteLoss()
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
-			return s.recordOffence(ctx, host, judge.FailedRead, held.Shelf.Group, away && outcome == judge.Stalled)
+			failure := judge.ReadFailure{Wrong: outcome == judge.Lied, Sustained: open.Unserved >= s.Deadline.ReplaceAfter(), Loaded: found.loaded}
+			return s.recordFailedRead(ctx, host, failure, away && outcome == judge.Stalled)
 		} else if _, _, holds := s.latest(held); errors.Is(err, catalog.ErrConflict) && holds && outcome == judge.Stalled {
 			return errors.Join(err, s.saveComplaint(ctx, host, open)) // The verdict is void, but its failed reads still add up.
 		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {

@@ -51,10 +51,15 @@ func (s *Service) loadedByRepair(num group.HostNum) bool {
 	return isSlow(s.View().Host(num)) && s.load.InStorm() || s.rebuildsLack(num, func(c erasure.Code) int { return c.D })
 }
 
-// readsAreLoaded is [Service.loadedByRepair] for any host in a storm. Pings and proofs go first on a
+// readsAreLoaded is [Service.loadedByRepair] for any host that is busy with repairs. Pings and proofs go first on a
 // host's link and disk, so it need not seem slow for its reads to be late.
 func (s *Service) readsAreLoaded(num group.HostNum) bool {
-	return s.load.InStorm() || s.loadedByRepair(num)
+	return s.busyWithRepair(num) || s.loadedByRepair(num)
+}
+
+// busyWithRepair reports whether the keepers' own orders may have filled a host's link, however quick it seems.
+func (s *Service) busyWithRepair(num group.HostNum) bool {
+	return s.load.InStorm() || s.load.RepairsFill(num)
 }
 
 func isSlow(h *view.Host) bool { return h.SlowLink || h.Standing() == api.Slow }

@@ -5,9 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -66,15 +65,13 @@ func (s *Service) startLinkTest() <-chan struct{} {
 // one with which they could destroy files anyway.
 func (s *Service) linkFails(ctx context.Context) bool {
 	hosts := s.View().SampleBySeats(node.Rand, linkSample, func(h *view.Host) bool { return !h.SlowLink })
-	errs := make([]error, len(hosts))
-	task.Each(len(hosts), func(i int) {
-		_, errs[i] = node.Ask(ctx, s.Node, s.Deadline.Prompt(), api.LinkTest, hosts[i].Record.Peer, api.LinkTestPing())
-	})
-	var seats, missedSeats, missed int
-	for i, h := range hosts {
-		if seats += h.Shelves; errs[i] != nil {
-			missed, missedSeats = missed+1, missedSeats+h.Shelves
-		}
+	missed := probe.Links(ctx, s.load, hosts)
+	return len(missed) >= 2 && 3*seatsOn(missed) > 2*seatsOn(hosts)
+}
+
+func seatsOn(hosts []*view.Host) (seats int) {
+	for _, h := range hosts {
+		seats += h.Shelves
 	}
-	return missed >= 2 && 3*missedSeats > 2*seats
+	return seats
 }

@@ -16,18 +16,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// RecordOffence adds an offence that this keeper has seen for itself to a host's record,
+// RecordOffence adds a lie or a stall that this keeper has seen for itself to a host's record,
 // and applies the penalty that [judge.Offences] gives. While bans are paused, a liar only
 // goes on losing each shelf that it fails, and is the last choice for new ones.
 //
 // The offence concerns the host's shelf of one group. Lies about one shelf count once, however
 // often it is asked for a proof.
 func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID) error {
-	return s.recordOffence(ctx, offender, kind, about, false)
-}
-
-// recordOffence is [Service.RecordOffence]. With onlyFirst, it adds nothing to a record that has an offence of that kind.
-func (s *Service) recordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID, onlyFirst bool) error {
 	if kind == judge.Lie { // A ban would give them its own date.
 		s.recordRefusedLosses(ctx, offender.Num)
 	}
@@ -38,19 +33,11 @@ func (s *Service) recordOffence(ctx context.Context, offender catalog.Host, kind
 			return catalog.ErrConflict // A new catalog has given its number to another host.
 		} else if kind == judge.Stall && now.Sub(previous) < s.Deadline.Grace() {
 			return catalog.ErrConflict // One write will do for all the shelves that stall together.
-		} else if onlyFirst && h.Offences[kind].Count > 0 || kind == judge.Lie && !s.noteLie(h, about, now) {
+		} else if kind == judge.Lie && !s.noteLie(h, about, now) {
 			return errCounted
 		}
-		switch penalty := h.Offences.Add(s.Deadline, kind, now); {
-		case penalty == judge.Ban && h.Standing != api.Banned && !bans().Paused():
+		if h.Offences.Add(s.Deadline, kind, now) == judge.Ban && h.Standing != api.Banned && !bans().Paused() {
 			h.Standing, h.SinceMS, h.Share = api.Banned, now.UnixMilli(), s.members.ShareHeldBy(h.Num)
-		case penalty == judge.Dismissal && h.Standing == api.Good:
-			// The host has been failing since it was first accused, or its previous probe began. A later date
-			// would put off its repair, and the warning that its slots are overdue.
-			sinceMS := accusedSince(*h, previous.Add(-s.Deadline.Grace()).UnixMilli())
-			h.Standing, h.SinceMS, h.Share, h.Complaints = api.Gone, sinceMS, s.members.ShareHeldBy(h.Num), nil
-		case kind == judge.FailedRead:
-			h.Complaints = s.topUpComplaints(*h) // Challenges would show nothing on its other shelves.
 		}
 		return nil
 	})
@@ -84,7 +71,7 @@ func (s *Service) noteLie(h *catalog.Host, about group.ID, now time.Time) bool {
 // it gets back the shelves that have not moved by proving them, or joins afresh if it has none.
 func (s *Service) unban(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
 	punished := func(h catalog.Host) bool {
-		return h.Standing == api.Banned || h.Offences.Penalty(s.Deadline, time.Now()) >= judge.Dismissal
+		return h.Standing == api.Banned || h.Offences.Penalty(s.Deadline, time.Now()) >= judge.Suspension
 	}
 	return s.changeChosen(ctx, choice, punished, "host unbanned by the admin", func(h *catalog.Host) {
 		if h.Standing == api.Banned {

@@ -71,7 +71,7 @@ func TestUnbanLiftsADismissalFromBeforeTheHostWasGone(t *testing.T) {
 		}
 		stand(api.Leaving)
 		for range judge.DismissAt {
-			check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead, k.Rec.ID))
+			check(t, k.recordFailedRead(t.Context(), k.Host, judge.ReadFailure{Wrong: true}, false))
 		}
 		stand(api.Gone)
 		k.EditView(func(v *view.View) { v.Session = 1 })

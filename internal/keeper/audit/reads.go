@@ -21,12 +21,15 @@ type finding struct {
 	// excusable means that a stall alone is no verdict: repairs were loading the host, or it was
 	// away or out of reach for so long that it had little time to answer.
 	excusable bool
+	// loaded means that rebuilds of other hosts' seats were filling its link. A storm alone
+	// does not show that, since in a small network the host's own failures can make one.
+	loaded bool
 }
 
 // judgeRead goes by what [Service.read] finds. Wrong bytes always
 // count, and withheld ones only if the keeper was fit to judge.
 func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) finding {
-	loaded := s.readsAreLoaded(host.Num)
+	loaded, filled := s.readsAreLoaded(host.Num), s.load.RepairsFill(host.Num)
 	before := s.uptimeOf(host.Num)
 	if !before.answering && !before.present {
 		return finding{outcome: judge.Void} // Package members judges silence.
@@ -39,6 +42,7 @@ func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.Read
 			return finding{outcome: judge.Void}
 		}
 	}
+	found.loaded = filled || s.load.RepairsFill(host.Num)
 	found.excusable = found.excusable || !after.answering || unfit+absent > slack || loaded || s.readsAreLoaded(host.Num)
 	return found
 }
@@ -80,7 +84,7 @@ func (s *Service) judgeReadSaving(ctx context.Context, host catalog.Host, c cata
 			return finding{outcome: judge.Void}
 		case wait <= max(before, c.Unserved):
 		case overdue == group.Replace:
-			return finding{outcome: judge.Stalled, unserved: wait - before}
+			return finding{outcome: judge.Stalled, unserved: wait - before, loaded: s.load.RepairsFill(host.Num)}
 		default:
 			c.Unserved = wait
 			_ = s.saveComplaint(ctx, host, c) // If this fails, the next step will do.
@@ -97,6 +101,7 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
 	// A host that was mostly silent already has not just gone down. If that excused it, it could void every check.
 	began, seldomUp := time.Now(), s.uptimeOf(host.Num).mostlySilent
+	wasLoaded := s.readsAreLoaded(host.Num)
 	result, away := s.readWhileUp(ctx, host, req)
 	if began = began.Add(away); away > 0 {
 		found.unserved = time.Millisecond // The host chose when this read was made, so the complaint stays open for one at a random time.
@@ -113,9 +118,9 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 			}
 			found.excusable = true // It may be hiding from readers, or have only just gone down.
 		case api.SharesLate:
-			// A link keeps a part for readers, but all rebuilders share one queue, which a storm can fill at any host.
+			// A link keeps a part for readers, but all rebuilders share one queue, which repairs can fill at any host.
 			// The complaint stays open, and rebuilds do without this host's shares meanwhile.
-			if s.load.InStorm() || s.loadedByRepair(host.Num) {
+			if wasLoaded || s.readsAreLoaded(host.Num) {
 				return end(judge.Void)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -66,7 +67,7 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	for _, weigh := range []weight{byBytes, evenly} {
 		for c, req := range s.randomStripes(host, weigh) {
 			if served && (c.Group != last.Group || c.Offset != last.Offset) {
-				req.Brief = s.probesDelayRepair()
+				req.Brief = s.isBrief(host.Num)
 				reports := probe.Read.Ask(ctx, s.Node, readers, s.routineProbeTimeout(host), req)
 				last, served = c, len(reports) > 0 && reports[0].Result == api.Served
 			}
@@ -88,11 +89,21 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	}
 }
 
-// probesDelayRepair reports whether there is a storm, and probes of whole batches would take over a hundredth of a typical link.
-// A host that serves only short reads then passes them, but rebuilders ask it for long ones, and their complaints are checked in full.
-func (s *Service) probesDelayRepair() bool {
-	const probeBytes = 1500 << 10 // two files, each read as blocks, as shares and with proofs
-	return s.load.InStorm() && 100*probeBytes > float64(s.View().Swarm.Link)*s.Settings.ProbeInterval().Seconds()
+const (
+	probeBytes = 1500 << 10 // two files, each read in whole batches as blocks, as shares and with proofs
+	// Whole batches may take these shares of a typical link: in the calm, and while repairs need it. At
+	// the default deadline the first allows every probe from 330 kbit/s, and the second from 2.1 Mbit/s.
+	calmProbeShare, busyProbeShare = 1.0 / 16, 0.01
+)
+
+// isBrief decides whether a routine probe reads single stripes. Probes go ahead of repair on a link, and each that is late has the
+// keeper read once more, so probes that filled the links would keep them full.
+//
+// A host that serves only short reads passes a brief probe. But in the calm it cannot foresee which are not brief,
+// and rebuilders ask it for long reads, and their complaints are checked in full.
+func (s *Service) isBrief(num group.HostNum) bool {
+	share := probeBytes / (float64(s.View().Swarm.Link) * s.Settings.ProbeInterval().Seconds())
+	return share > busyProbeShare && s.busyWithRepair(num) || share > calmProbeShare && node.Rand.Float64()*share > calmProbeShare
 }
 
 // routineProbeTimeout is how long a routine probe may take before it counts as failed. A host

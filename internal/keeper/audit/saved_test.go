@@ -201,7 +201,7 @@ func TestADismissedHostsLossesAreAsOldAsItsEarlierFailedRead(t *testing.T) {
 			return nil
 		})
 		check(t, err)
-		check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead, k.Rec.ID))
+		check(t, k.recordFailedRead(t.Context(), k.Host, judge.ReadFailure{}, false))
 		k.Recount()
 		v := k.View()
 		need, _ := v.NeedOf(k.Rec, 0, v.Holder)

@@ -89,8 +89,10 @@ func (h Host) BanWaits() bool {
 	return h.Offences.Earned(judge.Ban, math.MinInt64) && h.Standing != api.Banned
 }
 
-// Dismissed reports whether a host that is gone was sent away for its offences.
-func (h Host) Dismissed() bool { return h.Offences.Earned(judge.Dismissal, h.SinceMS) }
+// Dismissed reports whether a host that is gone was sent away for its offences, if only by a suspension.
+func (h Host) Dismissed() bool {
+	return h.Offences.Earned(judge.Dismissal, h.SinceMS) || h.Offences.Earned(judge.Suspension, h.SinceMS)
+}
 
 // Complaint names a stripe that a host is said to serve badly.
 type Complaint struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -81,7 +82,7 @@ func (s *Service) tryWaking(ctx context.Context) error {
 	hosts := v.SampleBySeats(node.Rand, linkSample, isGood)
 	// An eighth is stricter than the third that made the keeper give up, so that it does not flap. But if all keepers
 	// rest, all have work, and a few hosts must not keep this one from taking over from those that can do nothing.
-	missed, allRest := s.missed(ctx, hosts), slices.Contains(v.Working, v.Self)
+	missed, allRest := len(probe.Links(ctx, s.load, hosts)), slices.Contains(v.Working, v.Self)
 	if 3*missed > len(hosts) || 8*missed > len(hosts) && !allRest {
 		return rpc.Errorf(rpc.Unavailable, "%d of %d hosts are still out of reach", missed, len(hosts))
 	}
@@ -119,6 +120,7 @@ func (s *Service) ReportKeepers(v *view.View, r *api.SwarmReport) {
 		} else if slices.Contains(v.Working, keeper.Peer.ID) {
 			r.KeepersFailing, outcome = true, "is unfit and still has its share of the work, so repair may stop"
 		}
+		r.KeepersResting++
 		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s %s: %s", keeper.Peer.Addr, outcome, why))
 	}
 	s.reportAbsent(r)

@@ -24,6 +24,8 @@ const MaxBanned = 5 * Percent
 type Bans struct {
 	Recent  Share // what the hosts that were banned within a day held at the time
 	Waiting int   // hosts whose ban waits for the admin
+
+	SentAway SentAway // bears on dismissals, which are paused in their own way
 }
 
 // Paused reports whether the next ban must wait for the admin. Once any ban is waiting, time

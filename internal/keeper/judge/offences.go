@@ -14,15 +14,17 @@ type Offence uint8
 
 // The offences.
 const (
-	Lie        Offence = iota // bytes that fail the root
-	FailedRead                // a shelf that passes challenges, and is withheld from readers or served wrongly
-	Stall                     // no answer to a challenge in a whole grace, from a host that answers pings
-	LostShelf                 // for any reason. Counted in the keeper's memory only, as a bad disk loses hundreds at once
+	Lie         Offence = iota // bytes that fail the root
+	FailedRead                 // an episode in which shelves that pass challenges are withheld from readers, or one that is served wrongly
+	Stall                      // no answer to a challenge in a whole grace, from a host that answers pings
+	LostShelf                  // for any reason. Counted in the keeper's memory only, as a bad disk loses hundreds at once
+	FailedShelf                // each shelf of those episodes
+	Starving                   // it has gone on failing its readers, on several shelves
 	offenceKinds
 )
 
 func (o Offence) String() string {
-	return [...]string{"lie", "failed read", "stall", "lost shelf"}[o]
+	return [...]string{"lie", "failed read", "stall", "lost shelf", "failed shelf", "run of failed reads"}[o]
 }
 
 // A Penalty is what its offences cost a host, beyond the shelves that it has failed.
@@ -32,6 +34,7 @@ type Penalty uint8
 const (
 	NoPenalty  Penalty = iota
 	LastChoice         // the host gets new shelves only when no other can take them
+	Suspension         // all its shelves move unless it serves them first, and it may not join again for a short time. Then it is the last choice
 	Dismissal          // all its shelves move, and it may not join again for now
 	Ban                // all its shelves move, and it may never join again
 )
@@ -41,6 +44,8 @@ const (
 	BanAt = 3
 	// DismissAt failed reads earn no ban, since a flood can make an honest host fail its readers.
 	DismissAt = 3
+	// SuspendAt failed shelves show that the fault is the host's, and not that of one shelf.
+	SuspendAt = 3
 )
 
 // A rule says that from count offences of a kind on, a host has a penalty. Both
@@ -63,6 +68,9 @@ var rules = []rule{
 	{Lie, BanAt, forever, Ban, forever},
 	{FailedRead, 1, probation, LastChoice, probation},
 	{FailedRead, DismissAt, day, Dismissal, day},
+	{FailedShelf, 1, probation, NoPenalty, probation},
+	{Starving, 1, day, Suspension, probation},
+	{Starving, 2, day, Dismissal, day},
 	{Stall, 1, probation, LastChoice, probation},
 	{LostShelf, 1, oneDeadline, NoPenalty, oneDeadline},
 	{LostShelf, 3, oneDeadline, LastChoice, oneDeadline},
@@ -137,6 +145,8 @@ func (o *Offences) apply(d settings.Deadline, kind Offence, now time.Time) (coun
 	}
 	if ok && age <= r.lasts(d) {
 		penalty = r.penalty
+	} else if count > 0 && r.penalty == Suspension { // Or a host that serves nobody would be given new files every hour.
+		penalty = LastChoice
 	}
 	return count, penalty
 }

@@ -172,7 +172,11 @@ func (s *Service) pingHosts(v *view.View) {
 			s.startPing(v, h, now)
 		}
 		if !retired {
-			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), w.history.ProbeResult())
+			result := w.history.ProbeResult()
+			if result == judge.Reached && w.history.PingsLate(now) && s.load.RepairsFill(w.num) {
+				result = judge.NotAsked // It answers this keeper too, if late, so it casts no doubt on the keeper's network.
+			}
+			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), result)
 			reachSoon.Count(v.Host(h.record.Num).Shelves, w.history.NearlySilent(now), judge.NotAsked)
 		}
 		if !retired || !w.history.Silent(now) {

@@ -193,7 +193,7 @@ func (s *Service) runsElsewhere(ctx context.Context, known catalog.Host, addr st
 	return err == nil && reply.Boot != boot
 }
 
-// refusal returns the reason why a banned or dismissed host may not join, or nil.
+// refusal returns the reason why a banned, dismissed or suspended host may not join, or nil.
 func (s *Service) refusal(h catalog.Host, starting bool) error {
 	switch offence, dismissed := h.Offences.Dismissal(s.Deadline, time.Now()); {
 	case h.Standing == api.Banned:
@@ -201,6 +201,9 @@ func (s *Service) refusal(h catalog.Host, starting bool) error {
 	case starting && dismissed:
 		return rpc.Errorf(rpc.Denied, "this host was dismissed after one %v too many; "+
 			"check its link and disk. It may join again after %v", offence, s.Deadline.Day())
+	case starting && h.Offences.Penalty(s.Deadline, time.Now()) == judge.Suspension:
+		return rpc.Errorf(rpc.Denied, "this host's shelves were moved because it kept failing its readers; "+
+			"check its link and disk. It may join again after %v", s.Deadline.Probation())
 	}
 	return nil
 }

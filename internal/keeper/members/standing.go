@@ -182,9 +182,17 @@ func (s *Service) updateSeen(ctx context.Context, seen catalog.Host, change func
 // ConductOf returns the offences that still count against a host, for its volunteer to see.
 func (s *Service) ConductOf(h catalog.Host) api.Conduct {
 	now := time.Now()
+	var shutOut time.Duration
+	switch h.Offences.Penalty(s.Deadline, now) {
+	case judge.Suspension:
+		shutOut = s.Deadline.Probation()
+	case judge.Dismissal:
+		shutOut = s.Deadline.Day()
+	}
 	return api.Conduct{
 		Lies: h.Offences.Recent(s.Deadline, judge.Lie, now), BanAt: judge.BanAt,
 		FailedReads: h.Offences.Recent(s.Deadline, judge.FailedRead, now), DismissAt: judge.DismissAt,
+		ShutOutFor: shutOut,
 	}
 }
 

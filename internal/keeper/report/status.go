@@ -85,6 +85,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportStrays(v, &r)
 	audit.ReportDisputed(v, &r)
 	s.audit.ReportComplaints(v, &r)
+	s.audit.ReportDismissals(v, &r)
 	s.audit.ReportSpotChecks(v, &r)
 	s.intake.ReportFalseFingerprints(v, &r)
 	s.reportBans(v, &r)

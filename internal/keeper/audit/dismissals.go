@@ -1,0 +1,64 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// recordFailedRead adds a failed check to a host's record, and has all its shelves move if
+// [judge.Offences.AddRead] suspends or dismisses it. With onlyFirst, it adds nothing to a record that has such an offence.
+func (s *Service) recordFailedRead(ctx context.Context, offender catalog.Host, failure judge.ReadFailure, onlyFirst bool) error {
+	now := time.Now()
+	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, tally func() judge.Bans) error {
+		previous := now
+		if s.failedReadLately(*h) {
+			previous = time.UnixMilli(h.Offences[judge.FailedRead].LastMS)
+		}
+		if h.Peer.ID != offender.Peer.ID {
+			return catalog.ErrConflict // A new catalog has given its number to another host.
+		} else if onlyFirst && h.Offences[judge.FailedRead].Count > 0 {
+			return errCounted
+		}
+		h.Offences.AddRead(s.Deadline, now, failure, h.Standing == api.Good, func() bool { return tally().SentAway.Paused() })
+		dismissed := h.Offences.Penalty(s.Deadline, now) == judge.Dismissal
+		if h.Standing == api.Good && (dismissed || h.Offences.Earned(judge.Suspension, now.UnixMilli())) {
+			// The host has been failing since it was first accused, or its previous probe began. A later date
+			// would put off its repair, and the warning that its slots are overdue.
+			sinceMS := accusedSince(*h, previous.Add(-s.Deadline.Grace()).UnixMilli())
+			h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.members.ShareHeldBy(h.Num)
+		}
+		// Challenges would show nothing on its other shelves. A host that is only suspended can serve these reads, and keep those that have not moved.
+		if h.Complaints = s.topUpComplaints(*h); dismissed {
+			h.Complaints = nil
+		}
+		return nil
+	})
+	if err == nil {
+		s.Log.Warn("host has offended", "host", h.Peer.ID.Short(), "offence", judge.FailedRead, "count", h.Offences[judge.FailedRead].Count,
+			"shelves", h.Offences[judge.FailedShelf].Count, "loaded", failure.Loaded, "standing", h.Standing)
+	} else if errors.Is(err, errCounted) {
+		return nil
+	}
+	return err
+}
+
+// ReportDismissals says when dismissals are paused, and why.
+func (s *Service) ReportDismissals(v *view.View, r *api.SwarmReport) {
+	var away judge.SentAway
+	now := time.Now()
+	for h := range v.All() {
+		h.Record.CountSentAway(&away, s.Deadline, now)
+	}
+	if r.DismissalsPaused = away.Paused(); r.DismissalsPaused {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("dismissals are paused, since %d hosts with %.0f%% of the bytes have lately been sent away for failing their readers. "+
+			"Further hosts that fail still lose their shelves, but may come back after %v. The pause ends by itself; check whether the hosts' links are full",
+			away.Hosts, 100*min(away.Share.Fraction(), 1), s.Deadline.Probation()))
+	}
+}

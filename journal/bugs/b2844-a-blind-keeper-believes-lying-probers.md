@@ -1,0 +1,20 @@
+# B2844: a keeper that is cut off from most hosts believes the liars among the few that it reaches
+
+Status: open. Effect: repair.
+
+## How it showed
+Seed 7710174 of the simulator broke `not-robbed` (P33), under one schedule of five. The only keeper was cut off from 11 hosts of 15 for 13 minutes, and rightly doubted itself.
+After six minutes two hosts began to lie about their probes. Rebuilds began within seconds, and a grace later three sound hosts were declared gone and lost their seats. No file was at risk.
+
+## Cause
+This is inferred from the trace, which does not show the probes. A keeper can ask only the hosts that it reaches, here four at most, and goes by the majority of those that answer.
+Two liars were enough to confirm the silences, which ends the doubt.
+
+## What is left
+A confirmation could be made to need probers with a good part of all seats. But a keeper that has truly lost most of its hosts would then wait out its doubt, so that must be measured first. See also [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md).
+
+## Tests
+None. `make sim SEEDS=7710174` showed it at ba470c3f.
+
+## Known issue
+While all keepers are cut off from most hosts, a few lying hosts can have the shelves of those hosts moved after five minutes, and not 21. No file is at risk from that.
