@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/outages"
 	"github.com/ferrowood/holdfast/internal/drill/promises"
 	"github.com/ferrowood/holdfast/internal/drill/simrun"
 )
@@ -24,11 +25,14 @@ With --dir the filled swarm is kept, and the next storm there reuses it.
 The commands below are the same storm in pieces, for a swarm on many machines.`,
 		Example: `  drill storm
   drill storm --true-weight --dir full
-  drill storm --target --random 0.05 --over 0`,
+  drill storm --target --random 0.05 --over 0
+  drill storm --outages home --sim`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if readers {
 				rebase(cmd.Flags(), func() { p = promises.ReadersStorm() })
+			} else if p.Outages != "" {
+				rebase(cmd.Flags(), func() { p = promises.OutageStorm() })
 			} else if target {
 				rebase(cmd.Flags(), func() { p = promises.TargetStorm() })
 			} else if trueWeight {
@@ -59,6 +63,11 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	// --readers shows what a storm costs small fetches. It is off for the same reasons. Turn it on after a change to how
 	// repair shares links and disks. See journal/test-beds-for-healing.md.
 	f.BoolVar(&readers, "readers", false, "like --target with 60 hosts, 4m, weight 3, files of 20 to 70 MB, 4 restores, 6 reboots and no liar (15 GB of disk)")
+	// --outages shows whether repair feeds itself when hosts come back. It is off because it takes 25 minutes and four cores. Turn it
+	// on after a change to repair, offences or the sharing of links. See journal/repair-must-not-feed-itself.md.
+	f.StringVar(&p.Outages, "outages", "", "in place of one loss, hosts keep going away as this `mix` says: "+outages.Names()+
+		". It starts from 60 hosts, 3 keepers, 40s, 1500kbit, --queue 0, and a --liar that starves its readers (5 GB of disk)")
+	f.Float64Var(&p.Hours, "hours", promises.OutageStorm().Hours, "of --outages; an hour is two deadlines")
 	// --sim gives the same figures for a seed however busy the machine is, in about a minute of one core and 2.4 GB. It is off
 	// because it is no guide to hosts that must find their own limits. Turn it on to compare two rules. See
 	// journal/one-drill.md.
@@ -86,9 +95,11 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.BoolVar(&p.Aged, "aged", p.Aged, "fill the hosts as a month of churn leaves them in \"drill model\"")
 	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
 
+	f.Var(&p.Space, "space", "that each host offers; 0 is its whole disk")
+
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
 	f.DurationVar(&p.RoundTrip, "round-trip", 0, "to add between any two machines")
-	f.Var(&p.Queue, "queue", "that a link buffers before it drops")
+	f.Var(&p.Queue, "queue", "that a link buffers before it drops; with 0, only the hosts themselves keep to --link")
 	// --unconfigured tests hosts that must find their own limits. It is off so that a storm measures repair alone. Turn it on
 	// after a change to how links are shared, and not with --sim, which gave 6.74 wire bytes a lost byte where processes gave
 	// 2.56. See journal/one-drill.md and journal/sharing-a-link.md.
@@ -112,6 +123,9 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.Float64Var(&p.StoreShare, "store-share", p.StoreShare, "`share` of its download that stores are offered at")
 	f.Var(&p.FetchMax, "fetch-max", "of a file that the Zipf fetches ask for")
 	f.Var(&p.StoreMax, "store-max", "of a file that is stored meanwhile")
+	cmd.MarkFlagsMutuallyExclusive("outages", "target")
+	cmd.MarkFlagsMutuallyExclusive("outages", "readers")
+	cmd.MarkFlagsMutuallyExclusive("outages", "true-weight")
 	cmd.AddCommand(newStormFill(c), newStormPlay(c), newStormWatch(c), newStormSample(), newStormLie(c), newStormJudge())
 	return cmd
 }

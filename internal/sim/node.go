@@ -32,6 +32,8 @@ type Node struct {
 	// Link is its machine's upload from its next start, and Limit is what a host is told
 	// that its link carries, both in bytes a second.
 	Link, Limit int64
+	// Space is what a host offers from its next start, in bytes. Zero is its whole disk.
+	Space int64
 
 	swarm        *Swarm
 	member       *simetcd.Member // nil unless it runs etcd
@@ -221,7 +223,7 @@ func (n *Node) runHost(ctx context.Context, sockets *simnet.Sockets, l net.Liste
 	}
 	h, err := host.New(host.Config{
 		Self: self, Addr: n.Addr.String(), Region: n.Region, Keepers: n.swarm.Invitation().Keepers,
-		Up: n.Limit, Down: n.Limit, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load, Vouchers: n.Vouchers,
+		Up: n.Limit, Down: n.Limit, Space: n.Space, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load, Vouchers: n.Vouchers,
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"log/slog"
 	"os"
@@ -76,10 +77,13 @@ type storm struct {
 	healed        record.Time // see [record.Storm]
 }
 
+// Figures are what a storm has measured.
+type Figures interface{ Print(io.Writer) }
+
 // play runs a storm on a swarm that holds an archive, and judges its record in dir.
 // If the storm was played, there are figures, even beside an error that says what
 // the swarm did wrong. It also returns the files that were stored meanwhile.
-func (p Storm) play(ctx context.Context, bed stormbed, archive []load.File, dir string, log *log.Logger) (_ *verdict.Storm, stored []load.File, _ error) {
+func (p Storm) play(ctx context.Context, bed stormbed, archive []load.File, dir string, log *log.Logger) (_ Figures, stored []load.File, _ error) {
 	path := filepath.Join(dir, RecordFile)
 	os.Remove(path) // an earlier storm's
 	out, err := record.Append(path)
@@ -99,7 +103,13 @@ func (p Storm) play(ctx context.Context, bed stormbed, archive []load.File, dir 
 	})
 	lasting, stop := context.WithCancel(ctx)
 	s.background, s.lasting = errgroup.WithContext(lasting)
-	wrong, err := s.measure(s.lasting)
+	var tally *verdict.Outages
+	var wrong error
+	if p.Outages == "" {
+		wrong, err = s.measure(s.lasting)
+	} else {
+		tally, err = s.measureOutages(s.lasting)
+	}
 	stop()
 	if err := errors.Join(err, s.background.Wait(), out.Close()); err != nil {
 		return nil, stored, err
@@ -108,18 +118,26 @@ func (p Storm) play(ctx context.Context, bed stormbed, archive []load.File, dir 
 	if err != nil {
 		return nil, stored, err
 	}
-	figures, err := verdict.JudgeStorm(r)
-	if figures != nil {
-		s.tellOfRobbed(figures.Robbed)
+	if tally != nil {
+		return tally, stored, tally.Judge(r, s.losses.Files())
 	}
+	figures, err := verdict.JudgeStorm(r)
+	if figures == nil {
+		return nil, stored, errors.Join(err, wrong)
+	}
+	s.tellOfRobbed(figures.Robbed)
 	return figures, stored, errors.Join(err, wrong)
 }
 
 func (p Storm) traffic(archive []load.File, out *record.Writer, stored func(load.File)) operator.StormTraffic {
 	mix := load.Mix{Min: int64(p.MinSize), Max: int64(p.StoreMax)}
+	timeout := p.Deadline
+	if p.Outages != "" { // Its stores are small, and its fetches large.
+		mix, timeout = load.Mix{Min: int64(outageStoreSize), Max: int64(outageStoreSize)}, 2*p.Deadline
+	}
 	return operator.StormTraffic{
 		Archive: archive, Seed: p.Seed, Record: out,
-		FetchBytes: p.FetchShare * p.allLinks(), FetchMax: int64(p.FetchMax), FetchTimeout: p.Deadline,
+		FetchBytes: p.FetchShare * p.allLinks(), FetchMax: int64(p.FetchMax), FetchTimeout: timeout,
 		Stores: p.StoreShare * p.allLinks() * p.fileShare() / mix.Mean(), StoreMix: mix, Stored: stored,
 	}
 }
@@ -192,6 +210,9 @@ func (s *storm) prepare(ctx context.Context) error {
 // chooseVictims passes over hosts with less than half the usual load, such as
 // the victims of an earlier storm: losing them would be too easy.
 func (s *storm) chooseVictims() ([]*node, error) {
+	if s.p.Outages != "" {
+		return nil, nil
+	}
 	held, _ := s.losses.Held()
 	mean := func(hosts ...*node) (bytes int64) {
 		for _, h := range hosts {
@@ -230,7 +251,7 @@ func (s *storm) chooseLiar(ctx context.Context) (err error) {
 		return err
 	}
 	s.liar = shuffled(load.NewRand(s.Seed, liarStream), ordinary)[0]
-	s.log.Printf("%s will lie to rebuilders", s.liar.label)
+	s.log.Printf("%s will be the liar", s.liar.label)
 	s.mask, err = s.strike(ctx, "liar-sabotage").front(s.liar, s.p.Deadline)
 	return err
 }

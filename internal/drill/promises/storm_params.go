@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/outages"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/unit"
@@ -37,10 +38,11 @@ type Storm struct {
 
 	Weight    float64   // n/k of all files is what all links could send in this many deadlines, under any code
 	ShelfSize unit.Size // zero for the target's proportion
+	Space     unit.Size // that each host offers once the swarm is filled; zero for no limit
 
 	Link         unit.Rate
 	RoundTrip    time.Duration // added between any two machines
-	Queue        unit.Size     // what Link buffers before it drops; a slow one, in proportion
+	Queue        unit.Size     // what Link buffers before it drops; a slow one, in proportion. With zero, only the hosts themselves keep to Link
 	Unconfigured bool          // hosts are not told their limits
 	SlowShare    float64       // of the hosts
 	SlowSpeed    float64       // of Link
@@ -60,7 +62,12 @@ type Storm struct {
 	// percent of slow links, spent on large files, would be a dozen samples.
 	FetchMax, StoreMax unit.Size
 
-	Liar bool // one host that stays sends rebuilders wrong shares
+	// Outages, if set, names a mix of package outages. Hosts then go away as it says for some
+	// Hours, which scale with the deadline, in place of the one loss that Random and Over describe.
+	Outages string
+	Hours   float64
+
+	Liar bool // one host that stays sends rebuilders wrong shares or, with Outages, starves its readers
 }
 
 // QuickStorm is a light storm that is over in about a minute, on 1 GB of disk.
@@ -87,7 +94,16 @@ func TrueWeightStorm() Storm {
 }
 
 func (p Storm) validate() error {
+	if _, err := outages.Named(p.Outages); err != nil && p.Outages != "" {
+		return err
+	}
 	switch {
+	case p.Outages != "" && !(p.Hours > 0):
+		return errors.New("--hours must be above zero")
+	case p.Outages != "" && p.Queue > 0:
+		return errors.New("--outages takes --queue 0, since the links of hosts that join later would have no cap")
+	case p.Queue == 0 && (p.Unconfigured || p.SlowUntold || p.Restores > 0):
+		return errors.New("with --queue 0 nothing caps a link, which --unconfigured, --slow-untold and --restores need")
 	case p.Deadline <= 0 || p.Link < unit.Kbit || p.Weight <= 0 || p.Calm <= 0 || p.GiveUp <= 0 || p.Regions <= 0:
 		return errors.New("--deadline, --link, --weight, --calm, --give-up and --regions must be above zero")
 	case p.K <= 0 || p.N <= p.K:

@@ -20,12 +20,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/drill/verdict"
 )
 
 // Run plays the storm on processes. If it was played there are figures, even beside
 // an error that says what the swarm did wrong.
-func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger) (_ *verdict.Storm, err error) {
+func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger) (_ Figures, err error) {
 	if err := p.validate(); err != nil {
 		return nil, err
 	}
@@ -50,7 +49,9 @@ func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger)
 		// between keepers. One poll would last a deadline, and count towards the heal time.
 		bed.statsAtOnce = 16
 	}
-	if err := bed.start(ctx, p.swarm(told)); err != nil {
+	options := p.swarm(told)
+	options.HostSpace = p.Space
+	if err := bed.start(ctx, options); err != nil {
 		return nil, err
 	}
 	figures, stored, err := p.play(ctx, bed, m.Files, p.Dir, log)
@@ -129,7 +130,9 @@ func (b *processes) capLinks(ctx context.Context, p Storm, slow []*node) (_ oper
 	for i := range p.Restores {
 		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: p.Link, Down: p.Link})
 	}
-	err = b.network.Cap(links, time.Duration(float64(p.Queue)/float64(p.Link.In(time.Second))*float64(time.Second)))
+	if p.Queue > 0 {
+		err = b.network.Cap(links, time.Duration(float64(p.Queue)/float64(p.Link.In(time.Second))*float64(time.Second)))
+	}
 	if err == nil && p.roundTrip() > 0 {
 		err = b.network.Delay(p.roundTrip())
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/drill/verdict"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/sim"
@@ -25,7 +24,7 @@ import (
 
 // Simulate is [Storm.Run] in the simulator, inside a synctest bubble. The swarm's disks
 // are in memory. p.Dir must exist, and gets the record.
-func (p Storm) Simulate(ctx context.Context, trace io.Writer, log *log.Logger) (*verdict.Storm, error) {
+func (p Storm) Simulate(ctx context.Context, trace io.Writer, log *log.Logger) (Figures, error) {
 	network, err := p.settings().Network()
 	if err := errors.Join(err, p.validate()); err != nil {
 		return nil, err
@@ -64,6 +63,35 @@ type simulatedStorm struct {
 	*simulated
 	asker    *client.Client
 	machines []netip.Addr // of the operators
+	p        Storm        // once the links are capped
+}
+
+// addHost gives the new host the storm's usual link.
+func (b *simulatedStorm) addHost(context.Context) (*node, error) {
+	h := b.swarm.AddHost()
+	h.Kill()
+	b.setLink(h, b.p.Link)
+	b.setDelay(h.Addr.Addr())
+	h.Start()
+	return b.node(h), nil
+}
+
+// setLink gives a host a link and its space, from its next start.
+func (b *simulatedStorm) setLink(h *sim.Node, link unit.Rate) {
+	if h.Space, h.Limit = int64(b.p.Space), perSecond(link); b.p.Unconfigured {
+		h.Limit = 0
+	} else if b.p.SlowUntold {
+		h.Limit = perSecond(b.p.Link)
+	}
+	if b.p.Queue > 0 {
+		h.Link = perSecond(link)
+		b.swarm.Network.Cap(h.Addr.Addr(), h.Link)
+	}
+	b.swarm.Network.Count(h.Addr.Addr())
+}
+
+func (b *simulatedStorm) setDelay(ip netip.Addr) {
+	b.swarm.Network.SetDelay(ip, max(b.p.roundTrip()/4, 50*time.Microsecond)) // A round trip passes the middle of the network twice.
 }
 
 // newOperator returns a client on a machine of its own.
@@ -80,17 +108,13 @@ func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (eve
 	for _, n := range nodes {
 		n.Kill()
 	}
+	b.p = p
 	for _, h := range b.swarm.Hosts {
-		if h.Link = perSecond(p.Link); slices.Contains(addrs(slow), h.Addr.Addr()) {
-			h.Link = perSecond(p.slowLink())
+		link := p.Link
+		if slices.Contains(addrs(slow), h.Addr.Addr()) {
+			link = p.slowLink()
 		}
-		if h.Limit = h.Link; p.Unconfigured {
-			h.Limit = 0
-		} else if p.SlowUntold {
-			h.Limit = perSecond(p.Link)
-		}
-		network.Cap(h.Addr.Addr(), h.Link)
-		network.Count(h.Addr.Addr())
+		b.setLink(h, link)
 	}
 	for range p.Restores {
 		endpoint, ip, err := b.newOperator()
@@ -101,12 +125,11 @@ func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (eve
 		restores = append(restores, endpoint)
 	}
 	everyone, _, err := b.newOperator()
-	delay := max(p.roundTrip()/4, 50*time.Microsecond) // A round trip passes the middle of the network twice.
 	for _, ip := range append(b.machines, b.clients.IP()) {
-		network.SetDelay(ip, delay)
+		b.setDelay(ip)
 	}
 	for _, n := range nodes {
-		network.SetDelay(n.Addr.Addr(), delay)
+		b.setDelay(n.Addr.Addr())
 		n.Start()
 	}
 	return everyone, restores, err
