@@ -53,7 +53,9 @@ func (p Storm) settings() config.Settings {
 	}
 	if network, err := s.Network(); err == nil && p.Scaled {
 		target, slower := settings.Network{Deadline: settings.DefaultDeadline}, float64(targetLink)/float64(p.Link)
-		s.Period = scale(target.ProofPeriod(), slower*p.proofsAgainstTarget(network.Code))
+		if p.Outages == "" { // Those are judged by the age of losses, which are dated from their last proofs.
+			s.Period = scale(target.ProofPeriod(), slower*p.proofsAgainstTarget(network.Code))
+		}
 		s.ProbePeriod = scale(target.ProbeInterval(), slower)
 	}
 	return s
