@@ -40,7 +40,18 @@ The promise P224 was reworded.
 - **New:** A host that fails test reads of three shelves, each within an hour of the last and over more than five minutes in all, has all its shelves moved. It can join again after an hour. That is a day if it has failed on three occasions, or had its shelves moved twice in a day, unless repairs had filled its link or dismissals are paused.
 
 ## The runs
-RUNS
+Each ran once, on five cores that were shared with other runs and tests. Losses are in deadlines. The oldest loss is as `status` dates it, and the slowest cover is the drill's own time from an outage until the host had no seat or was back.
+
+| code | bed, seed | honest hosts dismissed | oldest loss | slowest cover | a keeper rested | starver given up; without seats |
+|---|---|---|---|---|---|---|
+| old | simulator, 1 | 1 | 2.07 | 1.70 | 5% of the time | it had been dismissed while honest |
+| old | simulator, 4, stopped after hour 13 | 12 | 6.29 | | 97% of hour 13 | |
+| new | simulator, 4 | 0 | 1.22 | 1.25 | never | 0.71; 1.23 |
+| new | processes, 284001 | 0 | 1.30 | 1.01 | never | 0.69; 1.41 |
+| new | simulator, 284002 | 0 | 1.13 | 0.70 | never | 0.66; 1.13 |
+
+With the new code no honest host was banned or given up while it ran, no fetch failed, and every file ended with 24 slots. In each of those runs the oldest loss came in the hour in which the starver began, since to find it takes two checks.
+Before the last choice was added, seeds 1, 11 and 4 had no dismissal either, and oldest losses of 1.48, 1.44 and 1.73. The last came as the starver was suspended again, in the hour after five outages, and that run was stopped there.
 
 ## What is left
 - **Rival rebuilds.** On the old code one seat was rebuilt by ten hosts at once. Nothing in the planner was changed, but with quicker links shelves dropped for each one moved fell from 1.73 to 1.20 on seed 1.
