@@ -19,11 +19,11 @@ type withNames struct {
 	lists     []string
 	resumedAt uint64            // the number that both resumes took
 	others    map[string]string // more versions, and the folders that they were made from
-	sides     []string          // that the admin must sign, if three invitations have hosts
+	sides     []string          // what the admin signs
 }
 
 var (
-	secondRelease = withNames{format2, []string{"rs.txt", "lanes.json", "lanes-open.txt"}, 1_000_000, nil, nil}
+	secondRelease = withNames{format2, []string{"rs.txt", "lanes.json", "lanes-open.txt"}, 1_000_000, nil, []string{"--none"}}
 	thirdRelease  = withNames{format3, []string{"lanes.json", "lanes-open.txt"}, 6_475_507_000_000,
 		map[string]string{bobsName + "@1": "revoked-1", bobsName + "@2": "revoked"}, []string{"default", "university", "library"}}
 )
@@ -76,9 +76,7 @@ func (a withNames) goOn(t *testing.T) released {
 	for i := 2; i <= releasedHosts; i++ {
 		start(t, "host", r.host(i))
 	}
-	if a.sides != nil {
-		a.signSides(r)
-	}
+	a.signSides(r)
 	r.awaitStoring(releasedKeepers, releasedHosts)
 	r.awaitProofs(a.lists...)
 	r.awaitFiles(a.lists...)

@@ -952,3 +952,6 @@ Seven kept every promise. Seed 33012 broke `kept`, which was [the judge's fault]
 ## The upgrade to protocol 4
 `upgrade` ran twice at 2b7cd1f7, side by side on four cores: seed 1 from ba470c3f, and seed 2 from 0f04413. Both kept every promise, over 1,186 and 1,162 calls.
 Its judge now takes `lock/held: is a directory` as an old program's refusal too.
+
+## Sides
+`sides` kept every promise on seed 2. On seed 1 its first draft demanded `busy` of a store while a side was away, and got `unavailable`, since that side also had half of the witnesses (P28). It now takes either refusal.

@@ -34,7 +34,7 @@ An older set says neither. If three invitations have *ever* had a host in such a
 Our first plan was to stop there. But repairs would then have drifted towards the largest invitation, which is less protection than before. So `planner/unsigned.go` keeps the old limit for repairs in that state.
 With one or two invitations nothing changes.
 
-What is still inferred, and only until the admin signs: a catalog that was lost learns of an invitation when one of its hosts is heard. And only keepers know of the wait.
+A catalog that was lost cannot count, so it too waits for the admin ([B2880](bugs/b2880-a-lost-catalog-forgets-an-invitation.md)). Only keepers know of the wait.
 
 ## The moves after signing
 A host in another side's seat is a stand-in, like a guest in an invited seat. Its replacement goes last in the queue, and yields to lost shelves. About half of the seats that belong to a side move once, if the sides are of one size.
@@ -64,4 +64,4 @@ A node that has never seen the set. A stolen invitation of each side. A repair's
 ## The judge
 Each seed with three or four invitations now has sides, and half of those with two. `placed` has a new demand: no store is acknowledged with a guest in an invited seat, or with a host in another side's.
 `not-robbed` excuses a stand-in's lost seat only if a proper host took it, where any other invitation's would do before. `progress` excuses a refusal while one side has too few fit hosts.
-No seed signs sides in the middle of a run: `keeper/sides_test.go` and the archive of ba470c3f test that.
+No seed signs sides in the middle of a run: `keeper/sides_test.go`, the check's scenario `sides` and the archive of ba470c3f test that.

@@ -1,4 +1,4 @@
-"""Short, fixed sequences of requests and faults, each of which once gave a loss or a wrong answer.
+"""Short, fixed sequences of requests and faults, most of which once gave a loss or a wrong answer.
 
 A story records what it got beside what the promise allows. A rule that no story reached has nothing to forge, so the run does not count.
 """

@@ -20,9 +20,15 @@ const firstInvitation = "first"
 func newClosedSwarm(t *testing.T) *swarm { return startClosedSwarmOf(t, 4, 7) }
 
 // startClosedSwarmOf starts a closed network that stores 2 of n. Its hosts are invited.
-func startClosedSwarmOf(t *testing.T, n, hosts int) *swarm {
+// As after an upgrade, its set is silent on sides.
+func startClosedSwarmOf(t *testing.T, n, hosts int) *swarm { return startClosed(t, n, hosts, false) }
+
+// startSwarmWithoutSides is [startClosedSwarmOf] with a set that says that there are no sides, as a new network's does.
+func startSwarmWithoutSides(t *testing.T, n, hosts int) *swarm { return startClosed(t, n, hosts, true) }
+
+func startClosed(t *testing.T, n, hosts int, noSides bool) *swarm {
 	network := rpctest.NewNetwork()
-	network.Closed = true
+	network.Closed, network.NoSides = true, noSides
 	return startSwarmIn(t, network, n, hosts, quorumtest.Deadline, simtest.Network(t) == nil)
 }
 

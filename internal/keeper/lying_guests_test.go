@@ -209,7 +209,7 @@ func TestAStoreThatAvoidsGuestsGetsThemIfTheInvitedHostsAreTooFew(t *testing.T) 
 func TestGuestsThatAnswerBothSidesOfAPartitionHaveNoFileDenied(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const far = "127.0.2.1"
-		s := startClosedSwarmOf(t, 6, 4)
+		s := startSwarmWithoutSides(t, 6, 4)
 		guests := []*node{s.addGuest(), s.addGuest()}
 		s.awaitGoodHosts()
 		s.awaitWhole(s.put(1000))

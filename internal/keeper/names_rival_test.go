@@ -41,7 +41,7 @@ func TestAReplacedKeeperGivesNoOldVersionForTheLatest(t *testing.T) {
 // B1692. It has run throughout, and sees just what it would if n-k hosts had died.
 func TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := startClosedSwarmOf(t, 6, 8)
+		s := startSwarmWithoutSides(t, 6, 8)
 		version := s.write(s.name("n"), contents{"a": "1"})
 		first := s.replaceKeeper(s.hosts[:4]...)
 		s.addHosts(4)

@@ -232,3 +232,30 @@ func TestAHostThatGoesByANameIsJudgedByWhereThatLeads(t *testing.T) {
 		}
 	})
 }
+
+func TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.awaitStanding(api.Leaving, o.inside...)
+		o.sign(identity.Private)
+		f := o.put(1000)
+		spare := o.addHostAt(netip.MustParseAddr("10.0.0.2"))
+		o.awaitStanding(api.Good, spare)
+		o.sign(identity.Public)
+		o.awaitStanding(api.Leaving, spare)
+		o.inside[0].stop()
+		time.Sleep(2 * time.Duration(o.deadline))
+		var stuck error
+		if !o.hasShelves(spare) {
+			stuck = errors.New("the slot is still lost, though a host that could rebuild it is idle")
+		}
+		knownbug.Shows(t, "B2881", stuck)
+
+		o.sign(identity.Private)
+		o.awaitWhole(f, o.inside[0])
+	})
+}
+
+func (o *office) hasShelves(h *node) bool {
+	return slices.ContainsFunc(o.anyStatus().Hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Shelves > 0 })
+}

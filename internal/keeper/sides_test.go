@@ -146,3 +146,22 @@ func TestRepairKeepsTheOldLimitUntilTheAdminHasSigned(t *testing.T) {
 		}
 	})
 }
+
+// A new catalog learns of an invitation only from its hosts, so it cannot tell whether the network had a limit.
+func TestALostCatalogDoesNotStandInForTheAdminsWordOnSides(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newClosedSwarm(t)
+		s.addSomeInvited("second", 2)
+		f := s.put(1000)
+		away := s.addInvited("third")
+		s.wantRefusal(awaitsSides)
+		s.loseCatalogWithout(away)
+		s.awaitFile(f)
+		time.Sleep(time.Duration(s.deadline))
+		s.wantRefusal("the admin has yet to sign")
+
+		s.signSides(2, "second")
+		s.awaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing })
+		s.put(1000)
+	})
+}

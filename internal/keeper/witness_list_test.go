@@ -117,7 +117,7 @@ func TestWitnessesThatHaveShelvesAndNoMemoryDoNotVouchForAnOldCatalog(t *testing
 // The hosts that keep their disks have most of the seats, and are off while the file is stored.
 func TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := storeIn(startClosedSwarmOf(t, 6, 13))
+		s := storeIn(startSwarmWithoutSides(t, 6, 13))
 		time.Sleep(s.deadline.Grace())
 		rest := s.hostsBut(s.most...)
 		stop(s.most...)

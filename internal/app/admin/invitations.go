@@ -142,6 +142,9 @@ func (r *record) revoke(ids ...identity.InvitationID) {
 // SetClosed signs a set that closes or opens the network, unless the newest says so already. The caller announces it.
 func (n *Network) SetClosed(closed bool) error {
 	r := n.record
+	if closed && !r.Closed && len(r.Sides) == 0 && len(n.inForce(nil)) < 3 {
+		r.NoSides = true // An open network had no limit to lose, so it begins as a new one does.
+	}
 	r.Closed = closed
 	return n.rewrite(r)
 }

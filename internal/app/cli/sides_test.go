@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -89,5 +90,19 @@ func TestSidesThatMakeNoSenseOrWouldStopStoresAreRefused(t *testing.T) {
 		"default lab --none": "takes no names",
 	} {
 		n.wantRefused("invitation sides "+args, why)
+	}
+}
+
+func TestAnOldFolderCanOverruleThoughTheSidesDoNotFitItsCode(t *testing.T) {
+	n := newTestNetwork(t)
+	n.withHosts(map[string]int{"default": 30, "lab": 30})
+	n.run(n.dir, "code rs --k 12 --n 16")
+	older := n.copy()
+	n.run(n.dir, "code rs --k 8 --n 24")
+	n.run(n.dir, "invitation sides default lab --yes")
+	_, err := runIn(t, older, "keeper announce --overrule")
+	knownbug.Shows(t, "B2882", err)
+	if n.trust.Set().SidesInForce() != 2 {
+		t.Error("overruling has undone the sides")
 	}
 }

@@ -19,6 +19,9 @@ func (s *Service) Refusal(v *view.View) error {
 	if v.Swarm.AwaitsSides(s.CodeForNewFiles()) {
 		return s.busy(fmt.Sprintf("%d invitations have had hosts, and the admin has yet to sign whether sides keep each from taking a file: "+
 			"see `holdfast invitation sides`", v.Swarm.UnsignedInvitations))
+	} else if v.Unsigned && v.Generation.History.Lost() {
+		return s.busy("the catalog may have lost count of the invitations, and the admin has yet to sign whether sides keep each from taking a file: " +
+			"see `holdfast invitation sides`")
 	}
 	switch full, failing := s.Catalog.WriteError(), s.Catalog.DiskError(); {
 	case errors.Is(full, catalog.ErrFull):
