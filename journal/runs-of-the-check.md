@@ -954,4 +954,5 @@ Seven kept every promise. Seed 33012 broke `kept`, which was [the judge's fault]
 Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 
 ## Sides
-`sides` kept every promise on seed 2. On seed 1 its first draft demanded `busy` of a store while a side was away, and got `unavailable`, since that side also had half of the witnesses (P28). It now takes either refusal.
+`sides` kept every promise on seeds 2 and 3. On seed 1 its first draft demanded `busy` of a store while a side was away, and got `unavailable`, since that side also had half of the witnesses (P28). It now takes either refusal.
+`upgrade` from ba470c3f kept every promise on seed 1, with the fix of [B2880](bugs/b2880-a-lost-catalog-forgets-an-invitation.md).
