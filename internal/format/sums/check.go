@@ -16,6 +16,7 @@ var ErrBadSum = errors.New("sum does not match its tag")
 
 // Check returns nil if an answer proves the slots with some index of those files. The host may say which rows of the group's
 // list it has summed: it cannot pass for a file that was never tagged. So a keeper needs no record of what was.
+// The rows must come from the keeper's own list, since a mask depends on no field of an entry but its root.
 func (k *Key) Check(rows group.List, index int, seed slot.Seed, answer []byte) error {
 	if index < 0 || index >= k.code.N {
 		return fmt.Errorf("a file of %d slots has no slot %d", k.code.N, index)

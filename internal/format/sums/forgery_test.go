@@ -3,6 +3,7 @@ package sums
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -40,6 +41,34 @@ func TestTermsThatCancelProveNothing(t *testing.T) {
 		if g.Check(rows, 3, seedOf(1), zeros) == nil {
 			t.Errorf("zeros passed for %s", name)
 		}
+	}
+}
+
+// One root has the same masks at any offset. A short search finds two offsets that draw the same symbols and factors too.
+func TestTwoCopiesOfAFileThatWasNeverTaggedDoNotCancel(t *testing.T) {
+	c, row, drawn := challenge{3, seedOf(1)}, encode(usual, noise(stripe, 0), 0).Place, map[string]group.Place{}
+	for ; ; row.Offset = row.End() {
+		var terms string
+		for _, s := range c.appendSymbols(nil, row) {
+			terms += fmt.Sprint(s, c.factor(row, s))
+		}
+		if twin, found := drawn[terms]; found {
+			rows := group.List{twin, row}
+			if must(0, rows.Validate()); keyFor(usual).Check(rows, c.index, c.seed, make([]byte, AnswerSize(usual))) == nil {
+				t.Errorf("zeros passed for the copies at %d and %d, after %d tries", twin.Offset, row.Offset, len(drawn))
+			}
+			return
+		}
+		drawn[terms] = row
+	}
+}
+
+func TestASecondCopyOfAFileStaysOnMerkleProofs(t *testing.T) {
+	f, tagger := encode(usual, noise(70_000, 0), 0), keyFor(usual).NewTagger()
+	must(0, tagger.Add(f.Place, bytes.NewReader(f.data)))
+	f.Offset = f.End()
+	if err := tagger.Add(f.Place, bytes.NewReader(f.data)); !errors.Is(err, ErrNotCovered) || len(tagger.Rows()) != 1 {
+		t.Errorf("%d files are tagged: %v", len(tagger.Rows()), err)
 	}
 }
 

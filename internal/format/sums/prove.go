@@ -77,15 +77,17 @@ func split(answer []byte) (sum, tag []byte) {
 	return answer[:len(answer)-tagSize], answer[len(answer)-tagSize:]
 }
 
-// validateRows refuses a file that is there twice, whose terms would cancel.
+// validateRows refuses a root that is there twice, even at two offsets, since its terms could cancel.
 func validateRows(code erasure.Code, rows group.List) error {
 	if len(rows) == 0 {
 		return errors.New("a sum of no files proves nothing")
 	}
+	seen := make(map[slot.Hash]bool, len(rows))
 	for _, row := range rows {
-		if row.Entry.Code != code || !Covers(row.Entry) {
+		if row.Entry.Code != code || !Covers(row.Entry) || seen[row.Entry.Root] {
 			return fmt.Errorf("file at offset %d: %w", row.Offset, ErrNotCovered)
 		}
+		seen[row.Entry.Root] = true
 	}
 	return rows.Validate()
 }

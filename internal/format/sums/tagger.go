@@ -17,24 +17,25 @@ var ErrNotCovered = errors.New("a sum cannot prove this file")
 // Tagger makes the tag file of a group. Two keepers that tag the same files make the same one.
 // It holds the tags, which are a 330th of the files' bytes at 8 of 24.
 type Tagger struct {
-	key  *Key
-	rows group.List
-	tags []byte // of each stripe in turn
+	key   *Key
+	rows  group.List
+	roots map[slot.Hash]bool // of the rows
+	tags  []byte             // of each stripe in turn
 }
 
 // NewTagger returns a tagger with no files.
-func (k *Key) NewTagger() *Tagger { return &Tagger{key: k} }
+func (k *Key) NewTagger() *Tagger { return &Tagger{key: k, roots: map[slot.Hash]bool{}} }
 
 // Add reads a file that lies after those added so far, and tags it only if encoding it again gives its root. Otherwise
 // a host could pass for bytes that are not its slot, and one mask could hide two symbols. After an error the tagger is as it was:
 //   - [slot.ErrNotContent] means that the bytes do not have the entry's ID;
 //   - [slot.ErrMiscoded], that they do, but the slots are not their encoding;
-//   - [ErrNotCovered], that the entry fails [Covers], or that a stripe is all zeros, whose sum any host could give.
+//   - [ErrNotCovered], that the entry fails [Covers], that its root is tagged already, or that a stripe is all zeros, whose sum any host could give.
 func (t *Tagger) Add(p group.Place, file io.Reader) error {
 	rows := append(t.rows, p)
 	if err := rows[max(len(rows)-2, 0):].Validate(); err != nil {
 		return err
-	} else if p.Entry.Code != t.key.code || !Covers(p.Entry) {
+	} else if p.Entry.Code != t.key.code || !Covers(p.Entry) || t.roots[p.Entry.Root] {
 		return ErrNotCovered
 	}
 	size, zeros := t.key.stripeTagsSize(), false
@@ -57,6 +58,7 @@ func (t *Tagger) Add(p group.Place, file io.Reader) error {
 		return fmt.Errorf("a stripe is all zeros: %w", ErrNotCovered)
 	}
 	t.rows, t.tags = rows, append(t.tags, tags...)
+	t.roots[p.Entry.Root] = true
 	return nil
 }
 
