@@ -163,9 +163,10 @@ func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.
 // B1446.
 func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
+		founded := time.Now()
 		s := newSwarm(t)
 		began := time.Now().Truncate(time.Second)
-		earliest := began.Add(-time.Duration(s.deadline)) // The bound may lie before the store, but must still be of use.
+		earliest := founded.Add(-settings.Network{Deadline: s.deadline}.ProofPeriod()) // The bound is a period before the time through which the host is proved.
 		f := s.put(1000)
 		acknowledged, silent := time.Now(), s.awaitWhole(f)[0]
 		silent.stop() // so that no new proof fills the blank

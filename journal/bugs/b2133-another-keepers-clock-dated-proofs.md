@@ -23,5 +23,5 @@ The group's date was first left out only if it was in the future, or over three 
 No rule can tell that case apart: a keeper whose clock was put right finds the same date on its disk as one that stored the file that much later.
 
 ## Cost
-`proved_after` can lie up to a period before the file was stored. That is true, but B1446's test forbade it, and now allows a deadline.
+`proved_after` lies a period before the time through which the host has been proved, and so can be from before the file was stored. That is true, but B1446's test forbade it, and now allows just that.
 After a lost catalog, a slot of a young group is `suspect` until its first proof, like that of an old one.
