@@ -1,17 +1,21 @@
-# B2742: a front with no `--domain` can take a virtual-host request for a bucket that does not exist for a path-style one
+# B2742: a front takes an unsigned virtual-host read for a path-style one if its proxy hides the host name
 
 Status: limit.
 
 ## How it showed
-By reasoning, with the fix of [B2741](b2741-a-bucket-in-the-host-name-was-ignored.md). `PUT /era/new` at `missing.s3.example.org` lands in the bucket `era`, and a bare `GET /` there gets the list of buckets.
+By reasoning, with the fix of [B2741](b2741-a-bucket-in-the-host-name-was-ignored.md). At first it was wider: with no `--domain`, `PUT /era/new` at `missing.s3.example.org` landed in the bucket `era`, and a bare `GET /` there got the list of buckets.
 
-## Why no fix is possible
-Those are, byte for byte, the path-style requests of a client whose endpoint is `missing.s3.example.org`, which must work (P185). Nothing that the front has tells the two apart.
-The same goes for an unsigned read whose proxy drops the host name and does not forward it. A signed one fails its signature.
+## The argument, checked
+We argued that those are the path-style requests of a client whose endpoint is `missing.s3.example.org`, which must work. A second model broke that. The front can be told its names, so to refuse all others has only a cost, and the write broke P95.
+
+Now a host name with a dot gets 501 unless it is under a `--domain`, also if a proxy forwards it. That replaces three guesses, and a call to the keepers for each request. The price is one step in the upgrade of every front that has such a name.
+P185 was "SigV4 works in headers, in presigned URLs and in chunks, with path-style requests and any region." It gains: "**Scope:** a host name with a dot must be given with `--domain`."
+
+## Why no fix is possible for the rest
+A proxy that replaces the host name, and does not forward it, passes on the very bytes of a path-style read. A signed request fails its signature, so nothing is written.
 
 ## What users see
-It takes a client in virtual-host style, a wildcard name for the front, no `--domain`, and a bucket that was never made. Such a client cannot make a bucket, and each of its requests for one that exists is refused with the remedy.
-With `--domain`, the answer is `NoSuchBucket`.
+`GET /era/1` at `history.s3.example.org` gives the object `1` of the bucket `era`, if there is one. Have the proxy pass `Host` on unchanged.
 
 ## Tests
 `TestBucketsInHostNames/are_refused_elsewhere` in `s3/cmd/holdfast-s3` ends with an expected failure.

@@ -44,16 +44,17 @@ func TestBucketsInHostNames(t *testing.T) {
 		plain.want(t, 404, "HEAD /era/new", "")
 		plain.want(t, 404, "HEAD /DONE", "")
 		var misread error
-		if plain.at("missing.s3.example.test").do("GET /era/1", "").status == 200 {
-			misread = errors.New("a bucket that does not exist has another's object")
+		if plain.unsigned().do("GET /era/1", "").status == 200 { // as a proxy that hides the name passes on history.s3.example.test/era/1
+			misread = errors.New("one bucket has another's object")
 		}
 		knownbug.Shows(t, "B2742", misread)
 	})
 	t.Run("leave ordinary names alone", func(t *testing.T) {
-		for _, f := range []server{plain.at("s3.example.test"), plain.at("localhost:9000"), plain.at("history"), plain.at("[::1]:9000"), told.at("era.s3.example.test"), told.at("s3.other.test")} {
+		told.want(t, 200, "PUT /history/plain", "", "X-Forwarded-Host: s3.example.test")
+		for _, f := range []server{plain, plain.at("localhost:9000"), plain.at("history"), plain.at("[::1]:9000"), told.at("s3.example.test"), told.at("era.s3.example.test")} {
 			f.wantObject(t, "/history/era/1", "/history/era/1")
 			f.want(t, 409, "PUT /history", "")
-			f.want(t, 200, "PUT /history/plain", "", "X-Forwarded-Host: s3.example.test")
+			f.want(t, 200, "PUT /history/plain", "", "X-Forwarded-Host: localhost:9000")
 			for _, request := range []string{"GET /", "GET /?x-id=ListBuckets&prefix=h&max-buckets=5", "GET /history?list-type=2&prefix=era/"} {
 				f.want(t, 200, request, "")
 			}
@@ -142,7 +143,7 @@ func testUnknownDomain(t *testing.T, f server, domain string) {
 			t.Errorf("%s at %s: the refusal gives no remedy: %s", request, f.host, got.body)
 		}
 	}
-	for _, host := range []string{"history." + domain, "HISTORY." + domain + ".:9000", "main.net." + domain, "upper." + domain, "missing.localhost:9000", "missing.127.0.0.1"} {
+	for _, host := range []string{"history." + domain, "HISTORY." + domain + ".:9000", "main.net." + domain, "upper." + domain, "missing." + domain, "missing.localhost:9000", "missing.127.0.0.1"} {
 		for _, request := range []string{"GET /", "GET /era/1", "PUT /era/new", "PUT /DONE", "DELETE /era/1"} {
 			wantRefusal(f.at(host), request)
 			wantRefusal(f, request, "X-Forwarded-Host: "+host)

@@ -23,7 +23,7 @@ import (
 
 // A request has its bucket at the start of its path, or before a domain in its host name: a virtual-host request.
 // Nothing in it says which. One that is misread lists as empty, so a sync deletes files, and writes to another bucket.
-// So a front serves the second kind under the domains that it was told, and refuses any other request that shows a sign of it.
+// So a front serves the second kind under the domains that it was told, and refuses any other request that could be one.
 
 // Domains are a front's own host names, in lower case. It is a [flag.Value].
 type Domains []string
@@ -132,34 +132,14 @@ func (f *front) signOfOtherBucket(c fiber.Ctx) (string, error) {
 	if !isKnown {
 		hosts = append(hosts, host)
 	}
-	var buckets []string
 	for _, host := range hosts {
 		if bucket, isKnown := f.domains.split(host); bucket != "" {
 			return "a proxy has replaced the Host header, which was " + host, nil
-		} else if isKnown || isAddress(host) {
-			continue
-		}
-		for bucket, domain := range cutsOf(host) {
-			if bucket == "" {
-				continue
-			} else if strings.EqualFold(domain, "localhost") || isAddress(domain) {
-				return host + " is a name under " + domain, nil
-			}
-			buckets = append(buckets, bucket)
+		} else if !isKnown && !isAddress(host) && strings.Contains(host, ".") {
+			return "this front has not been told whether " + host + " is its own name", nil
 		}
 	}
-	if len(buckets) == 0 {
-		return "", nil
-	} else if routeOf(c) == "PUT bucket" && describesEmptyBody(c) {
-		return "it seems to store an empty object, and would make a bucket", nil
-	}
-	labels, err := f.labels.now(f)
-	for _, label := range labels {
-		if slices.ContainsFunc(buckets, func(bucket string) bool { return strings.EqualFold(bucket, label) }) {
-			return "the host name begins with the bucket " + label, nil
-		}
-	}
-	return "", err
+	return "", nil
 }
 
 const (
@@ -183,11 +163,6 @@ func signInShape(c fiber.Ctx) string {
 		}
 	}
 	return ""
-}
-
-// describesEmptyBody reports whether a request has no body, and a checksum of that, as an SDK's PutObject has and no CreateBucket.
-func describesEmptyBody(c fiber.Ctx) bool {
-	return c.Request().Header.ContentLength() == 0 && c.Get("Content-MD5")+c.Get("X-Amz-Sdk-Checksum-Algorithm") != ""
 }
 
 var forwardedHost = regexp.MustCompile(`(?i)\bhost="?([^";, ]+)`)
