@@ -11,5 +11,8 @@ Only the command searched, only files, and only for Holdfast's own keys.
 ## Fix
 `client` searches all that it is given, and knows the usual key files, also in a plain tar. See [the design](../keeping-secrets-out.md), which has the costs.
 
+## What is left
+If the Complete of an S3 upload leaves out a part by which later ones were searched, a key in those may have left before the refusal. P334's scope says so.
+
 ## Tests
 `TestNoByteOfAKeyReachesAHost` in `e2e` and in `s3/cmd/holdfast-s3`, `TestEveryWayInRefusesAKeyUnlessSecretsAreAllowed` in `client`, and those of `internal/secrets`.

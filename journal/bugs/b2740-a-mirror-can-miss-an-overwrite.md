@@ -21,3 +21,9 @@ Compare checksums, as `rclone sync --checksum` does, or use `holdfast get --name
 
 ## Tests
 `TestProtocol/mirror` in `s3/cmd/holdfast-s3` is an expected failure.
+
+## The argument, checked
+A second model tried three ways, by reading. It holds.
+- **Give unsigned readers the date of the commit,** since they cannot be the uploader. That could help a stranger's mirror, and was not built. But a sync between two buckets signs as the uploader does.
+- **Fail an overwrite if the old object was read meanwhile.** Reads need no keeper, so the writing front cannot know of them, and any reader could then block all overwrites.
+- **Correct a slow clock.** Its files have the same slow dates, so its own sync would then miss a rewrite.

@@ -54,3 +54,8 @@ BLAKE3 can be split only at multiples of 1 KiB, and symbols are multiples of 64 
 ## Tests
 `TestNoCommandTakesAFalseCopyForTheFile` in `e2e`, `TestAPutDoesNotTakeAFalseCopyForADuplicate` in `s3/cmd/holdfast-s3`, `TestExactlyThePaddingMustBeZeros` in `internal/format/slot`, and `internal/keeper/falsecopy_test.go`.
 They replace the expected failure `TestBytesThatAreNotTheirFileAreRefused`, which asked for what the first point rules out.
+
+## The argument, checked
+A second model tried to break it, by reading. The first point overlooks one way: the client could send a succinct proof that its root encodes bytes with that ID, which a liar cannot forge. It would need a proof system for BLAKE3 and the code, and nobody has timed one.
+But that would only refuse the liar, who knows what it stored. So the limit stands on the table above: no honest user is told anything false. The nearest is the gateway's `HEAD`, whose 200 promises only a file's end (P159).
+To check the ID when a group is [tagged](../sums.md) comes after the commit, and so is no fix either.

@@ -1,0 +1,44 @@
+# A second reading of the changes since ba470c3f
+
+A second model, which wrote none of them, read the changes to judges, tests, promises and limits. It ran single tests, and no drill or simulator seed.
+
+## Found
+| | what was done |
+|---|---|
+| The fix of B2783 stops all repair of a file that has fewer than k slots at public addresses. An upgrade alone can cause that | [B2784](bugs/b2784-no-rebuild-out-of-a-private-network.md) is now filed as a loss, with a test. Not mended |
+| [B2742](bugs/b2742-a-missing-bucket-in-an-unknown-host-name.md)'s argument was one of cost | Mended, but for a proxy that hides the name |
+| Zeros passed as the sum of a file that was never tagged | Mended; see below |
+| B1446's test allowed a bound a deadline before the store | It allows a period before the swarm began. A period before the store was too strict, and failed in some runs |
+| P93 no longer promised the old limit to an upgraded network that has yet to sign, though repair keeps it | It gains: "Until then, repair in such an upgraded network keeps each invitation to n−k seats." |
+
+## Judges and tests
+- `placed` and `not-robbed` are stricter. `progress` excuses a refusal only while a side has fewer fit hosts than seats, and for a grace after, as it did for invited seats.
+- No seed now has three invitations with no sides, or unsigned. Only tests in `keeper` and `planner` cover those. In ba470c3f's archive, repair runs only after signing, and `TestRepairKeepsTheOldLimitUntilTheAdminHasSigned` covers the time before.
+- The scenario `rolling-upgrade`, and the tests of old protocols, short numbers, salvage and the calendar month, went with their behaviour. The two tests of the handover's chain moved to `host` with the check.
+- `testDates` no longer wants a slow clock corrected, and holds three clocks to the new rule.
+- Four S3 tests have a longer part 1, since a short one now waits for the Complete. With the short part, the race of an Abort with a Complete still passed.
+  The Abort after a failed Complete got 204 at once, where that test wants 503. That Complete had stored nothing, so the answer is right, and the test needs the longer part.
+
+## Promises
+The journal has the old and new words of P28, P83, P89, P93, P96, P187, P189, P193, P195, P243 and P254. But for P93, none gives up more than its behaviour does.
+P28 and P243 count hosts that have joined, and do not say that one at a private address may not count.
+
+## Limits, and what fixed bugs leave
+[B840](bugs/b840-unchecked-encodings.md) and [B2740](bugs/b2740-a-mirror-can-miss-an-overwrite.md) hold, and their entries say what was tried.
+
+| | what is left |
+|---|---|
+| B2571 | A false alarm, after lost history, from a dishonest host: the mark that dates an order is its own word. A careful thief sets off none |
+| B175 | `oldest_loss_seconds` can be short, but `status` then warns |
+| B1501 | It is part of B2740. The entry described a bound that is gone |
+| B1416 | `If-Unmodified-Since` cannot tell two writes of one second apart, as HTTP allows |
+| B2720 | A leak within P334's scope, which the entry now names |
+| B2641, B2133 | Nothing false |
+| B2285, B722, B18 | They are open, and rightly filed: a needless error, a late end, and a late repair |
+
+## Sums
+`Check` refused the same row twice, but not the same root at two offsets. Those have the same masks, so their terms cancel whenever they draw the same symbols and factors, and then no tag is needed.
+A search found two such offsets in 3,698 tries. A host could do that if it may choose its rows' offsets, or by chance if a list has a file twice. `Check`, `NewProver` and `Tagger.Add` now refuse a second copy of a root.
+
+With that, the claim that a host may name its rows holds on paper: the masks of different roots are independent, so an untagged row leaves the tag uniform. The rows must be looked up in the keeper's list, since a mask ignores an entry's other fields.
+The nonces are sound: the three kinds of input to the key's hash cannot coincide, and a stripe's masks use 50 blocks of the counter at 8 of 24. `Covers` was only read, and no fault was found.
