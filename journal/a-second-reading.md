@@ -16,7 +16,8 @@ A second model, which wrote none of them, read the changes to judges, tests, pro
 - No seed now has three invitations with no sides, or unsigned. Only tests in `keeper` and `planner` cover those. In ba470c3f's archive, repair runs only after signing, and `TestRepairKeepsTheOldLimitUntilTheAdminHasSigned` covers the time before.
 - The scenario `rolling-upgrade`, and the tests of old protocols, short numbers, salvage and the calendar month, went with their behaviour. The two tests of the handover's chain moved to `host` with the check.
 - `testDates` no longer wants a slow clock corrected, and holds three clocks to the new rule.
-- Four S3 tests have a longer part 1, since a short one now waits for the Complete. With the short part, the race of an Abort with a Complete still passed.
+- Four S3 tests have a longer part 1, since a short one now waits for the Complete. With the short part, the race of an Abort with a Complete, and the Abort over quota, still passed once each.
+  A Complete whose hosts were all killed had not failed when we stopped it, 40 s into the test. It was presumably still trying to store its parts.
   The Abort after a failed Complete got 204 at once, where that test wants 503. That Complete had stored nothing, so the answer is right, and the test needs the longer part.
 
 ## Promises
