@@ -5,7 +5,7 @@ A second model, which wrote none of them, read the changes to judges, tests, pro
 ## Found
 | | what was done |
 |---|---|
-| The fix of B2783 stops all repair of a file that has fewer than k slots at public addresses. An upgrade alone can cause that | [B2784](bugs/b2784-no-rebuild-out-of-a-private-network.md) is now filed as a loss, with a test. Not mended |
+| The fix of B2783 stops all repair of a file that has fewer than k slots at public addresses. An upgrade alone can cause that | Another model found it at the same time. [B2881](bugs/b2881-no-repair-onto-a-private-address.md) is now filed as a loss. Not mended |
 | [B2742](bugs/b2742-a-missing-bucket-in-an-unknown-host-name.md)'s argument was one of cost | Mended, but for a proxy that hides the name |
 | Zeros passed as the sum of a file that was never tagged | Mended; see below |
 | B1446's test allowed a bound a deadline before the store | It allows a period before the swarm began. A period before the store was too strict, and failed in some runs |
@@ -15,17 +15,18 @@ A second model, which wrote none of them, read the changes to judges, tests, pro
 - `placed` and `not-robbed` are stricter. `progress` excuses a refusal only while a side has fewer fit hosts than seats, and for a grace after, as it did for invited seats.
 - No seed now has three invitations with no sides, or unsigned. Only tests in `keeper` and `planner` cover those. In ba470c3f's archive, repair runs only after signing, and `TestRepairKeepsTheOldLimitUntilTheAdminHasSigned` covers the time before.
 - The scenario `rolling-upgrade`, and the tests of old protocols, short numbers, salvage and the calendar month, went with their behaviour. The two tests of the handover's chain moved to `host` with the check.
+- Three tests of witnesses now start from a set that has no sides, and the test of a dismissal's end stores more and waits for the dismissal itself. Their assertions are as they were.
 - `testDates` no longer wants a slow clock corrected, and holds three clocks to the new rule.
 - Four S3 tests have a longer part 1, since a short one now waits for the Complete. With the short part, the race of an Abort with a Complete, and the Abort over quota, still passed once each.
   A Complete whose hosts were all killed had not failed when we stopped it, 40 s into the test. It was presumably still trying to store its parts.
   The Abort after a failed Complete got 204 at once, where that test wants 503. That Complete had stored nothing, so the answer is right, and the test needs the longer part.
 
 ## Promises
-The journal has the old and new words of P28, P83, P89, P93, P96, P187, P189, P193, P195, P243 and P254. But for P93, none gives up more than its behaviour does.
+The journal has the old and new words of P28, P83, P89, P93, P96, P187, P189, P193, P195, P224, P243 and P254. But for P93, none gives up more than its behaviour does.
 P28 and P243 count hosts that have joined, and do not say that one at a private address may not count.
 
 ## Limits, and what fixed bugs leave
-[B840](bugs/b840-unchecked-encodings.md) and [B2740](bugs/b2740-a-mirror-can-miss-an-overwrite.md) hold, and their entries say what was tried.
+[B840](bugs/b840-unchecked-encodings.md), [B2740](bugs/b2740-a-mirror-can-miss-an-overwrite.md) and [B2901](bugs/b2901-a-secret-in-a-terse-note.md) hold, and their entries say what was tried.
 
 | | what is left |
 |---|---|

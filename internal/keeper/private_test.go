@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -199,27 +198,6 @@ func TestAFileIsMovedOutOfAPrivateNetwork(t *testing.T) {
 		o.awaitFile(f)
 		o.putData(f.data)
 		o.wantReadFromOutside(f)
-	})
-}
-
-// A host inside is free, and could read the other slots.
-func TestAFileThatOnlyHostsInsideCanReadIsStillRepaired(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		o := newOffice(t)
-		o.awaitStanding(api.Leaving, o.inside...)
-		o.sign(identity.Private)
-		f := o.put(1000)
-		o.awaitWhole(f)
-		o.inside = append(o.inside, o.addHostAt(netip.MustParseAddr("10.0.0.9")))
-		o.sign(identity.Public)
-		o.awaitStanding(api.Leaving, o.inside...)
-		o.inside[0].stop()
-		time.Sleep(2 * time.Duration(o.deadline))
-		var unrepaired error
-		if age := o.anyStatus().OldestLoss; age > 0 {
-			unrepaired = fmt.Errorf("a loss is %.0f s old", age)
-		}
-		knownbug.Shows(t, "B2784", unrepaired)
 	})
 }
 

@@ -13,3 +13,7 @@ docs/secrets.md says which text is searched within. Emails, most notes in Englis
 
 ## Tests
 `TestABlockInTextIsNoLetter` in `internal/secrets` has the blocks that must pass.
+
+## The argument, checked
+A second model tried to break it, by reading. It holds for invitations and for others' keys. To refuse only unrevoked invitations would still let any holder of one stop the archive until the admin acts.
+It does not cover the storing client's own key, which no stranger has. That one could be looked for anywhere in a file. It was not built.
