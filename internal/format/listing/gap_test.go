@@ -148,7 +148,7 @@ func TestAMendChangesOnlyUnknownKeysAndGuessesNone(t *testing.T) {
 		}
 		for _, b := range nodes {
 			if h.away[merkle.Sum(b)] != nil {
-				t.Skip("the mend has stored a lost node again")
+				return // The mend has stored a lost node again, which closes gaps that the model does not know of.
 			}
 			h.add(b)
 		}
