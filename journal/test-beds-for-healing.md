@@ -53,8 +53,10 @@ A fluid has no batches that wait for their slowest helper, so one number is fitt
 | new, hard disks, usable 0.70 | 1.04 | 1.06 |
 | new, usable 0.67 | 1.10 | 1.06 |
 | aged 30 days, usable 0.67 | 1.23 | 1.28 |
+| **new, usable 0.68, the default** | **1.08** | 1.06 |
+| **aged 30 days, usable 0.68** | **1.21** | 1.29 |
 
-The aged figure was not fitted. A separate model of single requests gave 1.24. The median is 1.28 of the mean, not 1.24, since slow hosts hold less and lower the mean.
+The aged figure was not fitted. A separate model of single requests gave 1.24, from 1.14 when new, so both add about a tenth. The median is not 1.24 of the mean, probably because slow hosts hold less and lower the mean.
 
 ## An aged swarm of processes
 Real turnover would take a grace for each of some hundred hosts. So `--aged` asks the model, with the real planner, what hosts hold after a month.
@@ -62,3 +64,26 @@ During the fill each host offers space in that proportion, and for the storm it 
 
 A wrong guess: that a small model would do. With 400 hosts of 696 shelves the median was 0.91 of the mean, and p90 2.07. We take the cause to be that one host's loss keeps all others busy,
 so that weights decide little. A fill in those proportions stalled for want of hosts with room. With 1,000 hosts of 96 shelves the median is 1.24.
+
+| in times the mean | p10 | p25 | p50 | p75 | p90 |
+|---|---|---|---|---|---|
+| the model | 0.28 | 0.75 | 1.24 | 1.28 | 1.33 |
+| 60 processes, `--target --aged --weight 3` | 0.27 | 0.79 | 1.22 | 1.28 | 1.31 |
+| 60 processes, new, in the run below | 0.80 | 0.92 | 1.01 | 1.10 | 1.20 |
+
+That aged swarm healed every slot of a loss of 5%, but shared three cores with a compiler, so its time means nothing. The full weight has not been run.
+
+## The readers' storm
+An earlier storm with such files had a fetch p99 of 2.5 times calm, and its last slot took 0.84 of the deadline where the median took 0.3. Its other terms were not kept, so the deadline, the weight and the six reboots are our choice.
+One run of `drill storm --readers --weight 1.5 --calm 0.5 --seed 1`, which is half the weight, kept three cores 69% busy:
+
+| | |
+|---|---|
+| fetch p99 | 3,716 ms, or 13.4 times calm; the median was 5.9 times calm |
+| heal time | 0.66 of the deadline; the median slot took 0.27 |
+| helpers that did not reboot | sent 1.93 bytes for each that was lost, and read 7.3 for each of those |
+| uploads | 0.55 unused |
+| peak host memory | 147 MiB |
+
+So it shows both faults, and readers fare far worse than they did then. We did not find out why, or how much the busy cores added. About half of the shares were not needed, which is where to look first.
+The calm had 186 fetches, too few to count, so it now lasts 0.7 of a deadline.

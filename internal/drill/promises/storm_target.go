@@ -38,7 +38,7 @@ func ReadersStorm() Storm {
 	p := TargetStorm()
 	p.Hosts, p.LargeMin, p.LargeMax = 60, 20e6, 70e6
 	p.Deadline, p.Weight = 4*time.Minute, 3 // Half of a deadline would otherwise go on one slot.
-	p.Restores, p.Reboots, p.Calm, p.Liar = 4, 6, 0.5, false
+	p.Restores, p.Reboots, p.Calm, p.Liar = 4, 6, 0.7, false
 	return p
 }
 
