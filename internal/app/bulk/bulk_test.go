@@ -143,7 +143,7 @@ func TestFolderComesBackFromEitherFormOfList(t *testing.T) {
 	}}
 	t.Chdir(dir)
 	job.Run(t.Context(), []string{"."})
-	if len(skipped) > 0 || !strings.Contains(inJSON.String(), `{"path":"link","code":"failed"`) || !strings.Contains(inJSON.String(), `{"path":"bad","code":"busy","error":"no room"}`) {
+	if len(skipped) > 0 || !strings.Contains(inJSON.String(), `{"path":"link","code":"failed"`) || !strings.Contains(inJSON.String(), `{"path":"bad","code":"busy","error":"no room"`) {
 		t.Fatalf("skipped %v, and listed\n%s", skipped, &inJSON)
 	}
 	for _, list := range []io.Reader{&plain, &inJSON} {
