@@ -21,8 +21,8 @@ var order = strings.Fields(`
 
 	keeper/placement keeper/judge keeper/seats keeper/forecast keeper/repair/planner
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
-	keeper/recent keeper/task keeper/audit/challenge keeper/node keeper/probe
-	keeper/load keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
+	keeper/recent keeper/task keeper/audit/challenge keeper/node
+	keeper/load keeper/probe keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
 	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
