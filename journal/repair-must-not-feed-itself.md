@@ -46,12 +46,22 @@ Each ran once, on five cores that were shared with other runs and tests. Losses 
 |---|---|---|---|---|---|---|
 | old | simulator, 1 | 1 | 2.07 | 1.70 | 5% of the time | it had been dismissed while honest |
 | old | simulator, 4, stopped after hour 13 | 12 | 6.29 | | 97% of hour 13 | |
+| new, with test reads as they were | simulator, 4 | 0 | 1.92 | 1.47 | never | 0.68; 1.74 |
 | new | simulator, 4 | 0 | 1.22 | 1.25 | never | 0.71; 1.23 |
 | new | processes, 284001 | 0 | 1.30 | 1.01 | never | 0.69; 1.41 |
 | new | simulator, 284002 | 0 | 1.13 | 0.70 | never | 0.66; 1.13 |
+| new | simulator, 284004 | 0 | 1.45 | 1.12 | never | 0.73; 1.61 |
+| new, `--scaled` | simulator, 284003 | 0 | 1.07 | 0.71 | never | 1.62; 2.23 |
 
-With the new code no honest host was banned or given up while it ran, no fetch failed, and every file ended with 24 slots. In each of those runs the oldest loss came in the hour in which the starver began, since to find it takes two checks.
+With the new code no honest host was banned or given up while it ran, no fetch failed, and every file ended with 24 slots. In each of those runs the oldest loss came while the starver's seats were moving. To find it takes two checks.
 Before the last choice was added, seeds 1, 11 and 4 had no dismissal either, and oldest losses of 1.48, 1.44 and 1.73. The last came as the starver was suspended again, in the hour after five outages, and that run was stopped there.
+
+So the changes to offences and to the keepers' tests stop the collapse without the smaller test reads, which then took the oldest loss from 1.92 to 1.22. The others were not measured apart.
+
+**One bar is missed.** With `--scaled` the limit is one deadline, and the starver's loss reached 1.07. Routine reads are then rarer than the whole run, so only complaints can find it, and its seats were useless for longer than `status` could know.
+A first scaled run also stretched the period of proofs, and showed 3.44, since a loss is dated from its last proof. That period is now left alone.
+
+Seed 284004 was started twice in one folder by mistake, on neighbouring commits. The first to end had 1.42 and no dismissal, but read the other's unfinished record and found no slots. The table has the second, whose record shows 24 slots for all 420 files.
 
 ## What is left
 - **Rival rebuilds.** On the old code one seat was rebuilt by ten hosts at once. Nothing in the planner was changed, but with quicker links shelves dropped for each one moved fell from 1.73 to 1.20 on seed 1.
