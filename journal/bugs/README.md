@@ -81,7 +81,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
 | [B171](b171-late-answers-put-off-challenges.md) | a host that cannot keep up with its challenges, or feigns that, puts them off | **partly fixed** |
 | [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it | **partly fixed** |
-| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
+| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hid the age of a loss, so `status` did not warn | fixed |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
 | [B186](b186-a-refused-shelf-held-up-another.md) | a shelf that the free hosts kept refusing held up the repair of another | fixed |
@@ -104,7 +104,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B221](b221-safe-to-delete-the-trash.md) | after a lost catalog, `host leave` called a host safe to delete whose trash had a file's last slots | fixed |
 | [B222](b222-old-folder-brings-a-keeper-back.md) | while no keeper answered, an older copy of the network's folder brought a removed keeper back | fixed |
 | [B223](b223-no-witness-among-older-members.md) | a new client could store nothing while the members ran an earlier version | fixed |
-| [B224](b224-no-upgrade-from-the-first-version.md) | a network that was made by the version at f0f747d cannot be upgraded | **open** |
+| [B224](b224-no-upgrade-from-the-first-version.md) | a network that was made by the version at f0f747d cannot be upgraded | no bug |
 | [B225](b225-forgotten-keeper-not-warned-of.md) | after a lost catalog, nothing warned of a plain keeper that did not come back | fixed |
 | [B230](b230-a-full-disk-forgets-a-saved-file.md) | a keeper whose disk filled forgot a file that it had saved, once it was restarted | fixed |
 | [B232](b232-proofs-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating proofs and losses by the old one | fixed |
@@ -267,7 +267,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
-| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
 | [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores was kept twice if its group was slow to open | fixed |
@@ -328,7 +328,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
 | [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
-| [B840](b840-unchecked-encodings.md) | an altered client can be acknowledged for bytes that are not its file, or for wrong slots on hosts that lie for it | **open** |
+| [B840](b840-unchecked-encodings.md) | an altered client can have bytes committed that are not its file, or wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
 | [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **open** |
 | [B865](b865-old-guests-with-a-new-leak.md) | guests that were a day old took files as soon as an invitation leaked | fixed |
@@ -347,7 +347,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **open** |
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
-| [B902](b902-a-revoked-key-and-hostile-hosts.md) | hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed | **partly fixed** |
+| [B902](b902-a-revoked-key-and-hostile-hosts.md) | hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed | fixed |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
@@ -527,7 +527,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
-| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | **open** |
+| [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | fixed |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
 | [B1809](b1809-new-members-began-an-empty-catalog.md) | new members that started first began an empty catalog | fixed |
 | [B1810](b1810-a-needless-restore-ended-not-found.md) | one needless `--restored` ended `not_found` for good | fixed |
@@ -566,13 +566,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2005](b2005-new-bytes-kept-old-sums.md) | a Go program's new bytes kept the ETag and checksum of the old | fixed |
 | [B2006](b2006-a-write-waited-by-anothers-deadline.md) | `Name.Apply` waited by another caller's deadline | fixed |
 | [B2007](b2007-a-write-landed-with-no-unsure-error.md) | a write that timed out could land with no `UnsureError` | fixed |
-| [B2008](b2008-not-modified-after-a-second-put.md) | a front can say 304 of a key that was replaced within a second, if release 0.1.0 wrote to the name in that second | **partly fixed** |
+| [B2008](b2008-not-modified-after-a-second-put.md) | a front can say 304 of a key that was replaced within a second, if release 0.1.0 wrote to the name in that second | fixed |
 | [B2009](b2009-get-rate-comes-in-bursts.md) | `get --rate` holds only on average, and takes the whole link for a few MiB at a time | fixed |
 | [B2010](b2010-a-revocation-voided-true-versions.md) | `operator revoke` made true versions unreadable by their numbers | fixed |
 | [B2011](b2011-a-restart-after-a-new-set-pauses-stores.md) | stores waited a minute or more if all keepers restarted just after `code` or `keeper add` | fixed |
 | [B2012](b2012-a-late-host-after-a-lost-catalog.md) | after a lost catalog, a host whose shelf had no assignment lost its seat | fixed |
 | [B2020](b2020-the-judges-excused-too-much.md) | the judges' excuses were wider than their reasons | fixed |
-| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, a slow S3 upload is dated late if its front has just restarted, so a sync can miss a rewrite | **partly fixed** |
+| [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) | behind a proxy that buffers, a slow S3 upload is dated late if its front has just restarted, so a sync can miss a rewrite | fixed |
 | [B2040](b2040-a-quota-made-a-list-of-one-witness.md) | a quota that was set while the first host was alone let that host hold up every store | fixed |
 | [B2041](b2041-a-quota-was-confirmed-too-soon.md) | a lost catalog forgot a quota that had just been confirmed | fixed |
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
@@ -590,7 +590,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds share a slow source, and are late, if no other host states its link | **partly fixed** |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
-| [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` can give too late a bound for a proof that the keepers have forgotten | **partly fixed** |
+| [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` could give too late a bound for a proof that the keepers have forgotten | fixed |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
 | [B2161](b2161-a-lagging-link-failed-plain-stores.md) | while a keeper's link lagged, one busy client's stores failed | fixed |
 | [B2162](b2162-a-revoked-host-waited-to-leave.md) | `host leave` waited six hours on a revoked host | fixed |
@@ -610,7 +610,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
 | [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
-| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | if a host's clock strays into the next month and returns, that month's traffic is counted too high | **partly fixed** |
+| [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a wrong clock gave a wrong count of a host's traffic | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
 | [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts that are started apart on one disk, with no `--space`, each offer all of its room | **partly fixed** |
 | [B2254](b2254-a-new-holder-had-its-predecessors-proof.md) | `stat` gave a slot's new holder its predecessor's proof | fixed |
@@ -626,7 +626,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |
 | [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
-| [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that once could not be read fails a list that is written through a pipe, until its line is deleted | **partly fixed** |
+| [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that `put` once could not find or read fails a list for as long as it has no file at all | **partly fixed** |
 | [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | **open** |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
 | [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | **partly fixed** |
@@ -638,7 +638,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
 | [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe | **partly fixed** |
-| [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name says 200 from memory, though its hosts are down | **open** |
+| [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name says 200 from memory, though its hosts are down | fixed |
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
 | [B2403](b2403-a-pack-was-restored-as-a-file.md) | `get --list` of what `verify --json --name` printed wrote a pack under a file's path | fixed |
@@ -653,21 +653,46 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder | **open** |
 | [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blames the swarm for a replaced liar's upload, after a rollback | **open** |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
-| [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | **partly fixed** |
-| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too | **partly fixed** |
+| [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | fixed |
+| [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too | fixed |
 | [B2570](b2570-a-failing-disk-is-taken-for-a-liar.md) | `status` tells the admin to revoke a host whose disk misreads a new slot | fixed |
-| [B2571](b2571-short-outages-raise-the-alarm-of-a-stolen-key.md) | `status` suspects a stolen key after short outages or disk errors | **open** |
+| [B2571](b2571-short-outages-raise-the-alarm-of-a-stolen-key.md) | `status` suspected a stolen key after short outages or disk errors | fixed |
 | [B2572](b2572-verify-takes-unheard-hosts-for-lost-slots.md) | just after a lost catalog, `verify` says that a whole file should be stored again | fixed |
-| [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | **open** |
+| [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | fixed |
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge could miss the drop of a needed slot from a host that once lied | fixed |
 | [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | **partly fixed** |
 | [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
 | [B2612](b2612-a-replaced-file-waited-for-unchanged-ones.md) | a replaced file with an old date waited behind unchanged ones | fixed |
-| [B2613](b2613-rclone-sync-deletes-what-cannot-be-read.md) | `rclone sync` from the gateway deletes its own copies of files whose hosts are away, and exits 0 | **open** |
-| [B2615](b2615-a-resume-starves-beside-a-writer.md) | `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers | **open** |
-| [B2616](b2616-a-resume-keeps-half-of-a-rename.md) | after `name resume`, a file that was renamed into a lost part of the listing is under neither key | **open** |
+| [B2613](b2613-rclone-sync-deletes-what-cannot-be-read.md) | `rclone sync` from the gateway deletes its own copies of files whose hosts are away, and exits 0 | fixed |
+| [B2615](b2615-a-resume-starves-beside-a-writer.md) | `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers | fixed |
+| [B2616](b2616-a-resume-keeps-half-of-a-rename.md) | after `name resume`, a file that was renamed into a lost part of the listing is under neither key | fixed |
 | [B2618](b2618-a-put-that-timed-out-exited-1.md) | `put --name --timeout` of a folder exited 1 and gave no reason while the keepers were down | fixed |
 | [B2640](b2640-ls-with-no-keeper-is-slow.md) | with no keeper, `ls` is slower than in release 0.1.0, and fails under a short `--timeout` | **open** |
-| [B2641](b2641-status-forgets-an-unlisted-file.md) | after a rollback, `status` at times neither counts nor names a file that only a lying keeper took, and that has one slot left | **open** |
+| [B2641](b2641-status-forgets-an-unlisted-file.md) | after a rollback, `status` at times neither counted nor named a file that only a lying keeper took, and that has one slot left | fixed |
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |
+| [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchallenged for longer than a period while keepers are cut off | **open** |
+| [B2681](b2681-sure-but-not-yet-not-found.md) | an ID that was never stored can be `unavailable` while `status` is sure | **open** |
+| [B2682](b2682-a-second-copy-after-an-old-catalog.md) | a file that is stored again after an old or lost catalog can get a second copy | **open** |
+| [B2720](b2720-keys-were-published.md) | keys were published by pipes, the gateway and S3, and chains' keys by `put` | fixed |
+| [B2740](b2740-a-mirror-can-miss-an-overwrite.md) | a mirror that goes by size and date keeps the old bytes of an object that it copied during an overwrite | **limit** |
+| [B2741](b2741-a-bucket-in-the-host-name-was-ignored.md) | a bucket in the host name was ignored, so a sync deleted local files and a write went to another bucket | fixed |
+| [B2742](b2742-a-missing-bucket-in-an-unknown-host-name.md) | a front takes an unsigned virtual-host read for a path-style one if its proxy hides the host name | **limit** |
+| [B2743](b2743-small-wrong-answers-of-the-front.md) | a public bucket looked private, a missing one had an ACL and a policy, and two more small wrong answers | fixed |
+| [B2780](b2780-one-dead-name-server.md) | one dead name server kept a restarted keeper down | fixed |
+| [B2781](b2781-a-keeper-behind-a-router.md) | a keeper behind a router with no hairpin never started | fixed |
+| [B2782](b2782-a-stray-file-passed-for-damage.md) | a stray file beside etcd's database passed for damage | fixed |
+| [B2783](b2783-hosts-on-the-keepers-network.md) | hosts on the keeper's private network took seats that no outsider could read | fixed |
+| [B2784](b2784-no-rebuild-out-of-a-private-network.md) | a file with fewer than k slots at public addresses is not moved out of a private network | **open** |
+| [B2820](b2820-a-handover-to-a-host-with-another-slot.md) | a host could hand its slot to one that had the last slot of another seat | fixed |
+| [B2840](b2840-one-stall-dismissed-a-host.md) | one stall got an honest host dismissed for a day, and its repair overloaded the next | fixed |
+| [B2841](b2841-a-host-was-blamed-for-our-own-repairs.md) | a host was blamed for a queue that the keepers' own rebuilds had filled | fixed |
+| [B2842](b2842-keepers-gave-up-their-work-on-full-links.md) | keepers gave up their work, several at once, when repairs filled the hosts' links | fixed |
+| [B2843](b2843-test-reads-kept-slow-links-full.md) | test reads filled slow links, and each that was late ordered another | fixed |
+| [B2844](b2844-a-blind-keeper-believes-lying-probers.md) | a keeper that is cut off from most hosts believes the liars among the few that it reaches | **open** |
+| [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that was listed late, and could not be rebuilt, cost sound hosts their seats | **open** |
+| [B2880](b2880-a-lost-catalog-forgets-an-invitation.md) | after a lost catalog, an upgraded network stored with no limit and without its admin's word on sides | fixed |
+| [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | **open** |
+| [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | **open** |
+| [B2900](b2900-keys-passed-in-letters-and-some-tars.md) | keys passed the search in letters, and in some plain tars | fixed |
+| [B2901](b2901-a-secret-in-a-terse-note.md) | a secret in a note that neither begins nor is named like one is stored | **limit** |

@@ -14,7 +14,7 @@ Two liars were enough to confirm the silences, which ends the doubt.
 A confirmation could be made to need probers with a good part of all seats. But a keeper that has truly lost most of its hosts would then wait out its doubt, so that must be measured first. See also [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md).
 
 ## Tests
-None. `make sim SEEDS=7710174` showed it at ba470c3f.
+Its plan is in `.ci/known-failures`. It shows under two schedules of sixteen.
 
 ## Known issue
 While all keepers are cut off from most hosts, a few lying hosts can have the shelves of those hosts moved after five minutes, and not 21. No file is at risk from that.
