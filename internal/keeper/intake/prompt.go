@@ -110,8 +110,9 @@ func (s *Service) promptness(rec *group.Record) grade {
 }
 
 // countRedraw counts the draw of a shared group towards [mostRedraws], if pings have taken the last one out of use.
+// Another keeper may have sealed that one meanwhile, and then it may have no seats.
 func (s *Service) countRedraw() {
-	if rec, ok := s.Catalog.Group(s.table.latestOpen()); ok && s.promptness(rec) > goodHost && !s.pings.redraws.Take(struct{}{}, time.Now()) {
+	if rec, ok := s.Catalog.Group(s.table.latestOpen()); ok && rec.Stage == group.Open && s.promptness(rec) > goodHost && !s.pings.redraws.Take(struct{}{}, time.Now()) {
 		s.pings.jittered.Set(struct{}{})
 	}
 }
