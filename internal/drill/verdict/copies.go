@@ -35,7 +35,7 @@ func (h *history) copyOwed(p *placing, index int, loss record.Span) record.Spans
 		loss.Minus(record.AtLeast(len(down)-len(down)/2, down...)),
 		record.AtLeast(len(useless), useless...),
 		record.AtLeast(h.run.N/2+1, unfit...), // They may have over half of the shelves, and the keeper would think itself cut off.
-		h.noHostFor(p, index),
+		h.noHostFor(p, index, h.hosts),
 		h.tooFewSlots(p),
 	)...).Prolong(h.grace))
 }

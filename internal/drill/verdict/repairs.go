@@ -41,7 +41,7 @@ func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
 		hosts := slices.DeleteFunc(slices.Sorted(slices.Values(s.Hosts)), func(host string) bool { return host == "" })
 		return s.CID == p.cid && len(slices.Compact(hosts)) < len(hosts)
 	}
-	homeless := record.AtLeast(2, h.groupless, h.noHostFor(p, index))
+	homeless := record.AtLeast(2, h.groupless, h.noHostFor(p, index, h.hosts))
 	return end.Widen(h.run.Deadline, 0).Minus(homeless).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
 }
 
@@ -96,17 +96,17 @@ func (h *history) stoppedFor(p *placing, index int) record.Spans {
 
 // immovable returns when a slot's seat could not change hands, for want of a keeper to order that or of a host to take it.
 func (h *history) immovable(p *placing, index int) record.Spans {
-	return h.unordered.Plus(record.AtLeast(2, h.groupless, h.noHostFor(p, index).Prolong(h.grace)))
+	return h.unordered.Plus(record.AtLeast(2, h.groupless, h.noHostFor(p, index, h.hosts).Prolong(h.grace)))
 }
 
-// noHostFor returns when every host was unfit, or had another of the file's slots.
-func (h *history) noHostFor(p *placing, index int) record.Spans {
+// noHostFor returns when each of some hosts was unfit, or had another of the file's slots.
+func (h *history) noHostFor(p *placing, index int, hosts []string) record.Spans {
 	taken := map[string]record.Spans{}
-	for _, host := range h.hosts {
+	for _, host := range hosts {
 		taken[host] = h.unfit(host)
 	}
 	for _, c := range slices.Concat(p.holdings...) {
-		if c.slot.Index != index {
+		if c.slot.Index != index && slices.Contains(hosts, c.host) {
 			taken[c.host] = taken[c.host].Plus(record.Spans{c.perhaps()})
 		}
 	}

@@ -57,3 +57,33 @@ func TestMovesMayGoOnOnlyWhereLiarsAloneAreLeftToTry(t *testing.T) {
 		}
 	}
 }
+
+// Host a is in a seat of the first side, which has only d and x.
+func TestAStandInsSeatMayGoOnMovingOnlyIfLiarsAloneCouldTakeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		invitations string
+		liars       []string
+		tell        func(*story)
+		excused     int64
+	}{
+		"both lie":                     {"223 1- 123", []string{"d", "x"}, func(*story) {}, 1},
+		"one lies, and one is down":    {"223 1- 123", []string{"d"}, func(s *story) { s.fault("x", 145, forGood, down) }, 1},
+		"an honest one is free":        {"223 1- 123", []string{"d"}, func(*story) {}, 0},
+		"an honest one has the slot":   {"223 1- 123", []string{"d"}, func(s *story) { s.gain("x", 0, 145); s.fault("x", 146, forGood, record.Full) }, 0},
+		"there is no stand-in":         {"123 1- 123", []string{"d", "x"}, func(*story) {}, 0},
+		"only another side has a liar": {"223 2- 123", []string{"d"}, func(s *story) { s.fault("x", 145, forGood, record.Full) }, 0},
+	} {
+		s := newStory().invited(c.invitations)
+		for _, host := range c.liars {
+			s.fault(host, 15, forGood, record.Dishonest)
+		}
+		c.tell(s)
+		report := s.settle(end)
+		if report.Moving = c.excused; s.breaks(t, "settled") {
+			t.Errorf("%s: %d moves are not excused", name, c.excused)
+		}
+		if report.Moving++; !s.breaks(t, "settled") {
+			t.Errorf("%s: %d moves are excused", name, report.Moving)
+		}
+	}
+}
