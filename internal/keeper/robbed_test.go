@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"context"
 	"math"
 	"net/netip"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -103,4 +105,36 @@ func TestAVacantSeatGoesBackToAShelfThatHasLostItsAssignment(t *testing.T) {
 			t.Error("a host has lost the seat whose shelf it has")
 		}
 	})
+}
+
+func TestAKeeperThatIsCutOffFromMostHostsBelievesNoFewLiarsAboutThem(t *testing.T) {
+	t.Parallel()
+	// Of the hosts that the keeper still reaches, some say that they miss every host that they are asked about.
+	keepsSeat := func(t *testing.T, liars int) error {
+		const inReach = 3
+		empty := startSwarmOf(t, 8, 10, settings.DefaultDeadline, false)
+		for i, h := range empty.hosts {
+			empty.moveTo(h, netip.AddrFrom4([4]byte{127, 0, byte(1 + i), 1}))
+		}
+		empty.awaitGoodHosts()
+		s := storeIn(empty)
+		for _, h := range s.holders[:liars] {
+			api.PingProbe.Handle(s.putFrontOn(h).Server, func(_ context.Context, _ rpc.Caller, req api.PingProbeRequest) ([]bool, error) {
+				return make([]bool, len(req.Hosts)), nil
+			})
+		}
+		s.awaitGoodHosts()
+		var hidden []netip.Addr
+		for _, h := range s.holders[inReach:] {
+			hidden = append(hidden, h.source)
+		}
+		simtest.Network(t).Cut([]netip.Addr{netip.MustParseAddrPort(s.keeper.addr).Addr()}, hidden)
+		return s.keepsSeat(s.f, s.holders[inReach], 3*s.deadline.Grace())
+	}
+	simtest.RunNamed(t, "with no liar", func(t *testing.T) {
+		if err := keepsSeat(t, 0); err != nil {
+			t.Error(err)
+		}
+	})
+	simtest.RunNamed(t, "with two", func(t *testing.T) { knownbug.Shows(t, "B2844", keepsSeat(t, 2)) })
 }

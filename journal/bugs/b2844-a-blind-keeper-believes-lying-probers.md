@@ -7,14 +7,16 @@ Seed 7710174 of the simulator broke `not-robbed` (P33), under one schedule of fi
 After six minutes two hosts began to lie about their probes. Rebuilds began within seconds, and a grace later three sound hosts were declared gone and lost their seats. No file was at risk.
 
 ## Cause
-This is inferred from the trace, which does not show the probes. A keeper can ask only the hosts that it reaches, here four at most, and goes by the majority of those that answer.
+This was inferred from the trace, which does not show the probes, and the test bears it out. A keeper can ask only the hosts that it reaches, here four at most, and goes by the majority of those that answer.
 Two liars were enough to confirm the silences, which ends the doubt.
 
 ## What is left
 A confirmation could be made to need probers with a good part of all seats. But a keeper that has truly lost most of its hosts would then wait out its doubt, so that must be measured first. See also [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md).
 
 ## Tests
-Its plan is in `.ci/known-failures`. It shows under two schedules of sixteen.
+`TestAKeeperThatIsCutOffFromMostHostsBelievesNoFewLiarsAboutThem` in `internal/keeper` is an expected failure. The keeper reaches three of a file's eight holders.
+If two of them say that they miss every host, a sound one is gone within three graces, in 30 runs of 30. With no liar it is in none.
+The test replaces the seed's saved plan, which showed under only two schedules of sixteen.
 
 ## Known issue
 While all keepers are cut off from most hosts, a few lying hosts can have the shelves of those hosts moved after five minutes, and not 21. No file is at risk from that.
