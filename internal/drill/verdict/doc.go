@@ -238,7 +238,7 @@
 //
 //   - 1.3 deadlines after the last fault, or at most four, status says that the catalog is complete, and
 //     shows no move, unless some host lies, fewer than n are fit, and none of those could rebuild a missing slot.
-//     It may also show one for each stand-in's seat that only a host which lies could take over.
+//     It may also show one for each stand-in's seat that only a running host which lies could take over.
 //   - It counts no lost slot that the disks do not explain, and every shelf that has been left over for a
 //     deadline.
 //   - Then every file with k slots on honest hosts is fetched, even if some are on stray shelves.

@@ -68,6 +68,8 @@ func TestAStandInsSeatMayGoOnMovingOnlyIfLiarsAloneCouldTakeIt(t *testing.T) {
 	}{
 		"both lie":                     {"223 1- 123", []string{"d", "x"}, func(*story) {}, 1},
 		"one lies, and one is down":    {"223 1- 123", []string{"d"}, func(s *story) { s.fault("x", 145, forGood, down) }, 1},
+		"the only liar is down":        {"223 1- 123", []string{"d"}, func(s *story) { s.fault("d", 16, forGood, down); s.fault("x", 145, forGood, down) }, 0},
+		"the stand-in is down":         {"223 1- 123", []string{"d", "x"}, func(s *story) { s.fault("a", 145, forGood, down) }, 0},
 		"an honest one is free":        {"223 1- 123", []string{"d"}, func(*story) {}, 0},
 		"an honest one has the slot":   {"223 1- 123", []string{"d"}, func(s *story) { s.gain("x", 0, 145); s.fault("x", 146, forGood, record.Full) }, 0},
 		"there is no stand-in":         {"123 1- 123", []string{"d", "x"}, func(*story) {}, 0},

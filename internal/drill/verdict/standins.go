@@ -50,20 +50,23 @@ func (h *history) gaveWay(index int, old *holding, newer []*holding) bool {
 	return !s.maySit(old.host, index) && slices.ContainsFunc(newer, func(c *holding) bool { return s.maySit(c.host, index) })
 }
 
-// standInsLeftToLiars counts the seats that, during s, a stand-in held, no honest host that may have them held or could take, and a
-// liar might. Keepers cannot tell a liar from a host that has been unlucky, so they rightly go on offering it such a seat.
+// standInsLeftToLiars counts the seats that, during s, a stand-in served, no honest host that may have them held or could take, and a
+// running liar might. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
 func (h *history) standInsLeftToLiars(s record.Span) int64 {
 	rules, left := h.seating(), map[seat]bool{}
 	lies := func(host string) bool { return h.under(host, record.Dishonest).Touches(s) }
+	tempts := func(host string) bool {
+		return lies(host) && s.Widen(h.run.Deadline, 0).Minus(h.under(host, record.Down)).Length() > 0
+	}
 	for _, p := range h.ackedPlacings() {
 		for index, holdings := range p.holdings {
 			proper := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return !rules.maySit(host, index) })
-			standsIn := func(c *holding) bool { return c.perhaps().Touches(s) && !rules.maySit(c.host, index) }
+			standsIn := func(c *holding) bool { return h.servedThroughout(p, c, s) && !rules.maySit(c.host, index) }
 			isProper := func(c *holding) bool {
 				return h.servedThroughout(p, c, s) && rules.maySit(c.host, index) && !lies(c.host)
 			}
 			if slices.ContainsFunc(holdings, standsIn) && !slices.ContainsFunc(holdings, isProper) &&
-				slices.ContainsFunc(proper, lies) && h.noHostFor(p, index, proper).Touches(s) {
+				slices.ContainsFunc(proper, tempts) && h.noHostFor(p, index, proper).Touches(s) {
 				left[seat{p.group, index}] = true
 			}
 		}
