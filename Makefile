@@ -67,7 +67,7 @@ fuzz:
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
-# `make race RACE=./client` runs one package.
+# `make race RACE=./internal/client/upload` runs one package.
 RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
 RACE_ENV = CGO_ENABLED=1 GORACE='clear_shadow_mmap_threshold=67108864 halt_on_error=1'
 # The standard library's arithmetic for handshakes and signatures starts no goroutine, and is costly to instrument.

@@ -28,12 +28,6 @@
 //
 // # Reading the source
 //
-//	a store             put.go, store.go, deliver.go, send.go, confirm.go, retry.go
-//	of small files      batch.go
-//	of a large file     putparts.go, partwriter.go, spool.go
-//	a fetch             get.go, search.go, pass.go; internal/gather reads the slots
-//	of a large file     parts.go, save.go
-//	where a file is     locator.go, lookup.go (keepers), sweep.go (hosts)
-//	a file's health     verify.go, stat.go
-//	names               name.go, name_apply.go, snapshot.go
+// This package has the types that callers see. The work is done in those under internal/client: upload stores, locate finds,
+// fetch reads, verify reports on health, and names keeps versions. They share core, and wiring puts them together.
 package client

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 )
 
@@ -17,13 +18,13 @@ type Gap struct {
 	First, End string // an empty End is no bound
 	Err        error
 
-	version *Snapshot
-	node    *listing.Gap
+	in   *Snapshot
+	node *listing.Gap
 }
 
 // Persists asks for the gap's part of the listing again, and reports whether it still cannot be read.
 func (g *Gap) Persists(ctx context.Context) bool {
-	_, err := g.version.client.node(ctx, g.node.Node)
+	_, err := g.in.client.parts().Names.Node(ctx, g.node.Node)
 	return err != nil
 }
 
@@ -41,7 +42,7 @@ func (g *Gap) Keys() string {
 }
 
 func (g *Gap) Error() string {
-	return fmt.Sprintf("version %d of %q has a gap in its listing, for %s: %v", g.version.ref.Number, g.version.name.Label, g.Keys(), g.Err)
+	return fmt.Sprintf("version %d of %q has a gap in its listing, for %s: %v", g.in.Version(), g.in.version.Name.Label, g.Keys(), g.Err)
 }
 
 func (g *Gap) Unwrap() error { return g.Err }
@@ -91,12 +92,16 @@ func (s *Snapshot) Gaps(ctx context.Context, prefix string) (gaps Gaps, _ error)
 	return gaps, nil
 }
 
-// readFailure is [Snapshot.failure] for a read of the listing. A node that there was no time for is no gap.
+// readFailure is [names.Version.Failure] for a read of the listing. A node that there was no time for is no gap.
 func (s *Snapshot) readFailure(ctx context.Context, err error) error {
 	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
-		return &Gap{First: string(gap.First), End: string(gap.End), Err: gap.Err, version: s, node: gap}
+		return s.gapAt(gap)
 	}
-	return s.failure(err)
+	return s.version.Failure(err)
+}
+
+func (s *Snapshot) gapAt(gap *listing.Gap) *Gap {
+	return &Gap{First: string(gap.First), End: string(gap.End), Err: gap.Err, in: s, node: gap}
 }
 
 // clockSlack is how far a writer's clock may have been ahead of ours.
@@ -104,5 +109,13 @@ const clockSlack = time.Hour
 
 // unknownDateS returns the latest date that a key in a gap is taken to have had.
 func (s *Snapshot) unknownDateS() int64 {
-	return max(time.Now().Add(clockSlack).Unix(), s.record.DeletedS)
+	return max(time.Now().Add(clockSlack).Unix(), s.version.Record.DeletedS)
+}
+
+// writeFailure makes a [Gap] of a write's refusal for one.
+func (n *Name) writeFailure(err error) error {
+	if e, ok := err.(*names.GapError); ok {
+		return fmt.Errorf("no more can be written into a gap until it is mended: %w", (&Snapshot{n.client, e.Base}).gapAt(e.Gap))
+	}
+	return err
 }

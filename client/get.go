@@ -1,14 +1,16 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math"
+	"os"
 
-	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/client/core"
+	"github.com/ferrowood/holdfast/internal/client/fetch"
+	"github.com/ferrowood/holdfast/internal/client/names"
+	"github.com/ferrowood/holdfast/internal/format/listing"
 )
 
 // Get writes a file to w. Every byte is checked against cid before it is
@@ -20,19 +22,13 @@ func (c *Client) Get(ctx context.Context, cid ContentID, w io.Writer) error {
 // GetRange is [Client.Get] for the bytes from one offset up to, and not
 // including, another. Whatever of that lies past the file's end is left out.
 func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from, to int64) error {
-	if from < 0 || to < from {
-		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
-	}
-	_, err := c.newSearch(cid).copy(ctx, newSink(ctx, w), from, to, anySize)
-	return err
+	return c.parts().Fetcher.GetRange(ctx, cid, w, from, to)
 }
 
 // File is a file that has been found, and whose size is proved. It is for
 // callers that need the size first. It is not safe for concurrent use.
 type File struct {
-	search *search
-	size   int64
-	tail   []byte // what Find read
+	file *fetch.File
 }
 
 // Find finds a file and reads its last stripe, since only that proves its size,
@@ -44,111 +40,53 @@ func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 // FindStored is [Client.Find] for a file whose root may be known. Copies under that root
 // are tried first, so no number of false ones under its content ID delays it.
 func (c *Client) FindStored(ctx context.Context, file Stored) (*File, error) {
-	f := &File{search: c.newSearch(file.CID)}
-	f.search.root = file.Root
-	err := f.search.read(ctx, func(ctx context.Context, loc api.Location, size int64) (bool, error) {
-		var tail appender
-		_, err := f.search.fetch(ctx, loc, &tail, tailOf(size), size)
-		f.size, f.tail = size, tail
-		return false, err
-	})
+	found, err := c.parts().Fetcher.Find(ctx, file.CID, file.Root)
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	return &File{found}, nil
 }
 
-// appender is a [bytes.Buffer] that does not clear memory before it fills it.
-type appender []byte
-
-func (a *appender) Write(p []byte) (int, error) {
-	*a = append(*a, p...)
-	return len(p), nil
+// FindInParts is [Client.Find] for a content that is one file, and larger than a part. For any other it returns nil, and no error.
+func (c *Client) FindInParts(ctx context.Context, content Content) (*File, error) {
+	stored := content.Stored()
+	if stored == (Stored{}) || content.Size() <= c.parts().Core.PartSize() {
+		return nil, nil
+	}
+	file, err := c.FindStored(ctx, stored)
+	if err == nil && file.Size() != content.Size() {
+		return nil, fmt.Errorf("%w: %v does not have %d bytes", listing.ErrInvalid, stored.CID, content.Size())
+	}
+	return file, names.AsDependency(err)
 }
+
+// WithoutRetries makes a fetch fail as soon as it has asked all that it could ask. It is for a
+// caller that has other files to get on with, and will come back to this one by itself.
+func WithoutRetries(ctx context.Context) context.Context { return core.WithoutRetries(ctx) }
+
+// Expect says that some files are about to be fetched. If no keeper can help, and every host has to be asked for
+// one of them, that search is then for them all. Expect makes no call itself. Call done once they have been fetched.
+func (c *Client) Expect(cids []ContentID) (done func()) { return c.parts().Finder.Expect(cids) }
 
 // Size returns the length of the file in bytes.
-func (f *File) Size() int64 { return f.size }
+func (f *File) Size() int64 { return f.file.Size() }
 
 // CopyRange is [Client.GetRange] for this file.
 func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
-	if from < 0 || to < from {
-		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
-	}
-	to = min(to, f.size)
-	tailAt := f.size - int64(len(f.tail))
-	if end := min(to, tailAt); from < end {
-		if _, err := f.search.copy(ctx, newSink(ctx, w), from, end, f.size); err != nil {
-			return err
-		}
-	}
-	if from = max(from, tailAt); from < to {
-		_, err := newSink(ctx, w).Write(f.tail[from-tailAt : to-tailAt])
-		return err
-	}
-	return nil
+	return f.file.CopyRange(ctx, w, from, to)
 }
 
-// shortFile is the most that Find reads at once. At 100 Mbit/s it takes about as
-// long as the round trip that a second read would.
-const shortFile = 1 << 20
+// InParts reports whether the file is stored in parts.
+func (f *File) InParts() bool { return f.file.InParts() }
 
-// tailOf returns the offset from which Find reads a file.
-func tailOf(size int64) int64 {
-	if size <= shortFile {
-		return 0
-	}
-	return lastStripe(size)
-}
-
-// lastStripe returns the offset at which a file's last stripe starts.
-func lastStripe(size int64) int64 {
-	return max(size-1, 0) / erasure.StripeSize * erasure.StripeSize
-}
-
-// anySize stands for a size that is not known yet.
-const anySize = -1
-
-// copy writes a range to out, each location going on where the last one failed.
-func (s *search) copy(ctx context.Context, out *sink, from, to, size int64) (written int64, _ error) {
-	err := s.read(ctx, func(ctx context.Context, loc api.Location, claimed int64) (bool, error) {
-		if size != anySize && claimed != size {
-			return false, errFalseSize
-		}
-		if from >= claimed {
-			// There is nothing to write, if the size is true. The last byte shows that.
-			_, err := s.fetch(ctx, loc, io.Discard, max(claimed-1, 0), claimed)
-			return false, err
-		}
-		n, err := s.fetch(ctx, loc, out, from, min(to, claimed))
-		from, written = from+n, written+n
-		if out.err != nil {
-			return false, nil // Not the location's fault, and no other would help.
-		}
-		return n > 0, err
-	})
-	return written, cmp.Or(out.err, err)
-}
-
-// sink is the caller's writer. It keeps its error, which
-// must not pass for the swarm's.
-type sink struct {
-	ctx context.Context
-	w   io.Writer
-	err error
-}
-
-func newSink(ctx context.Context, w io.Writer) *sink {
-	if already, ok := w.(*sink); ok {
-		return already
-	}
-	return &sink{ctx: ctx, w: w}
-}
-
-func (s *sink) Write(p []byte) (written int, _ error) {
-	if s.err == nil && s.ctx.Err() != nil { // A slow writer could take long over what has been read ahead.
-		s.err = interrupted(s.ctx, errUnfinished)
-	} else if s.err == nil {
-		written, s.err = s.w.Write(p)
-	}
-	return written, s.err
+// SaveTo makes dst a copy of the file, and does not sync it. For a file in parts it is better than [File.CopyRange]: it takes
+// them in a random order, and several at once, so that many readers draw on all the file's hosts.
+//
+// dst must be open for reading and writing, and after an error it may have gaps. Give it to SaveTo again:
+// what is there is checked, and only the rest is fetched.
+//
+// progress may be nil. It is told of each further number of bytes that were fetched, or kept from an earlier
+// call. Kept bytes that prove wrong are taken back, with a negative number.
+func (f *File) SaveTo(ctx context.Context, dst *os.File, progress func(fetched, kept int64)) error {
+	return f.file.SaveTo(ctx, dst, progress)
 }

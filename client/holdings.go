@@ -1,13 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/verify"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 )
 
@@ -24,13 +21,13 @@ type Holding struct {
 // Holdings returns each stored file that the keys with a prefix need, for [Client.Verify] and
 // [Client.StatWorst]. It also counts those keys and their bytes. If the error is [Gaps], the results are for all other keys.
 func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Holding, keys, bytes int64, _ error) {
-	seen, nodes := map[Stored]bool{}, s.client.nodes(ctx)
+	seen, nodes := map[Stored]bool{}, s.client.parts().Names.Nodes(ctx)
 	add := func(h Holding) {
 		if !seen[h.Stored] {
 			holdings, seen[h.Stored] = append(holdings, h), true
 		}
 	}
-	add(Holding{Stored: Stored{s.name.Version(s.ref.Number).ID(), s.ref.Root}})
+	add(Holding{Stored: Stored{s.version.Name.Version(s.version.Ref.Number).ID(), s.version.Ref.Root}})
 	noting := func(cid ContentID) (*listing.Node, error) {
 		add(Holding{Stored: Stored{CID: cid}})
 		return nodes(cid)
@@ -44,11 +41,11 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 		}
 		keys, bytes = keys+1, bytes+object.Content.Size()
 		for _, p := range object.Content.pieces {
-			holder := p.holder()
-			if p.Version == 0 && s.name.Owner != s.client.succession.Owner {
+			holder := Stored(p.Holder())
+			if p.Version == 0 && s.version.Name.Owner != s.client.parts().Names.Succession.Owner {
 				holder.Root = Root{} // That it is the file's is only its owner's word, so the file is to be read.
 			}
-			add(Holding{Stored: holder, Key: object.Key, IsObject: object.Content.Stored() == p.holder(), inParts: p.Length > s.client.partSize()})
+			add(Holding{Stored: holder, Key: object.Key, IsObject: object.Content.Stored() == Stored(p.Holder()), inParts: p.Length > s.client.parts().Core.PartSize()})
 		}
 	}
 	return holdings, keys, bytes, gaps.Err()
@@ -56,25 +53,11 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 
 // StatWorst is [Client.Stat] for whichever of some holdings is worst off. There must be at least one.
 func (c *Client) StatWorst(ctx context.Context, holdings []Holding) (Holding, FileReport, error) {
-	var mu sync.Mutex
-	worst, worstAt := FileReport{State: api.FileWhole}, len(holdings)
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(statWidth)
-	for i, h := range holdings {
-		asking.Go(func() error {
-			report, err := statAsState(ctx, h.CID, func(ctx context.Context, _ ContentID) (FileReport, error) { return c.statHolding(ctx, h) })
-			mu.Lock()
-			defer mu.Unlock()
-			if cmp.Or(cmp.Compare(healthOf(report.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
-				worst, worstAt = report, i
-			}
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil {
+	worst, report, err := verify.Worst(ctx, len(holdings), func(ctx context.Context, i int) (FileReport, error) { return c.statHolding(ctx, holdings[i]) })
+	if err != nil {
 		return Holding{}, FileReport{}, err
 	}
-	return holdings[worstAt], worst, nil
+	return holdings[worst], report, nil
 }
 
 // statHolding need not read a file whose root is in one of our own names.
@@ -82,5 +65,5 @@ func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error)
 	if h.inParts || h.Root == (Root{}) {
 		return c.Stat(ctx, h.CID)
 	}
-	return askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: h.CID, Root: h.Root})
+	return c.parts().Verifier.StatRoot(ctx, api.RootRequest{CID: h.CID, Root: h.Root})
 }

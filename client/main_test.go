@@ -1,4 +1,4 @@
-package client
+package client_test
 
 import (
 	"log"
@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	. "github.com/ferrowood/holdfast/internal/client/clienttest"
 	"github.com/ferrowood/holdfast/internal/config"
 )
 
@@ -16,8 +17,8 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
-	s, path := startSwarm(process{}, 1, testN), filepath.Join(dir, "operator.toml")
-	cfg := config.Client{Self: s.network.Operator(), Invitation: s.invitation(peers(s.keepers)...)}
+	s, path := StartSwarm(process{}, 1, N), filepath.Join(dir, "operator.toml")
+	cfg := config.Client{Self: s.Network.Operator(), Invitation: s.Invitation(Peers(s.Keepers)...)}
 	if err := cfg.Save(path); err != nil {
 		log.Fatal(err)
 	}

@@ -5,20 +5,20 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/client/names"
+	"github.com/ferrowood/holdfast/internal/client/verify"
+	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/guard"
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 var (
 	// ErrKeyExists is the refusal of [IfAbsent].
 	ErrKeyExists = errors.New("the name has that key already")
 	// ErrNameExists is the refusal of [Name.Create].
-	ErrNameExists = errors.New("the name has a version already")
+	ErrNameExists = names.ErrNameExists
 )
 
 // UnsureError is a failure of [Name.Apply] after it began to store a version. If the name comes to have
@@ -71,54 +71,45 @@ func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint64, _ 
 	if err := n.CheckWritable(); err != nil {
 		return 0, err
 	}
-	w := &write{ctx: ctx, changes: slices.Clone(changes), done: make(chan struct{})}
-	for i := range w.changes {
-		if err := n.prepare(ctx, w, &w.changes[i]); err != nil {
+	changes = slices.Clone(changes)
+	var w names.Write
+	for i := range changes {
+		if err := n.prepare(ctx, &w, &changes[i]); err != nil {
 			return 0, err
 		}
 	}
-	if err := n.client.proveBorrowed(ctx, w.changes); err != nil {
+	if err := n.client.proveBorrowed(ctx, changes); err != nil {
 		return 0, err
 	}
-	return n.submit(w)
+	return n.submit(ctx, w, changes)
 }
 
 // Create gives a new name an empty first version, or else returns [ErrNameExists].
 func (n *Name) Create(ctx context.Context) error {
 	err := n.CheckWritable()
 	if err == nil {
-		_, err = n.submit(&write{ctx: ctx, creates: true, done: make(chan struct{})})
+		_, err = n.submit(ctx, names.Write{Creates: true}, nil)
 	}
 	return err
 }
 
 // CheckWritable returns why this config can never write to the name, or nil. It makes no call.
-func (n *Name) CheckWritable() error {
-	if n.IsPinned() {
-		return rpc.Errorf(Usage, "a version never changes: leave out @%d to write to the name", n.pinned.number)
-	} else if n.client.operator && n.id.Owner != n.client.succession.Owner {
-		return rpc.Errorf(Denied, "%v is another operator's name", n)
+func (n *Name) CheckWritable() error { return n.name.CheckWritable() }
+
+// submit has some changes written, which share no memory that the caller may change.
+func (n *Name) submit(ctx context.Context, w names.Write, changes []Change) (uint64, error) {
+	w.Decide = func(ctx context.Context, base *names.Version, nodes listing.Source) (map[string]names.Edit, error) {
+		return overlay{&Snapshot{n.client, base}, nodes, map[string]*Change{}}.decide(ctx, changes)
 	}
-	return n.client.mayStore(0)
-}
-
-// write is one call of [Name.Apply].
-type write struct {
-	ctx      context.Context
-	changes  []Change // which share no memory that the caller may change
-	creates  bool
-	rowBytes int
-	unstored int // bytes
-
-	mayLandIn atomic.Uint64 // the last version that it was decided for
-
-	done    chan struct{} // closed once these are set:
-	version uint64
-	err     error
+	version, err := n.name.Submit(ctx, w)
+	if err = n.writeFailure(err); err != nil && version > 0 {
+		return 0, &UnsureError{version, err}
+	}
+	return version, err
 }
 
 // prepare makes a change a write's own, fills in its defaults, and checks it.
-func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
+func (n *Name) prepare(ctx context.Context, w *names.Write, c *Change) error {
 	if c.Delete {
 		c.Object = Object{Key: c.Key}
 	}
@@ -127,18 +118,19 @@ func (n *Name) prepare(ctx context.Context, w *write, c *Change) error {
 		c.dropSumsOf(Attributes{MD5: c.listedMD5, Checksum: c.listedChecksum})
 	}
 	for i, p := range c.Content.pieces {
-		if p.Version > 0 && *p.name != n.id { // A row can point only into the versions of its own name.
-			b, err := n.client.packedBytes(ctx, p)
+		if p.Version > 0 && *p.Name != n.name.ID { // A row can point only into the versions of its own name.
+			b, err := n.client.parts().Names.PackedBytes(ctx, p)
 			if err != nil {
 				return err
 			}
-			c.Content.pieces[i] = unstoredPiece(b)
+			c.Content.pieces[i] = names.UnstoredPiece(b)
 		}
-		w.unstored += len(c.Content.pieces[i].unstored)
+		w.Bytes += len(c.Content.pieces[i].Unstored)
 	}
 	err := c.setAttributes(c.Attributes)
 	row := c.row()
-	w.rowBytes += row.Weight()
+	w.Bytes += row.Weight()
+	w.Changes, w.Reads = append(w.Changes, c.Key), append(w.Reads, c.From)
 	return err
 }
 
@@ -164,145 +156,18 @@ func (c *Change) setAttributes(a Attributes) error {
 // stored itself. Any other may have been lost since it was listed, or be in another network. So may a part of a
 // joined content, since the first may be a day old.
 func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
-	borrowed := map[Stored]bool{}
+	borrowed := map[verify.Stored]bool{}
 	for _, change := range changes {
 		for _, p := range change.Content.pieces {
-			if !p.isUnstored() && (p.storedBy != c || change.Content.parts > 0) {
-				borrowed[p.holder()] = true
+			if !p.IsUnstored() && (p.StoredBy != c.parts().Names || change.Content.parts > 0) {
+				borrowed[verify.Stored(p.Holder())] = true
 			}
 		}
 	}
-	for verdict := range c.Verify(ctx, slices.Collect(maps.Keys(borrowed)), enoughToRead) {
-		if verdict.Err != nil && (verdict.Proved == 0 || !isReadable(verdict)) {
-			return interrupted(ctx, rpc.Errorf(Unavailable, "the content to be written is in %v, which cannot be read: %v", verdict.CID, verdict.Err))
+	for verdict := range c.parts().Verifier.Verify(ctx, slices.Collect(maps.Keys(borrowed)), verify.EnoughToRead) {
+		if verdict.Err != nil && (verdict.Proved == 0 || !verdict.IsReadable()) {
+			return errs.Interrupted(ctx, rpc.Errorf(Unavailable, "the content to be written is in %v, which cannot be read: %v", verdict.CID, verdict.Err))
 		}
 	}
 	return nil
-}
-
-// maxBatchBytes of rows and small files end a batch of writes, so that those at its start are not kept waiting long.
-const maxBatchBytes = 8 << 20
-
-// writeQueue holds the writes that wait for a version. It is as long as the callers are many.
-type writeQueue struct {
-	writer uint64 // see [api.Advance]
-
-	mu      sync.Mutex
-	waiting []*write
-	serving bool
-}
-
-func (n *Name) submit(w *write) (uint64, error) {
-	queue := &n.impatient
-	if _, ok := w.ctx.Deadline(); ok {
-		queue = &n.patient
-	}
-	if queue.add(w) {
-		go n.serveWrites(queue)
-	}
-	select {
-	case <-w.done:
-	case <-w.ctx.Done():
-		select { // A batch ends with its last caller, and knows better why it got no further.
-		case <-w.done:
-		case <-time.After(n.client.timing().pause):
-			return 0, w.abandon()
-		}
-	}
-	if w.ctx.Err() == context.DeadlineExceeded && errors.Is(w.err, context.Canceled) {
-		return 0, w.abandon()
-	}
-	return w.version, w.err
-}
-
-// abandon returns the error of a write that its batch may go on with.
-func (w *write) abandon() error {
-	err := interrupted(w.ctx, errVersionPending)
-	if version := w.mayLandIn.Load(); version > 0 {
-		return &UnsureError{version, err}
-	}
-	return err
-}
-
-var errVersionPending = rpc.Errorf(Busy, "the version was still on its way")
-
-// add queues w, and reports whether the caller must start a server.
-func (q *writeQueue) add(w *write) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	idle := !q.serving
-	q.waiting, q.serving = append(q.waiting, w), true
-	return idle
-}
-
-// next takes a batch. If there is none, the server must end. A version has one row for a key,
-// so a write that uses a key which the batch changes already keeps its place for the next.
-func (q *writeQueue) next() (batch []*write) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	changed, bytes := map[string]bool{}, 0
-	clashes := func(c Change) bool { return changed[c.Key] || changed[c.From] }
-	var later []*write
-	for _, w := range q.waiting {
-		switch {
-		case w.ctx.Err() != nil:
-		case bytes >= maxBatchBytes || slices.ContainsFunc(w.changes, clashes):
-			later = append(later, w)
-		default:
-			batch, bytes = append(batch, w), bytes+w.rowBytes+w.unstored
-			for _, c := range w.changes {
-				changed[c.Key] = true
-			}
-		}
-	}
-	q.waiting, q.serving = later, len(batch) > 0
-	return batch
-}
-
-// serveWrites makes one version after another. It never waits to fill a batch: those who come during one version share the next.
-func (n *Name) serveWrites(q *writeQueue) {
-	for batch := q.next(); len(batch) > 0; batch = q.next() {
-		ctx, cancel := contextOfAll(n.client.life, batch)
-		b := &versionBatch{name: n, writer: q.writer, writes: batch}
-		err := guard.Do(func() error { return b.commit(ctx) })
-		cancel()
-		for _, w := range batch {
-			if err != nil && w.err == nil && b.version > 0 {
-				w.err = &UnsureError{b.version, err}
-			} else if err != nil {
-				w.err = err
-			} else if w.err == nil {
-				w.version = b.version
-			}
-			close(w.done)
-		}
-		pause.For(n.client.life, b.giveWay)
-	}
-}
-
-// contextOfAll returns a context that lasts for as long as that of any write does.
-func contextOfAll(parent context.Context, batch []*write) (context.Context, context.CancelFunc) {
-	var latest time.Time
-	bounded := true
-	for _, w := range batch {
-		deadline, ok := w.ctx.Deadline()
-		if bounded = bounded && ok; deadline.After(latest) {
-			latest = deadline
-		}
-	}
-	stopTimer := func() {}
-	if bounded {
-		parent, stopTimer = context.WithDeadline(parent, latest)
-	}
-	ctx, cancel := context.WithCancel(parent)
-	var ended atomic.Int64
-	for _, w := range batch {
-		stop := context.AfterFunc(w.ctx, func() {
-			if ended.Add(1) == int64(len(batch)) && (!bounded || time.Now().Before(latest)) {
-				cancel()
-			}
-		})
-		context.AfterFunc(ctx, func() { stop() })
-	}
-	return ctx, func() { cancel(); stopTimer() }
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -44,8 +46,8 @@ func (m *Mend) ChangesNothing() bool { return len(m.patches) == 0 }
 func (n *Name) PlanMend(ctx context.Context, prefix string, from *Snapshot) (*Mend, error) {
 	if err := n.CheckWritable(); err != nil {
 		return nil, err
-	} else if from != nil && from.name != n.id {
-		return nil, rpc.Errorf(Usage, "a gap of %q can be filled only from one of its own versions", n.id.Label)
+	} else if from != nil && from.version.Name != n.name.ID {
+		return nil, rpc.Errorf(Usage, "a gap of %q can be filled only from one of its own versions", n.name.ID.Label)
 	}
 	base, err := n.Snapshot(ctx)
 	if err != nil {
@@ -68,8 +70,8 @@ func (n *Name) PlanMend(ctx context.Context, prefix string, from *Snapshot) (*Me
 
 // checkLost returns nil if the keepers call a gap's node lost.
 func (n *Name) checkLost(ctx context.Context, gap *Gap) error {
-	err := n.unlessLost(ctx, api.RootRequest{CID: gap.node.Node}, gap.Err)
-	if err == errHostsAway {
+	err := n.name.UnlessLost(ctx, api.RootRequest{CID: gap.node.Node}, gap.Err)
+	if err == names.ErrHostsAway {
 		away := *gap
 		away.Err = errGapMayClose
 		return &away
@@ -82,10 +84,10 @@ func (m *Mend) add(ctx context.Context, gap *Gap, from *Snapshot) error {
 	if from != nil {
 		var ok bool
 		var err error
-		if patch, ok, err = listing.PatchFrom(from.record, m.name.client.nodes(ctx), gap.node); err != nil {
+		if patch, ok, err = listing.PatchFrom(from.version.Record, m.name.client.parts().Names.Nodes(ctx), gap.node); err != nil {
 			return from.readFailure(ctx, err)
 		} else if ctx.Err() != nil {
-			return interrupted(ctx, errUnfinished)
+			return errs.Interrupted(ctx, errs.ErrUnfinished)
 		} else if !ok {
 			m.Steps = append(m.Steps, MendStep{Gap: gap, Left: Gaps{gap}})
 			return nil
@@ -97,7 +99,7 @@ func (m *Mend) add(ctx context.Context, gap *Gap, from *Snapshot) error {
 			return err
 		}
 	}
-	newer, err := m.base.record.Above(m.name.client.nodes(ctx), gap.node)
+	newer, err := m.base.version.Record.Above(m.name.client.parts().Names.Nodes(ctx), gap.node)
 	if err != nil {
 		return m.base.readFailure(ctx, err)
 	}
@@ -107,7 +109,7 @@ func (m *Mend) add(ctx context.Context, gap *Gap, from *Snapshot) error {
 		} else if _, hidden := slices.BinarySearchFunc(newer, row, func(a, b listing.Row) int { return cmp.Compare(a.Key, b.Key) }); !hidden {
 			step.Filled++
 		}
-		c := Change{Object: objectOf(&m.name.id, row)}
+		c := Change{Object: objectOf(&m.name.name.ID, row)}
 		c.noteWritten(max(c.latestDateS(), m.base.unknownDateS())) // Readers may have the lost row's object.
 		patch.Rows[i] = c.row()
 	}
@@ -123,19 +125,16 @@ func (m *Mend) Apply(ctx context.Context) (version uint64, err error) {
 	}
 	n, patches := m.name, slices.Clone(m.patches)
 	for i := range patches {
-		if patches[i].Rows, err = n.withStoredBytes(ctx, patches[i].Rows, m.from); err != nil {
+		if patches[i].Rows, err = n.name.WithStoredBytes(ctx, patches[i].Rows, m.from); err != nil {
 			return 0, err
 		}
 	}
-	base := *m.base
-	record, nodes, err := base.record.Mend(n.client.nodes(ctx), listing.DefaultShape, patches)
+	base := m.base
+	record, nodes, err := base.version.Record.Mend(n.client.parts().Names.Nodes(ctx), listing.DefaultShape, patches)
 	if err != nil {
 		return 0, base.readFailure(ctx, err)
-	} else if err := n.client.storeNodes(ctx, nodes, nil); err != nil {
-		return 0, err
 	}
-	base.record = record
-	_, err = n.publish(ctx, draft{number: m.Version + 1, base: &base, writer: n.patient.writer, deletedS: base.unknownDateS()})
+	err = n.writeFailure(n.name.PublishMended(ctx, *base.version, record, nodes, base.unknownDateS))
 	if errors.Is(err, api.ErrOvertaken) {
 		return 0, nameChanged(n, m.Version)
 	} else if err != nil {
@@ -154,6 +153,6 @@ func (m *Mend) CheckVersion(version uint64) error {
 
 func nameChanged(n *Name, version uint64) error {
 	err := *ErrNameChanged
-	err.Message = fmt.Sprintf("%q is not at version %d, or has been written to since, so nothing was mended. Stop its writers, and look at the plan again", n.id.Label, version)
+	err.Message = fmt.Sprintf("%q is not at version %d, or has been written to since, so nothing was mended. Stop its writers, and look at the plan again", n.name.ID.Label, version)
 	return &err
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -88,9 +89,9 @@ func (a Attributes) ETag() string {
 }
 
 func objectOf(name *slot.Name, r listing.Row) Object {
-	content := Content{pieces: make([]piece, len(r.Extents)), md5: r.MD5, parts: r.Parts}
+	content := Content{pieces: make([]names.Piece, len(r.Extents)), md5: r.MD5, parts: r.Parts}
 	for i, extent := range r.Extents {
-		content.pieces[i] = piece{Extent: extent, name: name}
+		content.pieces[i] = names.Piece{Extent: extent, Name: name}
 	}
 	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, listedChecksum: r.Checksum, writtenS: r.WrittenS, earlierS: r.EarlierS, Attributes: Attributes{
 		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,

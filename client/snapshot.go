@@ -2,43 +2,39 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"strings"
 
+	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Snapshot is one version of a name. It never changes, and is safe for concurrent use.
 type Snapshot struct {
-	client *Client
-	name   slot.Name
-	ref    slot.VersionRef
-	record listing.Record
-	fences uint64 // see [api.NameState]
+	client  *Client
+	version *names.Version
 }
 
 // Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.
-func (s *Snapshot) Version() uint64 { return s.ref.Number }
+func (s *Snapshot) Version() uint64 { return s.version.Ref.Number }
 
 // String returns NAME@N.ROOT, by which [Client.OpenName] opens this version and no other.
-func (s *Snapshot) String() string { return pinByRoot(s.name, s.ref) }
+func (s *Snapshot) String() string { return s.version.String() }
 
 // Stat returns the object under a key. The error is [NotFound] only if the version has no such key, and a [Gap] if it cannot tell.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Object, error) {
-	return s.stat(ctx, s.client.nodes(ctx), key)
+	return s.stat(ctx, s.client.parts().Names.Nodes(ctx), key)
 }
 
 func (s *Snapshot) stat(ctx context.Context, nodes listing.Source, key string) (Object, error) {
-	row, found, err := s.record.Find(nodes, listing.Key(key))
+	row, found, err := s.version.Record.Find(nodes, listing.Key(key))
 	if err != nil {
 		return Object{}, s.readFailure(ctx, err)
 	} else if !found {
-		return Object{}, rpc.Errorf(NotFound, "version %d of %q has no %.200q", s.ref.Number, s.name.Label, key)
+		return Object{}, rpc.Errorf(NotFound, "version %d of %q has no %.200q", s.version.Ref.Number, s.version.Name.Label, key)
 	}
-	return objectOf(&s.name, row), nil
+	return objectOf(&s.version.Name, row), nil
 }
 
 // ListOptions choose the keys that [Snapshot.List] yields.
@@ -53,7 +49,7 @@ type ListOptions struct {
 // List yields objects in the order of their keys' bytes. They are all there are only if it yields no error.
 // After a [Gap] it goes on with the keys that are known, if the caller does. Any other error ends it.
 func (s *Snapshot) List(ctx context.Context, o ListOptions) iter.Seq2[Object, error] {
-	return func(yield func(Object, error) bool) { s.list(ctx, s.client.nodes(ctx), o)(yield) }
+	return func(yield func(Object, error) bool) { s.list(ctx, s.client.parts().Names.Nodes(ctx), o)(yield) }
 }
 
 func (s *Snapshot) list(ctx context.Context, nodes listing.Source, o ListOptions) iter.Seq2[Object, error] {
@@ -76,7 +72,7 @@ func (s *Snapshot) list(ctx context.Context, nodes listing.Source, o ListOptions
 
 // listFrom yields objects up to the next common prefix, and returns the first key beyond that. At the end it returns none.
 func (s *Snapshot) listFrom(ctx context.Context, nodes listing.Source, first string, o ListOptions, yield func(Object, error) bool) (next string) {
-	for row, err := range s.record.Rows(nodes, listing.Range{First: listing.Key(first), End: listing.Key(keyBeyond(o.Prefix))}) {
+	for row, err := range s.version.Record.Rows(nodes, listing.Range{First: listing.Key(first), End: listing.Key(keyBeyond(o.Prefix))}) {
 		if err != nil {
 			if !yield(Object{}, s.readFailure(ctx, err)) {
 				break
@@ -88,7 +84,7 @@ func (s *Snapshot) listFrom(ctx context.Context, nodes listing.Source, first str
 				return keyBeyond(prefix)
 			}
 			break
-		} else if !yield(objectOf(&s.name, row), nil) {
+		} else if !yield(objectOf(&s.version.Name, row), nil) {
 			break
 		}
 	}
@@ -105,6 +101,6 @@ func keyBeyond(prefix string) string {
 	return ""
 }
 
-func (s *Snapshot) failure(err error) error {
-	return fmt.Errorf("version %d of %q: %w", s.ref.Number, s.name.Label, err)
-}
+// HasCommitNote reports whether hosts can show that the version was committed. One whose writer failed just after the
+// commit has no note. Until a later version is made, its number then needs a keeper to be read.
+func (s *Snapshot) HasCommitNote(ctx context.Context) bool { return s.version.HasCommitNote(ctx) }

@@ -10,6 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/client/names"
+	"github.com/ferrowood/holdfast/internal/client/streams"
+	"github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -23,17 +27,17 @@ func WithoutPacking() PutOption { return func(o *putOptions) { o.unpacked = true
 // Upload reads all of r, and returns it as content for [Name.Apply]. Up to [MaxPacked] bytes stay in
 // memory until then. More are stored at once, as by [Client.PutStream], and stay stored even if no key is given them.
 func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Content, error) {
-	if err := c.mayStore(0); err != nil {
+	if err := c.parts().Uploader.MayStore(0); err != nil {
 		return Content{}, err
 	}
-	r, opts = c.searchStream(r, putOptionsOf(opts)), append(slices.Clip(opts), WithoutSearch())
-	start, err := io.ReadAll(io.LimitReader(contextReader{ctx, r}, MaxPacked+1))
+	r, opts = c.parts().Uploader.SearchStream(r, putOptionsOf(opts).Options), append(slices.Clip(opts), WithoutSearch())
+	start, err := io.ReadAll(io.LimitReader(streams.UntilDone(ctx, r), MaxPacked+1))
 	if err != nil {
-		return Content{}, interrupted(ctx, streamFailure("read the file", err))
+		return Content{}, errs.Interrupted(ctx, upload.StreamFailure("read the file", err))
 	} else if len(start) == 0 {
 		return Content{}, nil
 	} else if len(start) <= MaxPacked && !putOptionsOf(opts).unpacked {
-		return Content{pieces: []piece{unstoredPiece(start)}, md5: md5.Sum(start)}, nil
+		return Content{pieces: []names.Piece{names.UnstoredPiece(start)}, md5: md5.Sum(start)}, nil
 	}
 	sum := md5.New()
 	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) {
@@ -61,7 +65,7 @@ func (c *Client) UploadOpened(ctx context.Context, f *os.File, opts ...PutOption
 	} else if content.Size() != before.Size() {
 		return Content{}, ErrChanged
 	}
-	return content, unchanged(f, before)
+	return content, upload.Unchanged(f, before)
 }
 
 // uploadLarge works out a file's MD5 while it is being stored.
@@ -71,15 +75,15 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 	var beside errgroup.Group
 	sum, hashed := md5.New(), merkle.NewHasher(size, nil)
 	beside.Go(func() error {
-		_, err := io.Copy(io.MultiWriter(sum, hashed), contextReader{hashing, io.NewSectionReader(f, 0, size)})
-		return readFailure(err)
+		_, err := io.Copy(io.MultiWriter(sum, hashed), streams.UntilDone(hashing, io.NewSectionReader(f, 0, size)))
+		return upload.ReadFailure(err)
 	})
 	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) { return c.PutOpened(ctx, f, opts...) })
 	if err != nil {
 		stop()
 	}
 	if unhashed := beside.Wait(); err == nil && unhashed != nil {
-		err = interrupted(ctx, unhashed)
+		err = errs.Interrupted(ctx, unhashed)
 	} else if cid, short := hashed.Sum(); err == nil && (short != nil || cid != content.Sum()) {
 		err = ErrChanged // The MD5 is that of other bytes.
 	}
@@ -89,10 +93,10 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 
 // storedContent returns the file that put stores, without its MD5.
 func (c *Client) storedContent(opts []PutOption, put func(...PutOption) (ContentID, int64, error)) (Content, error) {
-	root := putOptionsOf(opts).root
+	root := putOptionsOf(opts).Root
 	cid, size, err := put(append(slices.Clip(opts), WithRoot(root))...)
 	if err != nil {
 		return Content{}, err
 	}
-	return Content{pieces: []piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}, storedBy: c}}}, nil
+	return Content{pieces: []names.Piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}, StoredBy: c.parts().Names}}}, nil
 }

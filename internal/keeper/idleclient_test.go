@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -18,7 +19,7 @@ func TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper(t *testing.T) {
 		idle.FollowHosts()
 		s.must(idle.Ping(t.Context()))
 		added := s.addKeeper()
-		if time.Sleep(time.Minute); !slices.Contains(idle.Keepers().Ranked(nil), added.peer()) {
+		if time.Sleep(time.Minute); !slices.Contains(wiring.Of(idle).Core.Keepers.Ranked(nil), added.peer()) {
 			t.Error("it would have no keeper to turn to if the first one stopped")
 		}
 	})
@@ -34,7 +35,7 @@ func TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt(t *testing.T) {
 		s.keeper.stop()
 		s.client.FollowHosts()
 		var cutOff error
-		if time.Sleep(time.Minute); !slices.Contains(s.client.Keepers().Ranked(nil), added.peer()) {
+		if time.Sleep(time.Minute); !slices.Contains(wiring.Of(s.client).Core.Keepers.Ranked(nil), added.peer()) {
 			cutOff = errors.New("it knows no keeper that runs")
 		}
 		knownbug.Shows(t, "B2430", cutOff)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -133,13 +134,13 @@ func TestATryIsNotGivenUpOnceSlotsHaveBeenProved(t *testing.T) {
 			return answer, err
 		})
 		var heldUp atomic.Int64
-		time.AfterFunc(4*time.Second, func() { heldUp.Store(int64(s.client.HeldUp())) })
+		time.AfterFunc(4*time.Second, func() { heldUp.Store(int64(wiring.Of(s.client).Uploader.HeldUp())) })
 		if took := s.timePut(random(1000)); took < 8*time.Second || heldUp.Load() != 1 {
 			t.Errorf("the store took %v, and %d were said to be held up", took, heldUp.Load())
 		}
 		time.Sleep(2 * s.deadline.Grace())
-		if copies := s.anyStatus().Files; copies != 1 || s.client.HeldUp() != 0 {
-			t.Errorf("the store left %d copies, and %d are still held up", copies, s.client.HeldUp())
+		if copies := s.anyStatus().Files; copies != 1 || wiring.Of(s.client).Uploader.HeldUp() != 0 {
+			t.Errorf("the store left %d copies, and %d are still held up", copies, wiring.Of(s.client).Uploader.HeldUp())
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -121,7 +122,7 @@ func (s *swarm) wantDoubtedButReadable(f file) {
 	if report, err := s.client.Stat(s.Context(), f.cid); err != nil || report.State != api.FileRepairing {
 		s.Fatalf("stat says %q, %v", report.State, err)
 	}
-	if report, err := api.Ask(s.Context(), s.client.Keepers(), api.Stat, f.cid); err != nil || report.State != api.FileUnavailable {
+	if report, err := api.Ask(s.Context(), wiring.Of(s.client).Core.Keepers, api.Stat, f.cid); err != nil || report.State != api.FileUnavailable {
 		s.Fatalf("the keeper says %q, %v", report.State, err)
 	}
 }

@@ -14,7 +14,7 @@ There were two races, each between the end of a store's time and another event a
 
 ## Fix
 A file that its batch did not store goes through the limiter again, which records the wait. The limiter gives no place to a store whose
-time has run out (`client/limiter.go`).
+time has run out (`client/upload/limiter.go`).
 
 ## Cost
 None.

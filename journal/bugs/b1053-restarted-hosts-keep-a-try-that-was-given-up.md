@@ -13,7 +13,7 @@ There is a second way, with no restart. In a swarm of n + 1 hosts, of which the 
 That showed in one of 40 seeds under `--faults host-unplugged`.
 
 ## Fix
-- A client that gives a ticket back has its hosts free what they have not proved, at once (`client/discard.go`). That is the seal's rule, and frees nothing more.
+- A client that gives a ticket back has its hosts free what they have not proved, at once (`client/upload/discard.go`). That is the seal's rule, and frees nothing more.
   To record each proof on disk would have cost every store a second sync. To have the keeper send the order would have made the next try wait for late hosts.
 - A keeper passes over a copy only once the client's own challenge has failed (`intake/duplicates.go`).
 - A sender that may not be the only one asks its keeper before it has anything proved (`intake/contested.go`). Two that one host had held up used to finish together, and both were kept.

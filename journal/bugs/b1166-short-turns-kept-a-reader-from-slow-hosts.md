@@ -10,7 +10,7 @@ A reader waits for a late host only in its second pass through a file's location
 The second then gave the copies turns that began at a second and doubled, and each turn began the wait afresh.
 
 ## Fix
-The first pass ends after two minutes if it has given up on a host. The second gives each location a turn that is as long as its wait (`turn` in `client/pass.go`). The same fetch then took 326 seconds.
+The first pass ends after two minutes if it has given up on a host. The second gives each location a turn that is as long as its wait (`turn` in `client/locate/pass.go`). The same fetch then took 326 seconds.
 
 ## Cost
 In that second pass a copy whose hosts are silent can take a grace before the next is tried. The reader still leaves it as soon as a keeper knows of a better one.

@@ -10,7 +10,7 @@ A read in order may [fetch later parts ahead](../a-crowd-on-one-file.md) into te
 So a bad disk under `TMPDIR` could have made `get` or the gateway give wrong bytes (P21).
 
 ## Fix
-The client keeps a hash of each write to such a file, and hands over a piece only if it still has that hash (`client/partsahead.go`). The rest of the part is then fetched again.
+The client keeps a hash of each write to such a file, and hands over a piece only if it still has that hash (`client/fetch/partsahead.go`). The rest of the part is then fetched again.
 That costs one more pass of BLAKE3 over what was fetched ahead, which was not timed.
 
 ## Tests

@@ -9,7 +9,7 @@ A store that a host had spoiled ended with "keeper X says that the file is store
 A client challenges some hosts before it asks for the commit. A failure there shared its message with a failure after the commit.
 
 ## Fix
-It now says "host Y did not prove its slot", and names the keeper only if that had called the file stored (`client/confirm.go`).
+It now says "host Y did not prove its slot", and names the keeper only if that had called the file stored (`client/upload/confirm.go`).
 
 ## Tests
 `TestAStoreThatWasNeverCommittedDoesNotSayThatAKeeperCalledItStored`, in `internal/keeper`.

@@ -9,7 +9,7 @@ Status: fixed.
 Writers raced, and nobody held a turn. Each lost race stored new nodes, as the bounds of the leaves moved.
 
 ## Fix
-A batch that has nodes to store, or has lost a race, joins a queue at every keeper (`client/name_turn.go`, `names/queue.go`). Keepers take versions only from the first in it. Packs are stored before the turn, and only once.
+A batch that has nodes to store, or has lost a race, joins a queue at every keeper (`client/names/turn.go`, `names/queue.go`). Keepers take versions only from the first in it. Packs are stored before the turn, and only once.
 A place lapses three seconds after its writer has gone. The order is by the writers' own clocks, so keepers agree on it without a write to the catalog.
 A turn ends once it has sent no node for 15 seconds, and a batch's next one waits twice as long. At first a turn lasted ten minutes, and a second model showed that a writer which was cut off from the hosts then blocked the name.
 

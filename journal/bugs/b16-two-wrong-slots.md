@@ -12,7 +12,7 @@ Hosts check a slot only against the root, so nobody checked that the slots give 
 ## Fix
 - **A keeper refuses a wrongly encoded file at the store,** whatever the client has checked. Hosts give [fingerprints](../fingerprints.md) of their slots, and those must be a codeword.
   This came last. The rest remains for files that are listed without that check: see [B840](b840-unchecked-encodings.md).
-- **The client checks its encoding before it offers a file** (`client/encode.go`). It decodes each run of k parity blocks, compares that with the data, and checks the padding
+- **The client checks its encoding before it offers a file** (`client/upload/encode.go`). It decodes each run of k parity blocks, compares that with the data, and checks the padding
   and the content ID. A machine with bad memory gets an error, and its operator keeps the file.
 - **Wrong blocks are located by their syndromes** (`erasure/locate.go`), under both kinds of code. Among m blocks that finds (m−k)/2 wrong ones in any pattern that the tests try, and m−k−1 if their
   errors are independent, as noise and scattered bit flips are. Under the default code that is 8 and 15 of 24. Runs of k are tried too, and then every choice of k if there are at most 512, or else 64 random ones.

@@ -17,7 +17,7 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
 - A host scrubs at 150 GB a day or more, up to a pass every 15 minutes (`host/scrub.go`). It used to take a week, however little it held. Its place in the pass is saved, and so outlives a restart.
   So do the scrubs that keepers have ordered. A host reads a grace's share as soon as it starts.
 - A host checks each block that it serves to a reader or a rebuilder, and reports what fails. So each rebuild also checks 16 of the group's other 23 shelves in full.
-- `verify` asks each host for a fingerprint of its whole slot, which no host can make without every byte. If they disagree it reads each slot against the root, and it reads any that came with none (`client/hidden.go`).
+- `verify` asks each host for a fingerprint of its whole slot, which no host can make without every byte. If they disagree it reads each slot against the root, and it reads any that came with none (`client/verify/hidden.go`).
   It complains of the bad stripe, so the keeper has the shelf rebuilt. A host so reads each slot twice, and one that lies can make `verify` download about eight times the file.
 - Once a week each group's keeper compares the fingerprints of its shelves (`audit/compare.go`). It reads against the roots any shelf whose fingerprint is odd or missing, and the host's keeper judges the bad stripe as a complaint.
   A group's turn follows from its ID. One that no keeper is there for, within a deadline, waits for the next week, and so does a shelf that is away or has holes.

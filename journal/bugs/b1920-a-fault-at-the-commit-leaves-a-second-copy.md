@@ -18,7 +18,7 @@ Hosts keep what they have proved. If the commit then fails, the client stores th
 After a long upload the client asked the keeper before any proof, but went on if it got no answer. So a keeper's failure late in the upload left a copy as well.
 
 ## Fix
-After an upload of over three seconds, of one file or a batch, no slot is proved unless the keeper has just agreed (`checkStillWanted` in `client/deliver.go`). The hosts then free the slots.
+After an upload of over three seconds, of one file or a batch, no slot is proved unless the keeper has just agreed (`checkStillWanted` in `client/upload/deliver.go`). The hosts then free the slots.
 
 ## What is left
 A failure during a shorter upload, as in the table, or between the proofs and the commit.

@@ -32,7 +32,7 @@ It exits 4 if that read fails. The file of roots grows by 33 bytes with each `pu
 ## Tests
 `internal/keeper/whole_test.go`, `TestASlotWhoseProofIsOverdueIsNotHeld` in `keeper/lookup`, and `TestHEADAsksTheSwarmThoughTheFileIsCached` in `app/gateway`.
 `TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted` is in `internal/keeper`.
-So is `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse`. The file of roots is tested in `client/roots_test.go`.
+So is `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse`. The file of roots is tested in `client/verify/roots_test.go`.
 
 ## Attacked
 A second model got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy

@@ -16,7 +16,7 @@ Status: fixed.
 | `put` of a named pipe obeyed neither `--timeout` nor a signal | it is read as standard input is |
 | `get -o /dev/stdout >> FILE` replaced FILE, and `-o` turned a mode of 0600 into 0644 | an open file is appended to, and a replaced file keeps its mode |
 | a restore that followed a killed one left `.holdfast-*.part` files | a restore's hidden names are the same in every run, so the next takes them up |
-| `blame` in `client/deliver.go` could return nil, which is the acknowledgement, though no path led there | it always returns an error |
+| `blame` in `client/upload/deliver.go` could return nil, which is the acknowledgement, though no path led there | it always returns an error |
 
 ## Cost
 `put` of a folder with a link exits 1. `put --list` reads the list before it appends. Of two restores of one file into one folder at once, one may fail.

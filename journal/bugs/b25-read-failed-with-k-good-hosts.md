@@ -13,7 +13,7 @@ Status: partly fixed. Effect: requests.
 3. A reader tried the entries one by one, even if it knew the file's root.
 
 ## Fix
-1. A search that found too few hosts is repeated for three seconds, or for half a minute if the caller has a deadline (`client/search.go`).
+1. A search that found too few hosts is repeated for three seconds, or for half a minute if the caller has a deadline (`client/locate/search.go`).
 2. With a deadline, a restore goes through the list in rounds, in which no file waits for keepers, until all are done or the time is up (`bulk/restore.go`).
 3. A look-up can name a root, and `get --list` asks by the root in its list, as does `Client.FindStored`. No false entry can have the true root.
 4. Once an ID has more than eight copies, under several roots, a keeper reads them until one is genuine, and marks that in its group's record (`intake/rivals.go`). Look-ups name that root, and

@@ -13,7 +13,7 @@ Status: fixed.
 ## Fix
 1. A file is spared the wait only if eight that are no larger were refused in a row, or no keeper answered them (`bulk/window.go`). With a timeout, `put` first tries every
    file as if it had none, and then spends the rest on those that were refused, smallest first (`bulk/store.go`).
-2. A connection writes what it has after 100 ms (`rpc/request.go`), and takes a two-hundredth of a second's bytes at each turn (`client/throttle.go`).
+2. A connection writes what it has after 100 ms (`rpc/request.go`), and takes a two-hundredth of a second's bytes at each turn (`client/core/throttle.go`).
 
 ## Cost
 On a swarm that refuses everything, a folder of 10,000 files of random sizes makes about 60 tries before `put` gives up, where it made 8. Under a low rate, writes are smaller.

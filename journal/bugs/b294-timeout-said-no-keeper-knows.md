@@ -10,7 +10,7 @@ Found by a model that tested the fix of B218.
 A search that had a location, but no time left to try it, had no error from a read, and so was reported as a miss.
 
 ## Fix
-It says that the file had not arrived yet (`client/search.go`). None of the same 31 runs now reports a miss.
+It says that the file had not arrived yet (`client/locate/search.go`). None of the same 31 runs now reports a miss.
 
 ## Cost
 None.

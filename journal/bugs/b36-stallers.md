@@ -23,7 +23,7 @@ A finding also stands if the seat's record has changed meanwhile, as it does whe
 One excuse is left. If rebuilds cannot do without slow hosts, which takes more than n−k of a group failed or slow, those hosts keep their seats for three graces, though their shelves are rebuilt after one.
 The timer stands still for the keeper's own trouble alone, and [outlives the keeper](b170-restarts-shield-stallers.md).
 
-A reader that cannot do without a late host waits as long as the keeper's probe does, with or without a timeout (`client/search.go`).
+A reader that cannot do without a late host waits as long as the keeper's probe does, with or without a timeout (`client/locate/search.go`).
 
 Two other ways to the same end are open: [B171](b171-late-answers-put-off-challenges.md) and [B172](b172-a-host-serves-only-keepers.md).
 

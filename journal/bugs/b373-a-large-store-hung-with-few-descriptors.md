@@ -9,7 +9,7 @@ Found by a model that tested B290's fix, on real processes with n = 24. Under `u
 A large file goes to all its hosts at once. With fewer connections allowed than that, the last uploads waited for the first to end, and the first for the last to begin.
 
 ## Fix
-The store fails at once with exit status 2, and says to raise `ulimit -n` (`client/store.go`).
+The store fails at once with exit status 2, and says to raise `ulimit -n` (`client/upload/store.go`).
 
 ## Cost
 With n = 48, large files need a limit of 96, even those that the swarm already has. Small files and fetches do not.

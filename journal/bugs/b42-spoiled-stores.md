@@ -10,11 +10,11 @@ In a simulator seed with eight hostile hosts of 33, 87 stores left 1,852 copies,
 Hosts keep what they have proved, so a try that fails at its last step leaves a copy. A store with a timeout went on trying until the timeout.
 
 ## Fix
-- In a group of one file the client challenges the hosts before the commit. A host that fails is replaced, and the other slots stay (`client/deliver.go`). So n−k hostile hosts leave one copy of a large file.
+- In a group of one file the client challenges the hosts before the commit. A host that fails is replaced, and the other slots stay (`client/upload/deliver.go`). So n−k hostile hosts leave one copy of a large file.
 - A small file asks for a group of its own once it has left two copies, and so leaves three at most. A keeper grants an operator about 128 such groups a day, beyond what its other stores earn.
-- A client remembers for a deadline the hosts that have failed its challenge, and challenges those before the others (`client/spoilers.go`). If one fails again, no other host has proved anything, and the try leaves no copy.
+- A client remembers for a deadline the hosts that have failed its challenge, and challenges those before the others (`client/upload/spoilers.go`). If one fails again, no other host has proved anything, and the try leaves no copy.
   So each host costs a client one copy in a deadline, however many files it stores. Seed 358 ends with 136 copies, where it had 430.
-- A store gives up after n−k+2 spoiled tries, and at least eight (`client/retry.go`). Those do not count among the eight tries of a store with no timeout.
+- A store gives up after n−k+2 spoiled tries, and at least eight (`client/upload/retry.go`). Those do not count among the eight tries of a store with no timeout.
 - An operator that insists on avoiding some hosts gets its own copy even if the others cannot meet the limit on regions, as long as no region has over half of the seats that a file can spare (`intake/draw.go`).
   That limit is as tight as all hosts allow, so a few that failed only clients could stop every store for good. Seed 358 went from 16 acknowledged stores to passing, under each of three schedules.
 

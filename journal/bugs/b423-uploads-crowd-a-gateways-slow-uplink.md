@@ -10,7 +10,7 @@ With `--max-uploads 2`, and callers that tried again after a 503, all eight were
 That of B355, whose fix is in `put` alone. The client limits stores by memory and processor, and not by its link.
 
 ## Fix
-A store that would give up after calls that got no answer, and that has shared the link with another while slots were being sent, waits for a turn and tries once more (`client/uplink.go`).
+A store that would give up after calls that got no answer, and that has shared the link with another while slots were being sent, waits for a turn and tries once more (`client/upload/uplink.go`).
 Turns are taken one at a time. After two in a row have failed the link is not the cause, and those who wait fail at once. A store with a deadline takes its turn at the same point, and then goes on as before.
 The count of copies that a store has left (B42) runs on through its turn.
 

@@ -12,7 +12,7 @@ A slot is `suspect` once its host's keeper finds that host silent, and all keepe
 ## Fix
 Before it calls a file unavailable, a keeper challenges the slots on silent hosts whose silence no prober has confirmed. One that passes is `held` (`slotStates` in `lookup/stat.go`).
 
-The keeper that is cut off fails those challenges too. So a client that is told `unavailable` reads the last stripe of that root itself, from the slots that are not lost (`askForReport` in `client/stat.go`). If it can, the file is `repairing`,
+The keeper that is cut off fails those challenges too. So a client that is told `unavailable` reads the last stripe of that root itself, from the slots that are not lost (`askForReport` in `client/verify/stat.go`). If it can, the file is `repairing`,
 and its slots keep the states that the keeper gave them. The dashboard's page for a file asks through the same code.
 
 ## An earlier fix

@@ -15,7 +15,7 @@ A fetch's request does not time out while the reader's link is bringing 64 kbit/
 Spare hosts are asked as before, and rebuilds are unchanged.
 
 A link that is full also drops packets, and a new connection can then miss the 30 seconds that it has for its handshake. So a search that fails for want of hosts is repeated,
-up to ten times, if our other reads were using the link meanwhile and the keepers say that k of its hosts are answering (`client/search.go`).
+up to ten times, if our other reads were using the link meanwhile and the keepers say that k of its hosts are answering (`client/locate/search.go`).
 
 With processes, a download of 0.25 Mbit/s, and 16 of 24 hosts dead or paused, `get --list` of 20 files of 150 kB had 9 of them before that change, and all 20 in each of two runs after it, in 412 and 495 s.
 Two other changes had been tried, and not kept:

@@ -10,7 +10,7 @@ The fix of [B353](b353-verify-on-a-slow-link.md) had been tried with 40 files at
 One look-up asked for 256 files. Its answer has about 400 kB, three keepers sent it at once, and each had a fixed time to do so.
 
 ## Fix
-If no keeper answers a look-up, `verify` asks again for 16 files at a time, and stops at the first part that fails (`lookUpMany` in `client/verify.go`).
+If no keeper answers a look-up, `verify` asks again for 16 files at a time, and stops at the first part that fails (`lookUpMany` in `client/locate/pages.go`).
 
 ## Cost
 On such a link, each 256 files first lose about 30 s to the look-up that fails. If the keepers really are silent, `verify` waits for one more look-up before it says so.

@@ -11,7 +11,7 @@ Each host of a duplicate proves it to the client, within a fixed 30 s. The proof
 After a second miss the client insisted on a copy without them.
 
 ## Fix
-If a good proof took over 3 s, the hosts that ran out of time are asked again, for three rounds at most (`store.confirm` in `client/confirm.go`).
+If a good proof took over 3 s, the hosts that ran out of time are asked again, for three rounds at most (`store.confirm` in `client/upload/confirm.go`).
 Each keeps its seed, so a host gains no second draw by staying silent. A wrong proof is never asked for again, and a store is still acknowledged only when every host has passed.
 
 ## Cost

@@ -7,10 +7,10 @@ Found by a model that tested the clients, on real processes, with no fault (P15)
 Two runs ended with the advice to check the connection and the keepers. 6c635dc prints the same lines. `verify --json` gave that advice in one of six runs with longer lists.
 
 ## Cause
-That of [B604](b604-a-timeout-blamed-files-and-keepers.md), whose fix did not reach `get`. A look-up that the timeout cut short, or that never began, is reported as one that got no answer (`failure` in `client/search.go`).
+That of [B604](b604-a-timeout-blamed-files-and-keepers.md), whose fix did not reach `get`. A look-up that the timeout cut short, or that never began, is reported as one that got no answer (`failure` in `client/locate/search.go`).
 
 ## Fix
-A search that its caller's time ends blames the keepers only if they owe the client an answer to a look-up, and have either never given one or kept it waiting for three seconds (`overdue`, used in `client/search.go`).
+A search that its caller's time ends blames the keepers only if they owe the client an answer to a look-up, and have either never given one or kept it waiting for three seconds (`overdue`, used in `client/locate/search.go`).
 Otherwise it says that the file had not arrived yet. In the model's case, none of six runs blamed a keeper.
 
 ## Cost

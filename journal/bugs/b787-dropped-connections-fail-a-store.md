@@ -12,7 +12,7 @@ An offer and the `Hello` that checked on it both took kept connections, which we
 B760's fix then closed its other connections. But three keepers had used up the 30 s that a store with no deadline has, and none was asked again.
 
 ## Fix
-When a `Hello` is late, the client sends another on a new connection (`client/keeperwatch.go`). If only that one is answered, it closes all its idle connections, to hosts too, and asks the next keeper.
+When a `Hello` is late, the client sends another on a new connection (`client/upload/keeperwatch.go`). If only that one is answered, it closes all its idle connections, to hosts too, and asks the next keeper.
 
 ## Cost
 The first store after a drop still takes about eight seconds longer, as a late `Hello` may merely have lost packets. If the offer took the only kept connection to its keeper, the `Hello` finds nothing wrong,

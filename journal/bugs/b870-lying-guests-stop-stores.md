@@ -18,7 +18,7 @@ A keeper cannot tell a wrong fingerprint from a wrong slot, so it blames nobody,
 Guests are free, so each try meets new ones. This is [B42](b42-spoiled-stores.md) by another route, and closing a network does not prevent it.
 
 ## Fix
-- **A store can avoid all guests.** The client asks for that once hosts in guests' seats have failed two of its tickets in any way, or one ticket for a group of one file (`client/guests.go`).
+- **A store can avoid all guests.** The client asks for that once hosts in guests' seats have failed two of its tickets in any way, or one ticket for a group of one file (`client/upload/guests.go`).
   The keeper grants it if the invited hosts can fill a group. It rests on the operator's word, so a copy whose draw it changes is that operator's alone, as [with any host that is insisted on](../no-second-draw.md).
 - **The client remembers false fingerprints** that drove it to this, for one deadline. Its other stores then leave no spoiled copies.
 - **The keeper checks a host that the client names.** It reads that host's slots back and works out their fingerprint (`intake/mismatch.go`). A host that gave another has contradicted itself,

@@ -11,7 +11,7 @@ So a thief who also runs hosts can have its own version taken for the highest, o
 ## Fix
 `name resume` refuses to go on from a version whose signer has been revoked, unless the owner names it as `LABEL@N` (`TestAResumeGoesOnFromARevokedKeysVersionOnlyIfItIsNamed`).
 
-Readers now go first by the ancestors of the keepers' head, or of a *checkpoint*, and refuse what the key has signed above its checkpoint (`client/name_revoked.go`).
+Readers now go first by the ancestors of the keepers' head, or of a *checkpoint*, and refuse what the key has signed above its checkpoint (`client/names/revoked.go`).
 `operator revoke` first revokes the key, and then signs the number and root of each of its names into the list of revoked keys. A reader that searches the hosts gets that list from any honest one.
 Keepers that were not sure of any head, as just after a restart, used to leave every name out, and the command exited 0. It now waits for them, and exits 4 if its time runs out. The key is revoked by then.
 

@@ -11,7 +11,7 @@ A delivery knows its failures by seat. It has the keeper replace the failed host
 So the client avoided sound hosts to which it had sent nothing, and reported them to the keeper. A keeper heeds only the last n−k hosts that a client avoids, so they could also push the hostile ones off that list.
 
 ## Fix
-The client blames the hosts that it tried, and does not report a seat whose host has been replaced (`client/deliver.go`).
+The client blames the hosts that it tried, and does not report a seat whose host has been replaced (`client/upload/deliver.go`).
 
 ## Tests
 `TestAHostIsNotBlamedForTheOneThatItReplaced` in `client`, which failed before the fix.

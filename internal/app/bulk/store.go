@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -104,7 +105,7 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow(ctx, &s.Progress)
 	if c, ok := s.Sink.(*client.Client); ok {
-		window.heldUp = c.HeldUp
+		window.heldUp = wiring.Of(c).Uploader.HeldUp
 	}
 	return round(uploads, withinDescriptors(widest), func(u upload) bool {
 		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}

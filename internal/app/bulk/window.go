@@ -26,7 +26,7 @@ const (
 type window struct {
 	ctx      context.Context // the job's
 	progress *Progress
-	heldUp   func() int // see [client.Client.HeldUp]
+	heldUp   func() int // see [upload.Uploader.HeldUp]
 
 	mu       sync.Mutex
 	changed  sync.Cond

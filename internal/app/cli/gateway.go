@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/dashboard"
 	"github.com/ferrowood/holdfast/internal/app/gateway"
 	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -101,7 +102,7 @@ func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swa
 	}
 	g := gateway.New(swarm, settings)
 	if f.dashboard {
-		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(c.Keepers(), c.QuickStat)))
+		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(wiring.Of(c).Core.Keepers, c.QuickStat)))
 	}
 	return monitored(ctx, f.metrics, counts.Node(c.Ping), func(ctx context.Context) error { return g.Serve(ctx, l) })
 }

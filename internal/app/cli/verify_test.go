@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/client/clienttest"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -32,7 +33,7 @@ func verifyWithin(t *testing.T, c *client.Client, timeout time.Duration, out, co
 // B722. The JSON lines serve as a list, so none may be left out.
 func TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted(t *testing.T) {
 	var out, complaints strings.Builder
-	if err := verifyWithin(t, new(client.Client), 0, &out, &complaints); codeOf(err) != rpc.Unavailable || !strings.Contains(err.Error(), "1000 of 1000") {
+	if err := verifyWithin(t, clienttest.Idle(t), 0, &out, &complaints); codeOf(err) != rpc.Unavailable || !strings.Contains(err.Error(), "1000 of 1000") {
 		t.Errorf("it ended with %v", err)
 	}
 	if lines := strings.Count(out.String(), "\n"); lines != 1000 || complaints.Len() > 0 {
@@ -52,7 +53,7 @@ func TestAListThatATimeoutCutShortShowsIt(t *testing.T) {
 	cmd.SetErr(io.Discard)
 	ctx, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
-	_ = verify(ctx, cmd, new(client.Client), files, client.ProofsOnly)
+	_ = verify(ctx, cmd, clienttest.Idle(t), files, client.ProofsOnly)
 	lines := strings.SplitAfter(out.String(), "\n")
 	for kept, wantBad := range map[string]int{"01234": 0, "0123401234": 0, "0": 1, "0123": 1, "0101234": 1, "0123401": 1, "13": 0, "02": 0, "34": 0} {
 		var text string
@@ -77,7 +78,7 @@ func TestVerifyInJSONEndsAtItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 8 * time.Millisecond
 		began := time.Now()
-		if err := verifyWithin(t, new(client.Client), timeout, slowDisk(5*time.Microsecond), io.Discard); codeOf(err) != rpc.Unavailable || time.Since(began) > timeout {
+		if err := verifyWithin(t, clienttest.Idle(t), timeout, slowDisk(5*time.Microsecond), io.Discard); codeOf(err) != rpc.Unavailable || time.Since(began) > timeout {
 			t.Errorf("it ended after %v with %v", time.Since(began), err)
 		}
 	})

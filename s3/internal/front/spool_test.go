@@ -11,11 +11,11 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 func spoolingFront() (*front, *upload) {
-	search := new(client.Client).NewSecretSearch("")
+	search := secrets.NewSearch("")
 	return &front{life: context.Background(), log: slog.New(slog.DiscardHandler)},
 		&upload{parts: map[int32]*part{}, spooled: map[int32]*part{}, partSearch: partSearch{search: search}}
 }

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/client/names"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// overlay is a version with one write's changes on top.
+type overlay struct {
+	base    *Snapshot
+	nodes   listing.Source
+	changes map[string]*Change
+}
+
+// decide goes through some changes in order. What it returns shares their pieces, so that those are packed only once.
+func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names.Edit, error) {
+	edits := map[string]names.Edit{}
+	for _, c := range changes {
+		if err := o.resolve(ctx, &c); err != nil {
+			return nil, err
+		}
+		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces, LatestS: c.latestDateS()}
+	}
+	return edits, nil
+}
+
+// resolve fills in what a change takes from the name, and runs its condition.
+func (o overlay) resolve(ctx context.Context, c *Change) error {
+	var source *Object
+	current, err := o.object(ctx, c.Key)
+	earlierS := o.latestDateS(c.Key, current)
+	if _, inGap := errors.AsType[*Gap](err); inGap && c.If == nil && c.Describe == nil {
+		current, earlierS, err = nil, o.base.unknownDateS(), nil
+	}
+	if err == nil && c.From != "" {
+		source, err = o.object(ctx, c.From)
+	}
+	attributes := c.Attributes
+	if err == nil && source != nil {
+		if !slices.Equal(source.Content.Pieces(), c.Content.Pieces()) {
+			err = o.base.client.proveBorrowed(ctx, []Change{{Object: *source}})
+		}
+		if source.Content.Sum() != c.Content.Sum() && attributes.Checksum != source.Checksum {
+			attributes.Checksum = "" // It may be of what the source had earlier.
+		}
+		c.Content, attributes.MD5 = source.Content, [16]byte{}
+	}
+	if err == nil && c.Describe != nil {
+		attributes, err = c.Describe(source, current)
+	}
+	if err == nil && c.While != nil {
+		err = c.While()
+	}
+	if err == nil && c.If != nil {
+		err = c.If(current)
+	}
+	if err != nil {
+		return err
+	} else if c.From != "" && source == nil {
+		return rpc.Errorf(NotFound, "the name has no key %q to copy", c.From)
+	} else if current != nil && current.Content.Sum() != c.Content.Sum() {
+		attributes.dropSumsOf(current.Attributes)
+	}
+	err = c.setAttributes(attributes)
+	c.noteWritten(earlierS)
+	return err
+}
+
+// latestDateS returns the latest date that a key may have had.
+func (o overlay) latestDateS(key string, current *Object) int64 {
+	if c := o.changes[key]; c != nil {
+		return c.latestDateS()
+	} else if current != nil {
+		return current.latestDateS()
+	}
+	return o.base.version.Record.DeletedS
+}
+
+// object returns a copy of what a key has, or nil.
+func (o overlay) object(ctx context.Context, key string) (*Object, error) {
+	if c := o.changes[key]; c != nil && c.Delete {
+		return nil, nil
+	} else if c != nil {
+		object := c.Object
+		object.Meta, object.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
+		return &object, nil
+	}
+	object, err := o.base.stat(ctx, o.nodes, key)
+	if CodeOf(err) == NotFound {
+		return nil, nil
+	}
+	return &object, err
+}

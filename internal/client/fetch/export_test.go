@@ -1,0 +1,6 @@
+package fetch
+
+// These are for the tests that need a swarm, which must be outside the package.
+const (
+	ShortFile = shortFile
+)

@@ -1,0 +1,133 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/client/fetch"
+	"github.com/ferrowood/holdfast/internal/client/streams"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// Piece is a stretch of a content.
+type Piece struct {
+	listing.Extent
+	Name     *slot.Name // whose listing it was read from, if any
+	StoredBy *Names     // that uploaded it, if it was not read from a listing
+	Unstored []byte     // its bytes, until they are packed
+}
+
+// UnstoredPiece returns a piece that is only in memory.
+func UnstoredPiece(b []byte) Piece {
+	return Piece{Extent: listing.Extent{Length: int64(len(b)), Packed: merkle.Sum(b)}, Unstored: b}
+}
+
+// IsUnstored reports whether the piece has yet to be packed.
+func (p Piece) IsUnstored() bool { return p.Unstored != nil }
+
+// Holder returns the stored file or version that has the piece.
+func (p Piece) Holder() Stored {
+	if p.Version > 0 {
+		return Stored{p.Name.Version(p.Version).ID(), p.Root}
+	}
+	return Stored{p.File, p.Root}
+}
+
+// Stored is a file or a version, with its root.
+type Stored struct {
+	CID  slot.ContentID
+	Root slot.Hash
+}
+
+// CopyPieces writes a range of some pieces, taken end to end, to w.
+func (ns *Names) CopyPieces(ctx context.Context, all []Piece, w io.Writer, from, to int64) error {
+	// There may be 10,000 pieces, so a read keeps only an offset for each.
+	var starts []int64 // of the pieces in the range
+	pieces, at := all, int64(0)
+	for _, p := range all {
+		if at+p.Length <= from {
+			pieces = pieces[1:]
+		} else if max(at, from) < to {
+			starts = append(starts, at)
+		}
+		at += p.Length
+	}
+	return ns.fetcher.CopyInOrder(ctx, w, len(starts), func(i int) fetch.Copier {
+		p, copyPiece := pieces[i], ns.copyWhole
+		if p.IsPacked() {
+			copyPiece = ns.copyPacked
+		}
+		return func(ctx context.Context, w io.Writer) error {
+			return copyPiece(ctx, p, w, max(from-starts[i], 0), min(to-starts[i], p.Length))
+		}
+	})
+}
+
+// copyWhole checks the piece's length only if it reads to the end: bytes before that are the file's in any case.
+func (ns *Names) copyWhole(ctx context.Context, p Piece, w io.Writer, from, to int64) error {
+	limited := &limitedWriter{w, to - from}
+	if to == p.Length {
+		to++
+	}
+	out := streams.NewSink(ctx, limited)
+	err := ns.fetcher.CopyTo(ctx, p.File, p.Root, out, from, to)
+	switch {
+	case err == errTooLong || err == nil && limited.left > 0:
+		return fmt.Errorf("%w: %v does not have %d bytes", listing.ErrInvalid, p.File, p.Length)
+	case out.Err() != nil:
+		return out.Err()
+	}
+	return AsDependency(err)
+}
+
+var errTooLong = errors.New("there are more bytes than expected")
+
+// limitedWriter refuses a write that would take it past its limit.
+type limitedWriter struct {
+	w    io.Writer
+	left int64
+}
+
+func (l *limitedWriter) Write(p []byte) (int, error) {
+	if int64(len(p)) > l.left {
+		return 0, errTooLong
+	}
+	l.left -= int64(len(p))
+	return l.w.Write(p)
+}
+
+func (ns *Names) copyPacked(ctx context.Context, p Piece, w io.Writer, from, to int64) error {
+	b, err := ns.PackedBytes(ctx, p)
+	if err == nil {
+		_, err = w.Write(b[from:to])
+	}
+	return err
+}
+
+var errOtherBytes = fmt.Errorf("%w: the bytes that it points at are not the file's", listing.ErrInvalid)
+
+// PackedBytes returns the bytes of a piece that is packed. The caller must not change them.
+func (ns *Names) PackedBytes(ctx context.Context, p Piece) (pack []byte, err error) {
+	switch {
+	case p.IsUnstored():
+		return p.Unstored, nil
+	case p.Version > 0:
+		pack, err = ns.versionBytes(ctx, *p.Name, slot.VersionRef{Number: p.Version, Root: p.Root})
+	default:
+		pack, err = ns.cache.packs.get(ctx, p.File, func() ([]byte, int, error) {
+			b, err := ns.smallFile(ctx, p.File)
+			return b, cap(b), err
+		})
+	}
+	end := p.Offset + p.Length
+	if err != nil {
+		return nil, err
+	} else if end > int64(len(pack)) || merkle.Sum(pack[p.Offset:end]) != p.Packed {
+		return nil, errOtherBytes
+	}
+	return pack[p.Offset:end], nil
+}

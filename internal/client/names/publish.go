@@ -1,0 +1,121 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/client/upload"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+type commitOutcome struct {
+	tried     bool // by a store that then failed
+	contended bool // see [api.CommitReply]
+}
+
+// GapError is the refusal of a write that needs a part of the listing which cannot be read.
+type GapError struct {
+	Base *Version
+	Gap  *listing.Gap
+}
+
+func (e *GapError) Error() string { return e.Base.Failure(e.Gap).Error() }
+func (e *GapError) Unwrap() error { return e.Gap.Err }
+
+// publish stores a draft's nodes, and then the version that points at them. Nil means that the version was made the name's
+// head, and is acknowledged. [api.ErrOvertaken] means that it surely was not, and never will be.
+func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ error) {
+	ns := n.names
+	record, err := ns.settle(ctx, d.base.Record.With(d.rows), d.turn)
+	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
+		return none, &GapError{d.base, gap}
+	} else if err != nil {
+		return none, err
+	}
+	record.DeletedS = max(d.base.Record.DeletedS, d.deletedS)
+	encoded := listing.EncodeVersion(record.With(d.inline), d.packed)
+	if _, err := listing.DecodeVersion(encoded, d.number, slot.Hash{1}); err != nil { // No later version could be built on it.
+		return none, err
+	}
+	v := &upload.Version{Statement: n.ID.Version(d.number), Writer: d.writer, Abandons: d.abandons, Fences: d.base.fences}
+	v.Statement.Parent, v.Statement.Nonce, v.Statement.Succession = d.base.Ref, rand.Uint64(), ns.Succession.Signature
+	if err := n.storeVersion(ctx, v, encoded); err != nil {
+		return commitOutcome{v.Tried, v.Contended}, err
+	}
+	ns.cache.versions.add(Stored{v.Statement.ID(), v.Ref.Root}, encoded, cap(encoded))
+	if s, err := ns.versionAt(ctx, n.ID, v.Ref); err == nil {
+		n.remember(*s, 0)
+	}
+	return commitOutcome{v.Tried, v.Contended}, nil
+}
+
+// settle is [listing.Record.Settle], and stores the new nodes.
+func (ns *Names) settle(ctx context.Context, record listing.Record, t *turn) (listing.Record, error) {
+	record, nodes, err := record.Settle(ns.Nodes(ctx), listing.DefaultShape)
+	if err != nil {
+		return record, err
+	}
+	return record, ns.storeNodes(ctx, nodes, t)
+}
+
+func (ns *Names) storeNodes(ctx context.Context, nodes [][]byte, t *turn) error {
+	for _, b := range nodes {
+		node, err := listing.DecodeNode(b)
+		if err != nil {
+			return err
+		}
+		ns.cache.nodes.add(merkle.Sum(b), node, nodeInMemory*len(b))
+	}
+	return ns.putSmallFiles(ctx, nodes, t, 0)
+}
+
+// storeVersion finds out what became of a version that is refused after a commit was tried. That commit may have
+// succeeded unheard, and another writer built on it. Making its changes again could then undo that writer's, or fail their own conditions.
+func (n *Name) storeVersion(ctx context.Context, v *upload.Version, encoded []byte) error {
+	err := n.names.uploader.PutVersion(ctx, v, encoded)
+	if !errors.Is(err, api.ErrOvertaken) || !v.Tried {
+		return err
+	}
+	if won, err := n.hasWon(ctx, v); err != nil {
+		return err
+	} else if !won {
+		return api.ErrOvertaken
+	}
+	v.Writer = 0
+	if err = n.names.uploader.PutVersion(ctx, v, encoded); errs.CodeOf(err) == rpc.Usage {
+		return rpc.Errorf(rpc.Unavailable, "version %d of %q was committed, but a keeper does not know of it", v.Ref.Number, n.ID.Label)
+	}
+	return err
+}
+
+// hasWon reports whether a version that is not the head is one of the head's ancestors.
+func (n *Name) hasWon(ctx context.Context, v *upload.Version) (bool, error) {
+	state, err := askOfNames(ctx, n.names, api.ReadName, api.NameRequest{Name: n.ID, ToWrite: true})
+	switch {
+	case err != nil:
+		return false, err
+	case state.Loss != nil:
+		return false, n.lossError(*state.Loss)
+	case state.Head.Number < v.Ref.Number:
+		return false, nil
+	}
+	winner, err := history{n, state.Head}.winner(ctx, v.Ref.Number)
+	return winner == v.Ref, err
+}
+
+// PublishMended makes the version that follows base, with a record that has been mended and its new nodes.
+// [api.ErrOvertaken] means that another write came first.
+func (n *Name) PublishMended(ctx context.Context, base Version, record listing.Record, nodes [][]byte, deletedS func() int64) error {
+	if err := n.names.storeNodes(ctx, nodes, nil); err != nil {
+		return err
+	}
+	base.Record = record
+	_, err := n.publish(ctx, draft{number: base.Ref.Number + 1, base: &base, writer: n.patient.writer, deletedS: deletedS()})
+	return err
+}

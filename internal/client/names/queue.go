@@ -1,0 +1,185 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// A Write is one caller's changes, which all go into one version or none.
+type Write struct {
+	Creates bool     // it is refused unless it makes the first version
+	Changes []string // keys
+	Reads   []string // other keys, that it copies from
+	Bytes   int      // of its rows and its small files
+
+	// Decide returns the edit to each key if base were the version before, or why there is to be none. It may be called several times.
+	Decide func(ctx context.Context, base *Version, nodes listing.Source) (map[string]Edit, error)
+}
+
+// An Edit gives a key a row.
+type Edit struct {
+	Row     listing.Row // whose extents are to be taken from the pieces
+	Pieces  []Piece     // are changed in place as they are packed, so that they are packed only once
+	LatestS int64       // the latest date that the key has had
+}
+
+// row returns the edit's row as it now stands. Bytes that are not stored yet have extents that name no file, at offset zero.
+func (e Edit) row() listing.Row {
+	row := e.Row
+	row.Extents = slices.Clone(row.Extents)
+	for i := range row.Extents {
+		row.Extents[i] = e.Pieces[i].Extent
+	}
+	return row
+}
+
+// ErrNameExists is the refusal of a write that Creates.
+var ErrNameExists = errors.New("the name has a version already")
+
+// write is one call of [Name.Submit].
+type write struct {
+	Write
+	ctx context.Context
+
+	mayLandIn atomic.Uint64 // the last version that it was decided for
+
+	done    chan struct{} // closed once these are set:
+	version uint64        // with an error, that in which it may yet land
+	err     error
+}
+
+// maxBatchBytes of rows and small files end a batch of writes, so that those at its start are not kept waiting long.
+const maxBatchBytes = 8 << 20
+
+// writeQueue holds the writes that wait for a version. It is as long as the callers are many.
+type writeQueue struct {
+	writer uint64 // see [api.Advance]
+
+	mu      sync.Mutex
+	waiting []*write
+	serving bool
+}
+
+// Submit returns the number of the version that has a write, once that is acknowledged. With an error, a number other than
+// zero is that of the one version in which the write may yet take effect.
+func (n *Name) Submit(ctx context.Context, changes Write) (uint64, error) {
+	w := &write{Write: changes, ctx: ctx, done: make(chan struct{})}
+	queue := &n.impatient
+	if _, ok := w.ctx.Deadline(); ok {
+		queue = &n.patient
+	}
+	if queue.add(w) {
+		go n.serveWrites(queue)
+	}
+	select {
+	case <-w.done:
+	case <-w.ctx.Done():
+		select { // A batch ends with its last caller, and knows better why it got no further.
+		case <-w.done:
+		case <-time.After(n.names.core.Timing().Pause):
+			return w.abandon()
+		}
+	}
+	if w.ctx.Err() == context.DeadlineExceeded && errors.Is(w.err, context.Canceled) {
+		return w.abandon()
+	}
+	return w.version, w.err
+}
+
+// abandon returns the outcome of a write that its batch may go on with.
+func (w *write) abandon() (uint64, error) {
+	return w.mayLandIn.Load(), errs.Interrupted(w.ctx, errVersionPending)
+}
+
+var errVersionPending = rpc.Errorf(rpc.Busy, "the version was still on its way")
+
+// add queues w, and reports whether the caller must start a server.
+func (q *writeQueue) add(w *write) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	idle := !q.serving
+	q.waiting, q.serving = append(q.waiting, w), true
+	return idle
+}
+
+// next takes a batch. If there is none, the server must end. A version has one row for a key,
+// so a write that uses a key which the batch changes already keeps its place for the next.
+func (q *writeQueue) next() (batch []*write) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	changed, bytes := map[string]bool{}, 0
+	clashes := func(key string) bool { return changed[key] }
+	var later []*write
+	for _, w := range q.waiting {
+		switch {
+		case w.ctx.Err() != nil:
+		case bytes >= maxBatchBytes || slices.ContainsFunc(w.Changes, clashes) || slices.ContainsFunc(w.Reads, clashes):
+			later = append(later, w)
+		default:
+			batch, bytes = append(batch, w), bytes+w.Bytes
+			for _, key := range w.Changes {
+				changed[key] = true
+			}
+		}
+	}
+	q.waiting, q.serving = later, len(batch) > 0
+	return batch
+}
+
+// serveWrites makes one version after another. It never waits to fill a batch: those who come during one version share the next.
+func (n *Name) serveWrites(q *writeQueue) {
+	for batch := q.next(); len(batch) > 0; batch = q.next() {
+		ctx, cancel := contextOfAll(n.names.core.Life, batch)
+		b := &versionBatch{name: n, writer: q.writer, writes: batch}
+		err := guard.Do(func() error { return b.commit(ctx) })
+		cancel()
+		for _, w := range batch {
+			if err != nil && w.err == nil && b.version > 0 {
+				w.version, w.err = b.version, err
+			} else if err != nil {
+				w.err = err
+			} else if w.err == nil {
+				w.version = b.version
+			}
+			close(w.done)
+		}
+		pause.For(n.names.core.Life, b.giveWay)
+	}
+}
+
+// contextOfAll returns a context that lasts for as long as that of any write does.
+func contextOfAll(parent context.Context, batch []*write) (context.Context, context.CancelFunc) {
+	var latest time.Time
+	bounded := true
+	for _, w := range batch {
+		deadline, ok := w.ctx.Deadline()
+		if bounded = bounded && ok; deadline.After(latest) {
+			latest = deadline
+		}
+	}
+	stopTimer := func() {}
+	if bounded {
+		parent, stopTimer = context.WithDeadline(parent, latest)
+	}
+	ctx, cancel := context.WithCancel(parent)
+	var ended atomic.Int64
+	for _, w := range batch {
+		stop := context.AfterFunc(w.ctx, func() {
+			if ended.Add(1) == int64(len(batch)) && (!bounded || time.Now().Before(latest)) {
+				cancel()
+			}
+		})
+		context.AfterFunc(ctx, func() { stop() })
+	}
+	return ctx, func() { cancel(); stopTimer() }
+}

@@ -1,0 +1,152 @@
+package upload
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+)
+
+// A small file costs its hosts far more in calls, signatures and syncs than in bytes.
+// So small files that are stored at about the same time are offered as one batch, and
+// share a ticket. A batch is tried once. A file that it does not store is then offered by
+// itself, so no file ever gets another's error. journal/small-files-share-a-ticket.md
+// has the measurements.
+
+// batchBytes is the most that a batch sends to one host.
+const batchBytes = 512 << 10
+
+// maxLingers is how often a batch waits for more files, if each wait has brought some.
+const maxLingers = 3
+
+// batcher holds the batch that is still taking files.
+type batcher struct {
+	mu      sync.Mutex
+	forming *batch
+	stores  int // small ones under way
+}
+
+type batch struct {
+	files  []*encodedFile
+	room   int64
+	closed chan struct{} // once it takes no more files
+
+	offered atomic.Bool   // it is past waiting for the limiter
+	done    chan struct{} // once it has been tried
+	tried   *store        // which tried it; nil if it had only one file
+}
+
+// storeInBatch gets a small file acknowledged, in a batch if it can.
+func (s *store) storeInBatch(ctx context.Context) error {
+	file := s.files[0]
+	if file.bodies == nil || s.options.version != nil || s.options.Following() > 0 {
+		return s.offerUntilStored(ctx)
+	}
+	b, first := s.uploader.batcher.join(file)
+	defer s.uploader.batcher.leave()
+	defer s.release()
+	if first {
+		s.sendBatch(ctx, b)
+	}
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		file.buffer = nil // The batch may still be sending it, so it must not be reused.
+		s.queued = !b.offered.Load()
+		return ctx.Err()
+	}
+	if t := b.tried; t != nil {
+		s.batchFailed = t.batchFailed
+		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
+		if s.copiesLeft, s.guestFailures = t.copiesLeft, t.guestFailures; s.takeRecoding(t) {
+			return errRecode
+		}
+		if acked, ok := t.confirmed[file.entry]; ok {
+			s.confirmed[file.entry] = acked
+			if s.lastErr = s.readBack(ctx); s.lastErr == nil {
+				return s.options.Unchanged()
+			}
+		}
+	}
+	return s.offerUntilStored(ctx)
+}
+
+// sendBatch makes a batch's one try. The batch takes files while it waits for the limiter.
+func (s *store) sendBatch(ctx context.Context, b *batch) {
+	defer close(b.done)
+	_ = s.acquire(ctx) // If ctx has ended, the offer fails at once.
+	files := s.uploader.batcher.finish(b, s.timing.Linger)
+	if b.offered.Store(s.admitted); len(files) == 1 {
+		return
+	}
+	b.tried = s.uploader.newStore(NewOptions())
+	b.tried.files, b.tried.timing, b.tried.options.Spare = files, s.timing, s.options.Spare
+	keeper, reply, err := b.tried.offerToAny(ctx)
+	if err == nil {
+		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
+	}
+	b.tried.batchFailed = b.tried.batchFailed || err != nil
+}
+
+// join puts a file in the batch that is forming, or else in a new one, which the caller
+// must then send. A store that has no others beside it does not wait for any.
+func (bs *batcher) join(file *encodedFile) (_ *batch, first bool) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.stores++
+	size, b := file.slotSize(), bs.forming
+	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code; first {
+		b = bs.begin()
+	}
+	b.files, b.room = append(b.files, file), b.room-size
+	if b.room < size || len(b.files) == api.MaxBatch || bs.stores == 1 {
+		bs.close(b)
+	}
+	return b, first
+}
+
+// begin replaces the batch that is forming. The caller holds the lock.
+func (bs *batcher) begin() *batch {
+	if bs.forming != nil {
+		bs.close(bs.forming)
+	}
+	bs.forming = &batch{room: batchBytes, closed: make(chan struct{}), done: make(chan struct{})}
+	return bs.forming
+}
+
+func (bs *batcher) leave() {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.stores--
+}
+
+// close has a batch take no more files. The caller holds the lock.
+func (bs *batcher) close(b *batch) {
+	if bs.forming == b {
+		bs.forming = nil
+		close(b.closed)
+	}
+}
+
+// finish waits until a batch is full or has lingered, and returns its files.
+func (bs *batcher) finish(b *batch, linger time.Duration) []*encodedFile {
+	for lingers, had := 1, 1; ; lingers++ {
+		select {
+		case <-b.closed:
+		case <-time.After(linger):
+		}
+		bs.mu.Lock()
+		files := b.files
+		if len(files) == had || lingers == maxLingers {
+			bs.close(b)
+		}
+		closed := bs.forming != b
+		bs.mu.Unlock()
+		if had = len(files); closed {
+			return files
+		}
+	}
+}

@@ -1,0 +1,309 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/core"
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// maxAvoid is how many hosts an offer asks to be spared.
+const maxAvoid = 64
+
+var (
+	errHostsBusy = errors.New("the hosts are busy")
+	errQueued    = rpc.Errorf(rpc.Busy, "earlier stores were still under way")
+)
+
+// store is one call of Put, or one batch: it offers a file until a keeper says Stored and its
+// hosts confirm that. Offering again is always safe, since keepers know a duplicate.
+type store struct {
+	uploader *Uploader
+	core     *core.Core
+	options  Options
+	timing   core.Timing
+	files    []*encodedFile // the one that Put was given, or those of a batch
+
+	confirmed   confirmedCopies
+	mayTakeTurn func() bool // a crowd has shared the uplink with it; nil once it has had its turn
+
+	recodings        map[slot.Entry]erasure.Code // that the latest reply to an offer has asked for
+	triedEarlierCode bool                        // see [api.OfferRequest]
+
+	avoided         []identity.ID // hosts that have failed this store
+	silent          []identity.ID // hosts that its latest offer avoided too, as they were silent to the client
+	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
+	doubted         []identity.ID // keepers whose word did not hold, the latest last
+	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
+	batchFailed     bool          // see [api.OfferRequest]
+	readBackFailed  bool          // a copy that had passed it could not be read
+	stalls          int           // tickets that were given up for slow hosts
+	quickGiveUps    int           // see [maxQuickGiveUps]
+	copiesLeft      int           // tickets that failed after hosts had proved their slots
+	guestFailures   int           // see [delivery.noteFailedGuests]
+	admitted        bool          // by the limiter
+	queued          bool          // it was still waiting for the limiter when its time ran out
+	heard           bool          // a keeper has answered an offer
+	lastErr         error         // the latest reason why the file is not stored yet
+}
+
+func (u *Uploader) newStore(o Options) *store {
+	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}}
+}
+
+func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.ContentID, error) {
+	network, err := s.network(ctx)
+	if err != nil {
+		return slot.ContentID{}, err
+	}
+	s.timing = s.core.Timing()
+	if only := s.options.onlyAs; only != nil {
+		network.Code = only[0].Code
+	}
+	return s.runUnderAnyCode(ctx, network.Code, r, size)
+}
+
+// runUnder is [store.run] under one code. It returns [errRecode] if a keeper asks for another.
+func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, size int64) (slot.ContentID, error) {
+	entry := s.options.as
+	entry.Size, entry.Code = size, code
+	if hosts := int(entry.Code.N); !isSmall(entry) && s.core.MaxConns < hosts {
+		return slot.ContentID{}, rpc.Errorf(rpc.Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.core.MaxConns)
+	}
+	memory := s.uploader.shareFor(entry)
+	if err := s.uploader.memory.Acquire(ctx, memory); err != nil {
+		return slot.ContentID{}, errs.Interrupted(ctx, errQueued)
+	}
+	defer s.uploader.memory.Release(memory)
+
+	file, err := s.encode(ctx, entry, r)
+	if err == nil {
+		defer file.release()
+		s.files = []*encodedFile{file}
+		err = s.options.Unchanged()
+		if only := s.options.onlyAs; err == nil && only != nil && !slices.Contains(only, file.entry) {
+			return slot.ContentID{}, errNotStoredWhole
+		}
+	}
+	if err == nil {
+		wasCrowded, leave := s.uploader.uplink.join()
+		defer leave()
+		s.mayTakeTurn = wasCrowded
+		err = s.storeInBatch(ctx)
+	}
+	switch {
+	case err == nil:
+		s.options.Progress(size, size)
+		*s.options.Root = file.entry.Root
+		s.uploader.roots.Add(file.entry.CID, file.entry.Root, size)
+		*s.options.Acked = s.confirmed[file.entry].acked()
+		return file.entry.CID, nil
+	case ctx.Err() != nil:
+		return slot.ContentID{}, errs.Interrupted(ctx, s.lastError())
+	}
+	return slot.ContentID{}, err
+}
+
+// network returns the signed set, waiting for a keeper until the caller's
+// deadline, or only briefly if there is none.
+func (s *store) network(ctx context.Context) (identity.Set, error) {
+	s.uploader.keeperWatch.meetAll()
+	for retry := s.core.Timing().UntilDeadline(ctx); ; {
+		set, err := s.core.Welcome(ctx)
+		if err == nil {
+			return set, nil
+		} else if errs.CodeOf(err) != rpc.Unavailable || !retry(ctx) {
+			return set, errs.Interrupted(ctx, err)
+		}
+	}
+}
+
+// offerUntilStored offers the file until it is acknowledged, or the retry policy gives up.
+func (s *store) offerUntilStored(ctx context.Context) error {
+	_, bounded := ctx.Deadline()
+	return s.offerUnder(ctx, retryPolicy{timing: s.timing, bounded: bounded})
+}
+
+// takeTurn offers the file anew, while the rest of its crowd waits. A turn ends as a store with no deadline does, so that the next comes.
+func (s *store) takeTurn(ctx context.Context) error {
+	s.mayTakeTurn = nil
+	return s.uploader.uplink.inTurn(ctx, s.lastError(), func() error {
+		s.avoided, s.insists, s.guestFailures = nil, false, 0 // Those hosts may not have been at fault.
+		return s.offerUnder(ctx, retryPolicy{timing: s.timing})
+	})
+}
+
+func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
+	for {
+		next, err := s.try(ctx, &policy)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if s.lastErr = err; s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
+			return fmt.Errorf("%w; %w", s.lastError(), ErrSpoiled)
+		}
+		if next.outOfReach && s.mayTakeTurn != nil && s.mayTakeTurn() {
+			if err = s.takeTurn(ctx); !curable(err) || errors.Is(err, ErrSpoiled) {
+				return err
+			}
+		}
+		if next.giveUp {
+			return s.lastError()
+		}
+		if next.stopAvoiding {
+			s.avoided, s.insists = nil, false
+		}
+		if !pause.For(ctx, next.pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// try offers the file once, and delivers it if it gets a ticket. Nil is the acknowledgement.
+func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
+	if err := s.acquire(ctx); err != nil {
+		return step{}, err
+	}
+	defer s.release()
+	asked := time.Now()
+	keeper, reply, err := s.offerToAny(ctx)
+	switch {
+	case err != nil:
+		return policy.refused(err, time.Since(asked), len(s.avoided) > 0), err
+	case len(s.recodings) > 0:
+		return step{giveUp: true}, errRecode
+	case reply.MustWait():
+		return policy.waited(time.Since(asked)), rpc.Errorf(rpc.Busy, "another operator was still sending the same file")
+	}
+	if err = s.acknowledge(ctx, keeper, reply); err == nil {
+		err = s.readBack(ctx)
+	}
+	if err != nil {
+		policy.spoiled = s.copiesLeft
+		return policy.failed(err, time.Since(asked)), err
+	}
+	return step{}, nil
+}
+
+// acknowledge sends the files that are on a reply's ticket, and challenges the hosts of those that
+// it says are stored. Each file that passes goes into s.confirmed, and nil means that all have.
+func (s *store) acknowledge(ctx context.Context, keeper rpc.Peer, reply api.OfferReply) (err error) {
+	if len(reply.Outcomes) != len(s.files) {
+		return s.doubt(keeper, rpc.Errorf(rpc.Unavailable, "keeper %s answered for %d files of %d", keeper.Addr, len(reply.Outcomes), len(s.files)))
+	}
+	byOutcome := map[api.Outcome][]*encodedFile{}
+	for i, outcome := range reply.Outcomes {
+		byOutcome[outcome] = append(byOutcome[outcome], s.files[i])
+	}
+	if files := byOutcome[api.Ticketed]; files != nil { // first, as the ticket may lapse
+		err = s.deliver(ctx, keeper, reply, files)
+	}
+	if files := byOutcome[api.Stored]; files != nil {
+		err = cmp.Or(err, s.confirmDuplicates(ctx, keeper, reply.Copies, files))
+	}
+	return err
+}
+
+// lastError returns why the file is not stored, in the caller's terms.
+func (s *store) lastError() error {
+	switch {
+	case rpc.CodeOf(s.lastErr) == rpc.Conflict:
+		return errs.Because(s.lastErr, rpc.Busy, "the swarm kept changing under the store; try again later")
+	case s.lastErr != nil:
+		return s.lastErr
+	case s.heard || s.files == nil:
+		return rpc.Errorf(rpc.Busy, "the file was still on its way")
+	case s.queued || time.Since(time.Unix(0, s.uploader.offered.Load())) < s.core.Timing().Brief:
+		return errQueued
+	}
+	return errs.ErrNoAnswer
+}
+
+// offerToAny asks keepers in turn, until one can act.
+func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.OfferReply, err error) {
+	if _, err := s.core.Welcome(ctx); err != nil { // It also renews the list of keepers.
+		return keeper, reply, err
+	}
+	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	s.silent, req.Insist = s.uploader.silent.toAvoid(s.timing.SlowHost)
+	req.Avoid, req.Insist = s.hostsToAvoid(), req.Insist || s.insists
+	req.Following, req.Advance = s.options.Following()+s.options.Spare, s.advance()
+	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
+	for _, file := range s.files {
+		req.Files = append(req.Files, file.entry)
+	}
+	err = rpc.Errorf(rpc.Unavailable, "no keeper is known; check the config")
+	for _, keeper = range s.keepersInOrder() {
+		if keeper, reply, err = s.offerTo(ctx, keeper, req); err == nil {
+			err = s.noteRecodings(keeper, reply)
+		}
+		if errs.CodeOf(err) != rpc.Unavailable {
+			s.heard = true
+			s.uploader.offered.Store(time.Now().UnixNano())
+			return keeper, reply, err
+		}
+	}
+	return keeper, reply, fmt.Errorf("%w: %w", api.ErrNoKeeper, err)
+}
+
+// offerTo follows a keeper's referral, since the keeper knows better which of
+// its kind are working. If that leads nowhere, the keeper must take the file.
+func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (rpc.Peer, api.OfferReply, error) {
+	open := req
+	open.Refer = true
+	reply, err := s.callOffer(ctx, keeper, open)
+	if err != nil || reply.Keeper == nil {
+		return keeper, reply, err
+	}
+	other := *reply.Keeper
+	if !slices.Contains(s.doubted, other.ID) && s.core.Keepers.Follow(other, func() bool {
+		reply, err = s.callOffer(ctx, other, req)
+		return errs.CodeOf(err) != rpc.Unavailable
+	}) {
+		return other, reply, err
+	}
+	reply, err = s.callOffer(ctx, keeper, req)
+	return keeper, reply, err
+}
+
+// callOffer makes one offer. A keeper that does not answer may have reserved a batch's files before it died.
+func (s *store) callOffer(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (api.OfferReply, error) {
+	req.BatchFailed = s.batchFailed
+	reply, err := callKeeper(ctx, s, keeper, api.Offer, req)
+	s.batchFailed = s.batchFailed || len(s.files) > 1 && errs.CodeOf(err) == rpc.Unavailable
+	return reply, err
+}
+
+// hostsToAvoid puts the store's own last, since a keeper heeds only the end of the list.
+func (s *store) hostsToAvoid() []identity.ID {
+	hosts := slices.DeleteFunc(slices.Clone(s.silent), func(id identity.ID) bool { return slices.Contains(s.avoided, id) })
+	hosts = append(hosts, s.avoided...)
+	return hosts[max(0, len(hosts)-maxAvoid):]
+}
+
+// avoid records that a host has failed this store, and reports whether it was being avoided already.
+func (s *store) avoid(host identity.ID) (again bool) {
+	if again = slices.Contains(s.avoided, host); !again {
+		s.avoided = append(s.avoided[max(0, len(s.avoided)-maxAvoid+1):], host)
+	}
+	if again = again || slices.Contains(s.silent, host); again {
+		s.insists = true
+		s.uploader.silent.insistedOn.Store(&host)
+	}
+	return again
+}
