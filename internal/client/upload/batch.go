@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,9 +58,8 @@ func (s *store) storeInBatch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if t := b.tried; t != nil {
-		s.batchFailed = t.batchFailed
-		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
-		if s.copiesLeft, s.guestFailures = t.copiesLeft, t.guestFailures; s.takeRecoding(t) {
+		s.history = t.history
+		if s.bad.set(hostFailed, t.bad.list(hostFailed)); s.takeRecoding(t) {
 			return errRecode
 		}
 		if acked, ok := t.confirmed[file.entry]; ok {

@@ -214,7 +214,7 @@ func (s *store) unconfirmed(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]er
 // for those who find its copy, so they all go on to the same keeper.
 func (s *store) unproved(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]error) error {
 	for _, i := range s.hostsAtFault(failed) {
-		s.avoid(hosts[i].ID)
+		s.bad.avoid(hosts[i].ID)
 	}
 	for i, host := range hosts {
 		if failed[i] == nil {

@@ -160,7 +160,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	} else if reply.Stored {
 		d.noteCommit(reply)
 		failed := <-unconfirmed
-		d.uploader.silent.noteUnanswered(sent.Hosts, failed)
+		d.noteUnanswered(sent.Hosts, failed)
 		if err = d.unconfirmed(d.keeper, sent.Hosts, failed); err == nil {
 			err = d.accept(ctx, d.keeper, sent, true)
 		}
@@ -215,7 +215,7 @@ func (d *delivery) prepareRetry(ctx context.Context, failed map[int]error, attem
 		return false // The fault is ours, or the ticket's.
 	}
 	for _, i := range swap {
-		req := api.ReplaceRequest{Ticket: d.offer.ID, Index: i, Insist: d.avoid(d.offer.Hosts[i].ID)}
+		req := api.ReplaceRequest{Ticket: d.offer.ID, Index: i, Insist: d.bad.avoid(d.offer.Hosts[i].ID)}
 		if host, err := callKeeper(ctx, d.store, d.keeper, api.Replace, req); err == nil {
 			d.offer.Hosts[i] = host
 		} else if !errors.Is(err, api.ErrHostSound) {
@@ -251,7 +251,7 @@ func (s *store) mostAtFault() int {
 // blame makes the store's next offer wiser, and names a host that failed.
 func (d *delivery) blame(failed map[int]error, blamed []int) error {
 	for _, i := range blamed {
-		d.avoid(d.tried[i].ID)
+		d.bad.avoid(d.tried[i].ID)
 	}
 	var example error = rpc.Errorf(rpc.Busy, "the slots were cut short") // Never nil, which is the acknowledgement.
 	stalled, busy := false, true

@@ -20,7 +20,7 @@ func (d *delivery) discard(ctx context.Context, failed map[int]error) {
 			_, _ = api.DiscardSlot.Do(ctx, d.core.RPC, host, api.SlotUpload{Ticket: d.offer.Ticket, Index: i})
 		}
 		switch {
-		case d.uploader.silent.Silent(host.ID):
+		case d.core.Pinger.Silent(host.ID):
 		case !d.offer.Alone: // A shared group never gives out a place twice, so the next try need not wait.
 			go call(d.core.Life, d.timing.Silence)
 		case failed[i] == nil || errors.Is(failed[i], errCutShort):

@@ -2,8 +2,6 @@ package upload
 
 import (
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -15,22 +13,9 @@ import (
 // fail by accident, and other operators cannot share the copy that the store then makes.
 const maxGuestFailures = 2
 
-// guestLies remembers that guests have kept a store from ending with false fingerprints. The client's next
-// stores then avoid guests from their first try, since each try that is spoiled leaves a copy.
-type guestLies struct {
-	last atomic.Pointer[time.Time]
-}
-
-func (l *guestLies) note() { l.last.Store(new(time.Now())) }
-
-func (l *guestLies) within(d time.Duration) bool {
-	last := l.last.Load()
-	return last != nil && time.Since(*last) < d
-}
-
 // avoidsGuests reports whether the store's next offer asks for a group with no guests.
 func (s *store) avoidsGuests() bool {
-	return s.guestFailures >= maxGuestFailures || s.uploader.guestLies.within(time.Duration(s.core.Trust().Set().Deadline))
+	return s.guestFailures >= maxGuestFailures || s.bad.has(anyGuest, guestsLied)
 }
 
 // noteFailedGuests counts a failed ticket, if a host at fault has a seat that guests may hold. Only the keeper knows
@@ -38,7 +23,7 @@ func (s *store) avoidsGuests() bool {
 func (d *delivery) noteFailedGuests() {
 	set := d.core.Trust().Set()
 	mayBeGuests := d.tried[min(len(d.tried), set.InvitedSeats(d.files[0].entry.Code)):]
-	atFault := func(host rpc.Peer) bool { return slices.Contains(d.avoided, host.ID) }
+	atFault := func(host rpc.Peer) bool { return d.bad.has(host.ID, hostFailed) }
 	if !set.Closed || !slices.ContainsFunc(mayBeGuests, atFault) {
 		return
 	}
@@ -46,6 +31,6 @@ func (d *delivery) noteFailedGuests() {
 		d.guestFailures = maxGuestFailures
 	}
 	if d.mismatched && d.guestFailures >= maxGuestFailures {
-		d.uploader.guestLies.note()
+		d.bad.note(anyGuest, guestsLied, d.afterDeadline()) // The next stores avoid guests at once, since each spoiled try leaves a copy.
 	}
 }

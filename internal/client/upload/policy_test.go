@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
-	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -82,7 +80,7 @@ func TestResolve(t *testing.T) {
 		{"no quorum", rpc.Errorf(rpc.Unavailable, ""), false, 30 * time.Second, 34 * time.Second},
 		{"over quota", rpc.Errorf(rpc.Denied, ""), true, 0, 0},
 	} {
-		r := retryPolicy{timing: core.TimingOf(settings.DefaultDeadline), bounded: c.bounded}
+		r := usualPolicy(c.bounded)
 		var waited time.Duration
 		for next := (step{}); !next.giveUp && waited < forever; waited += next.pause {
 			if next = r.refused(c.err, 0, false); !next.giveUp && next.pause < errs.RetryAfter(c.err) {

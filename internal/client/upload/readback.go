@@ -47,15 +47,17 @@ func (s *store) avoidCopy(ctx context.Context, loc api.Location, stripe int64) {
 		})
 	}
 	probes.Wait()
-	avoided := 0
+	var atFault []api.Source
 	for i, finding := range findings {
-		if finding != api.Served && avoided < s.mostAtFault() {
-			s.avoid(loc.Sources[i].Peer.ID)
-			avoided++
+		if finding != api.Served && len(atFault) < s.mostAtFault() {
+			atFault = append(atFault, loc.Sources[i])
 		}
 	}
-	if avoided == 0 {
-		s.avoid(loc.Sources[rand.N(len(loc.Sources))].Peer.ID)
+	if atFault == nil {
+		atFault = append(atFault, loc.Sources[rand.N(len(loc.Sources))])
 	}
-	s.insists = true
+	for _, source := range atFault {
+		s.bad.avoid(source.Peer.ID)
+		s.bad.note(source.Peer.ID, hostInsistedOn, noEnd)
+	}
 }

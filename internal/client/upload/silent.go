@@ -3,12 +3,8 @@ package upload
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -26,50 +22,33 @@ const pingGap = 300 * time.Millisecond
 
 var errHostSilent = errors.New("it has gone silent")
 
-// silentHosts is what all of a client's stores know of hosts that do not answer it.
-type silentHosts struct {
-	*api.Pinger
-	// insistedOn is the last of them that a keeper named although it was asked not to, or that left a challenge
-	// unanswered to the end. Only this client may be cut off from it.
-	insistedOn atomic.Pointer[identity.ID]
-	heldUp     atomic.Int64
-}
-
-// toAvoid returns the hosts that are silent now, and whether keepers will avoid them only if the client insists. Other
-// operators cannot share the copies that it then makes, so it waits until the silence has lasted for some time.
-func (h *silentHosts) toAvoid(lasting time.Duration) (hosts []identity.ID, insist bool) {
-	last := h.insistedOn.Load()
-	return h.SilentHosts(), last != nil && h.SilentFor(*last, lasting)
-}
-
 // noteUnanswered takes the hosts that have proved a file to a keeper, and those of them that failed the client's
 // challenge. If one is silent, the store's next offer is not to be given that copy, and the same wait, again.
-func (h *silentHosts) noteUnanswered(hosts []rpc.Peer, failed map[int]error) {
+func (s *store) noteUnanswered(hosts []rpc.Peer, failed map[int]error) {
 	for i, host := range hosts {
-		if failed[i] != nil && h.Silent(host.ID) {
-			h.insistedOn.Store(&host.ID)
+		if failed[i] != nil && s.core.Pinger.Silent(host.ID) {
+			s.bad.note(host.ID, hostMayBeCutOff, noEnd)
 		}
 	}
 }
 
 // HeldUp returns how many files' stores are waiting for a silent host to prove its slot. That can take
 // half a minute, in which they use no link, so a caller that limits its stores need not count them.
-func (u *Uploader) HeldUp() int { return int(u.silent.heldUp.Load()) }
+func (u *Uploader) HeldUp() int { return int(u.heldUp.Load()) }
 
 // countIfHeldUp counts a store among those that are [Uploader.HeldUp], from when one of the last few
 // hosts that it awaits is silent until ctx ends.
 func (s *store) countIfHeldUp(ctx context.Context, n, files int, awaited func() []rpc.Peer) {
-	silent := &s.uploader.silent
 	for pause.For(ctx, pingGap+4*s.core.RPC.Latency().RoundTrip()) {
 		hosts := awaited()
 		if len(hosts) > mostStragglers(n) {
 			continue
 		}
 		for _, host := range hosts {
-			if silent.Ping(host); silent.Silent(host.ID) {
-				silent.heldUp.Add(int64(files))
+			if s.core.Pinger.Ping(host); s.core.Pinger.Silent(host.ID) {
+				s.uploader.heldUp.Add(int64(files))
 				<-ctx.Done()
-				silent.heldUp.Add(-int64(files))
+				s.uploader.heldUp.Add(-int64(files))
 				return
 			}
 		}
@@ -78,7 +57,7 @@ func (s *store) countIfHeldUp(ctx context.Context, n, files int, awaited func() 
 
 // silentSlots pings the hosts that hold up an attempt, and returns the indexes of those to give up on.
 func (v *attempt) silentSlots() (silent []int) {
-	pinger, tracker := &v.uploader.silent, v.core.RPC.Latency()
+	pinger, tracker := v.core.Pinger, v.core.RPC.Latency()
 	stragglers, other := v.watch.stragglers()
 	if v.quickGiveUps >= maxQuickGiveUps && !v.gaveUp || stragglers == nil {
 		v.pingedAt = time.Time{}
@@ -86,7 +65,7 @@ func (v *attempt) silentSlots() (silent []int) {
 	}
 	for _, i := range stragglers {
 		host := v.offer.Hosts[i]
-		if v.offer.Alone && slices.Contains(v.avoided, host.ID) {
+		if v.offer.Alone && v.bad.has(host.ID, hostFailed) {
 			continue // This is its second chance, and insisting makes a copy that no other operator shares.
 		} else if !pinger.Silent(host.ID) && !v.watch.stoodStill(i, tracker.RoundTrip()) {
 			continue

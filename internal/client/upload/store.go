@@ -19,9 +19,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// maxAvoid is how many hosts an offer asks to be spared.
-const maxAvoid = 64
-
 var (
 	errHostsBusy = errors.New("the hosts are busy")
 	errQueued    = rpc.Errorf(rpc.Busy, "earlier stores were still under way")
@@ -42,25 +39,28 @@ type store struct {
 	recodings        map[slot.Entry]erasure.Code // that the latest reply to an offer has asked for
 	triedEarlierCode bool                        // see [api.OfferRequest]
 
-	avoided         []identity.ID // hosts that have failed this store
-	silent          []identity.ID // hosts that its latest offer avoided too, as they were silent to the client
-	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
-	doubted         []identity.ID // keepers whose word did not hold, the latest last
-	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
-	batchFailed     bool          // see [api.OfferRequest]
-	readBackFailed  bool          // a copy that had passed it could not be read
-	stalls          int           // tickets that were given up for slow hosts
-	quickGiveUps    int           // see [maxQuickGiveUps]
-	copiesLeft      int           // tickets that failed after hosts had proved their slots
-	guestFailures   int           // see [delivery.noteFailedGuests]
-	admitted        bool          // by the limiter
-	queued          bool          // it was still waiting for the limiter when its time ran out
-	heard           bool          // a keeper has answered an offer
-	lastErr         error         // the latest reason why the file is not stored yet
+	history
+	bad            badHosts
+	doubted        []identity.ID // keepers whose word did not hold, the latest last
+	readBackFailed bool          // a copy that had passed its challenge could not be read
+	quickGiveUps   int           // see [maxQuickGiveUps]
+	admitted       bool          // by the limiter
+	queued         bool          // it was still waiting for the limiter when its time ran out
+	lastErr        error         // the latest reason why the file is not stored yet
+}
+
+// history is what has become of a store's tries. A file takes over that of its batch.
+type history struct {
+	heard           bool // a keeper has answered an offer
+	challengeFailed bool // its own challenge has failed, so keepers are to prove a duplicate first
+	batchFailed     bool // see [api.OfferRequest]
+	stalls          int  // tickets that were given up for slow hosts
+	copiesLeft      int  // tickets that failed after hosts had proved their slots
+	guestFailures   int  // see [delivery.noteFailedGuests]
 }
 
 func (u *Uploader) newStore(o Options) *store {
-	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}}
+	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}, bad: badHosts{shared: &u.bad}}
 }
 
 func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.ContentID, error) {
@@ -133,28 +133,31 @@ func (s *store) network(ctx context.Context) (identity.Set, error) {
 // offerUntilStored offers the file until it is acknowledged, or the retry policy gives up.
 func (s *store) offerUntilStored(ctx context.Context) error {
 	_, bounded := ctx.Deadline()
-	return s.offerUnder(ctx, retryPolicy{timing: s.timing, bounded: bounded})
+	return s.offerUnder(ctx, newRetryPolicy(s.timing, s.files[0].entry.Code, bounded))
 }
 
 // takeTurn offers the file anew, while the rest of its crowd waits. A turn ends as a store with no deadline does, so that the next comes.
 func (s *store) takeTurn(ctx context.Context) error {
 	s.mayTakeTurn = nil
 	return s.uploader.uplink.inTurn(ctx, s.lastError(), func() error {
-		s.avoided, s.insists, s.guestFailures = nil, false, 0 // Those hosts may not have been at fault.
-		return s.offerUnder(ctx, retryPolicy{timing: s.timing})
+		s.bad.stopAvoiding() // Those hosts may not have been at fault.
+		s.guestFailures = 0
+		return s.offerUnder(ctx, newRetryPolicy(s.timing, s.files[0].entry.Code, false))
 	})
 }
 
 func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
 	for {
-		next, err := s.try(ctx, &policy)
+		tried, err := s.try(ctx)
 		if err == nil {
 			return nil
 		}
+		var next step
+		policy, next = policy.after(tried, err)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.lastErr = err; s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
+		if s.lastErr = err; next.spoiled {
 			return fmt.Errorf("%w; %w", s.lastError(), ErrSpoiled)
 		}
 		if next.outOfReach && s.mayTakeTurn != nil && s.mayTakeTurn() {
@@ -166,7 +169,7 @@ func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
 			return s.lastError()
 		}
 		if next.stopAvoiding {
-			s.avoided, s.insists = nil, false
+			s.bad.stopAvoiding()
 		}
 		if !pause.For(ctx, next.pause) {
 			return ctx.Err()
@@ -175,29 +178,26 @@ func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
 }
 
 // try offers the file once, and delivers it if it gets a ticket. Nil is the acknowledgement.
-func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
+func (s *store) try(ctx context.Context) (tryResult, error) {
 	if err := s.acquire(ctx); err != nil {
-		return step{}, err
+		return tryResult{}, err
 	}
 	defer s.release()
-	asked := time.Now()
+	asked, ended := time.Now(), ticketFailed
 	keeper, reply, err := s.offerToAny(ctx)
 	switch {
 	case err != nil:
-		return policy.refused(err, time.Since(asked), len(s.avoided) > 0), err
+		ended = offerRefused
 	case len(s.recodings) > 0:
-		return step{giveUp: true}, errRecode
+		ended, err = offerRefused, errRecode
 	case reply.MustWait():
-		return policy.waited(time.Since(asked)), rpc.Errorf(rpc.Busy, "another operator was still sending the same file")
+		ended, err = otherWasSending, rpc.Errorf(rpc.Busy, "another operator was still sending the same file")
+	default:
+		if err = s.acknowledge(ctx, keeper, reply); err == nil {
+			err = s.readBack(ctx)
+		}
 	}
-	if err = s.acknowledge(ctx, keeper, reply); err == nil {
-		err = s.readBack(ctx)
-	}
-	if err != nil {
-		policy.spoiled = s.copiesLeft
-		return policy.failed(err, time.Since(asked)), err
-	}
-	return step{}, nil
+	return tryResult{ended: ended, took: time.Since(asked), avoiding: s.bad.list(hostFailed) != nil, copiesLeft: s.copiesLeft}, err
 }
 
 // acknowledge sends the files that are on a reply's ticket, and challenges the hosts of those that
@@ -232,78 +232,4 @@ func (s *store) lastError() error {
 		return errQueued
 	}
 	return errs.ErrNoAnswer
-}
-
-// offerToAny asks keepers in turn, until one can act.
-func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.OfferReply, err error) {
-	if _, err := s.core.Welcome(ctx); err != nil { // It also renews the list of keepers.
-		return keeper, reply, err
-	}
-	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
-	s.silent, req.Insist = s.uploader.silent.toAvoid(s.timing.SlowHost)
-	req.Avoid, req.Insist = s.hostsToAvoid(), req.Insist || s.insists
-	req.Following, req.Advance = s.options.Following()+s.options.Spare, s.advance()
-	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
-	for _, file := range s.files {
-		req.Files = append(req.Files, file.entry)
-	}
-	err = rpc.Errorf(rpc.Unavailable, "no keeper is known; check the config")
-	for _, keeper = range s.keepersInOrder() {
-		if keeper, reply, err = s.offerTo(ctx, keeper, req); err == nil {
-			err = s.noteRecodings(keeper, reply)
-		}
-		if errs.CodeOf(err) != rpc.Unavailable {
-			s.heard = true
-			s.uploader.offered.Store(time.Now().UnixNano())
-			return keeper, reply, err
-		}
-	}
-	return keeper, reply, fmt.Errorf("%w: %w", api.ErrNoKeeper, err)
-}
-
-// offerTo follows a keeper's referral, since the keeper knows better which of
-// its kind are working. If that leads nowhere, the keeper must take the file.
-func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (rpc.Peer, api.OfferReply, error) {
-	open := req
-	open.Refer = true
-	reply, err := s.callOffer(ctx, keeper, open)
-	if err != nil || reply.Keeper == nil {
-		return keeper, reply, err
-	}
-	other := *reply.Keeper
-	if !slices.Contains(s.doubted, other.ID) && s.core.Keepers.Follow(other, func() bool {
-		reply, err = s.callOffer(ctx, other, req)
-		return errs.CodeOf(err) != rpc.Unavailable
-	}) {
-		return other, reply, err
-	}
-	reply, err = s.callOffer(ctx, keeper, req)
-	return keeper, reply, err
-}
-
-// callOffer makes one offer. A keeper that does not answer may have reserved a batch's files before it died.
-func (s *store) callOffer(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (api.OfferReply, error) {
-	req.BatchFailed = s.batchFailed
-	reply, err := callKeeper(ctx, s, keeper, api.Offer, req)
-	s.batchFailed = s.batchFailed || len(s.files) > 1 && errs.CodeOf(err) == rpc.Unavailable
-	return reply, err
-}
-
-// hostsToAvoid puts the store's own last, since a keeper heeds only the end of the list.
-func (s *store) hostsToAvoid() []identity.ID {
-	hosts := slices.DeleteFunc(slices.Clone(s.silent), func(id identity.ID) bool { return slices.Contains(s.avoided, id) })
-	hosts = append(hosts, s.avoided...)
-	return hosts[max(0, len(hosts)-maxAvoid):]
-}
-
-// avoid records that a host has failed this store, and reports whether it was being avoided already.
-func (s *store) avoid(host identity.ID) (again bool) {
-	if again = slices.Contains(s.avoided, host); !again {
-		s.avoided = append(s.avoided[max(0, len(s.avoided)-maxAvoid+1):], host)
-	}
-	if again = again || slices.Contains(s.silent, host); again {
-		s.insists = true
-		s.uploader.silent.insistedOn.Store(&host)
-	}
-	return again
 }

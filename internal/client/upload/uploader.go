@@ -1,7 +1,7 @@
 // Package upload stores files. A store offers a file to a keeper, delivers its slots under the ticket that it gets, and tries
 // again until a keeper says that the file is stored and its hosts prove that to this client. Nothing else acknowledges it.
 //
-//	one store           put.go, store.go, retry.go
+//	one store           put.go, store.go, offer.go, retry.go, badhosts.go
 //	one ticket          deliver.go, confirm.go
 //	its slots' bytes    encode.go, send.go, feed.go, stall.go
 //	small files         batch.go
@@ -56,10 +56,9 @@ type Uploader struct {
 	limiter      *ticketLimiter
 	uplink       *uplink
 
-	guestLies   guestLies
-	silent      silentHosts
-	spoilers    spoilers
+	bad         badHosts // the rows that stores share
 	keeperWatch keeperWatch
+	heldUp      atomic.Int64 // see [Uploader.HeldUp]
 	offered     atomic.Int64 // when a keeper last answered an offer, in Unix nanoseconds
 }
 
@@ -68,7 +67,7 @@ func New(c *core.Core, finder Finder, roots Roots, spareSpools *semaphore.Weight
 	return &Uploader{
 		core: c, finder: finder, roots: roots, allowSecrets: allowSecrets,
 		memory: semaphore.NewWeighted(memoryBudget), spareSpools: spareSpools, limiter: newTicketLimiter(cpu.Overloaded), uplink: newUplink(),
-		silent: silentHosts{Pinger: c.Pinger}, keeperWatch: keeperWatch{core: c},
+		keeperWatch: keeperWatch{core: c},
 	}
 }
 

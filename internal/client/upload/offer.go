@@ -1,0 +1,67 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// offerToAny asks keepers in turn, until one can act.
+func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.OfferReply, err error) {
+	if _, err := s.core.Welcome(ctx); err != nil { // It also renews the list of keepers.
+		return keeper, reply, err
+	}
+	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	req.Avoid, req.Insist = s.bad.forOffer(s.core.Pinger.SilentHosts(), func(host identity.ID) bool { return s.core.Pinger.SilentFor(host, s.timing.SlowHost) })
+	req.Following, req.Advance = s.options.Following()+s.options.Spare, s.advance()
+	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
+	for _, file := range s.files {
+		req.Files = append(req.Files, file.entry)
+	}
+	err = rpc.Errorf(rpc.Unavailable, "no keeper is known; check the config")
+	for _, keeper = range s.keepersInOrder() {
+		if keeper, reply, err = s.offerTo(ctx, keeper, req); err == nil {
+			err = s.noteRecodings(keeper, reply)
+		}
+		if errs.CodeOf(err) != rpc.Unavailable {
+			s.heard = true
+			s.uploader.offered.Store(time.Now().UnixNano())
+			return keeper, reply, err
+		}
+	}
+	return keeper, reply, fmt.Errorf("%w: %w", api.ErrNoKeeper, err)
+}
+
+// offerTo follows a keeper's referral, since the keeper knows better which of
+// its kind are working. If that leads nowhere, the keeper must take the file.
+func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (rpc.Peer, api.OfferReply, error) {
+	open := req
+	open.Refer = true
+	reply, err := s.callOffer(ctx, keeper, open)
+	if err != nil || reply.Keeper == nil {
+		return keeper, reply, err
+	}
+	other := *reply.Keeper
+	if !slices.Contains(s.doubted, other.ID) && s.core.Keepers.Follow(other, func() bool {
+		reply, err = s.callOffer(ctx, other, req)
+		return errs.CodeOf(err) != rpc.Unavailable
+	}) {
+		return other, reply, err
+	}
+	reply, err = s.callOffer(ctx, keeper, req)
+	return keeper, reply, err
+}
+
+// callOffer makes one offer. A keeper that does not answer may have reserved a batch's files before it died.
+func (s *store) callOffer(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (api.OfferReply, error) {
+	req.BatchFailed = s.batchFailed
+	reply, err := callKeeper(ctx, s, keeper, api.Offer, req)
+	s.batchFailed = s.batchFailed || len(s.files) > 1 && errs.CodeOf(err) == rpc.Unavailable
+	return reply, err
+}
