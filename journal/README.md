@@ -186,6 +186,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [One record and one checker for every drill](one-drill.md) | The same storm on processes, on machines and in the simulator. |
 | [Tests on fake time](tests-on-fake-time.md) | The same tests, with no real clock. |
 | [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
+| [The client as a set of packages](the-client-as-packages.md) | A thin public package over internal ones, and one table of bad hosts. Checksums show that nothing changed. |
 | [Which tree to mend](which-tree-to-mend.md) | The split keeper against the one before it, on the same seeds. |
 | [Checking parts, names, reads without keepers and the lane code together](checking-parts-names-and-lanes.md) | What faults on real processes showed in the new features. |
 | [A quicker gate](a-quicker-gate.md) | Stages side by side, and seeds that keep their faults. |

@@ -26,7 +26,7 @@ func UnlessHurried(ctx context.Context, retry func(context.Context) bool) func(c
 	return retry
 }
 
-// CallWhileBusy repeats a challenge until ctx ends, for as long as the host is busy
+// CallWhileBusy repeats a call to a host until ctx ends, for as long as the host is busy
 // with other operators or with a handover.
 func CallWhileBusy[Req, Reply any](ctx context.Context, c *Core, call rpc.Call[Req, Reply], host rpc.Peer, req Req) (Reply, error) {
 	for tries := 0; ; tries++ {

@@ -10,10 +10,8 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
-	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -167,12 +165,7 @@ func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
 func (s *sweep) locate(ctx context.Context, host rpc.Peer, req api.LocateRequest) (api.LocateReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.wait)
 	defer cancel()
-	for tries := 0; ; tries++ {
-		reply, err := api.Locate.Do(ctx, s.core.RPC, host, req)
-		if errs.CodeOf(err) != rpc.Busy || !pause.For(ctx, s.core.Timing().Backoff(tries, errs.RetryAfter(err))) {
-			return reply, err
-		}
-	}
+	return core.CallWhileBusy(ctx, s.core, api.Locate, host, req)
 }
 
 // readPage returns the hosts on a page, unless it has been read already or no keeper has signed it. A page counts as read only

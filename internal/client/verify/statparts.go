@@ -94,7 +94,8 @@ func addParts(ctx context.Context, l *fetch.PartList, report api.FileReport, sta
 	asking.SetLimit(statWidth)
 	for i := range l.Entry.Parts() {
 		asking.Go(func() error {
-			part, err := statAsState(ctx, l.ID(i), statPart)
+			part, err := statPart(ctx, l.ID(i))
+			part, err = asState(ctx, part, err)
 			parts[i], roots[i] = api.PartReport{CID: l.ID(i), Offset: l.Start(i), Size: l.SizeOf(i), State: part.State}, part.Root
 			mu.Lock()
 			defer mu.Unlock()
@@ -118,9 +119,8 @@ func addParts(ctx context.Context, l *fetch.PartList, report api.FileReport, sta
 	return report, nil
 }
 
-// statAsState reports on one of several files. What is wrong with that one alone is a state, and no error.
-func statAsState(ctx context.Context, cid slot.ContentID, stat statFunc) (api.FileReport, error) {
-	report, err := stat(ctx, cid)
+// asState takes the outcome for one of several files. What is wrong with that one alone is a state, and no error.
+func asState(ctx context.Context, report api.FileReport, err error) (api.FileReport, error) {
 	switch {
 	case err == nil || ctx.Err() != nil || errors.Is(err, api.ErrNoKeeper):
 	case errs.CodeOf(err) == rpc.NotFound:
@@ -139,7 +139,8 @@ func Worst(ctx context.Context, files int, stat func(_ context.Context, i int) (
 	asking.SetLimit(statWidth)
 	for i := range files {
 		asking.Go(func() error {
-			report, err := statAsState(ctx, slot.ContentID{}, func(ctx context.Context, _ slot.ContentID) (api.FileReport, error) { return stat(ctx, i) })
+			report, err := stat(ctx, i)
+			report, err = asState(ctx, report, err)
 			mu.Lock()
 			defer mu.Unlock()
 			if cmp.Or(cmp.Compare(healthOf(report.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
