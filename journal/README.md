@@ -111,7 +111,7 @@ An entry describes the code as it was then, so it may name files that have since
 ## Keeping repair going
 | entry | in short |
 |---|---|
-| [A host at a private address holds no seat in a public network](hosts-at-private-addresses.md) | It counts as leaving, unless the keepers are private too, or the admin has signed that the network is. |
+| [A host at a private address only stands in, in a public network](hosts-at-private-addresses.md) | It counts as leaving, unless the keepers are private too, or the admin has signed that the network is. |
 | [A keeper that cannot work gives its share to the others](a-keeper-gives-up-its-work.md) | A full disk or constant restarts no longer stop a keeper's share of the repairs. |
 | [A keeper that falls behind queues its challenges, and reports the lag](a-keeper-that-falls-behind.md) | It refuses stores, and does not blame hosts for its own delay. |
 | [When all keepers are cut off from most hosts](when-all-keepers-are-cut-off.md) | Hosts must confirm a large loss. |

@@ -5,7 +5,7 @@ A second model, which wrote none of them, read the changes to judges, tests, pro
 ## Found
 | | what was done |
 |---|---|
-| The fix of B2783 stops all repair of a file that has fewer than k slots at public addresses. An upgrade alone can cause that | Another model found it at the same time. [B2881](bugs/b2881-no-repair-onto-a-private-address.md) is now filed as a loss. Not mended |
+| The fix of B2783 stops all repair of a file that has fewer than k slots at public addresses. An upgrade alone can cause that | Another model found it at the same time. [B2881](bugs/b2881-no-repair-onto-a-private-address.md) was filed as a loss, and has since been fixed |
 | [B2742](bugs/b2742-a-missing-bucket-in-an-unknown-host-name.md)'s argument was one of cost | Mended, but for a proxy that hides the name |
 | Zeros passed as the sum of a file that was never tagged | Mended; see below |
 | B1446's test allowed a bound a deadline before the store | It allows a period before the swarm began. A period before the store was too strict, and failed in some runs |

@@ -1,4 +1,4 @@
-# A host at a private address holds no seat in a public network
+# A host at a private address only stands in, in a public network
 
 ## The problem
 A keeper had a public address, and five hosts reached it from 10.0.0.x, as in one office or cloud network. They joined under those addresses, and took five of a file's six seats.
@@ -12,11 +12,25 @@ A keeper had a public address, and five hosts reached it from 10.0.0.x, as in on
 | Refuse its join | One that holds seats already could not report a new address, and its slots would be lost to repair |
 | **It counts as leaving,** as one with only IPv6 does | Chosen |
 
-Only the last was built. A leaving host gets no shelf from a store or a repair, is still proved and read from, and frees a shelf only after it has challenged a successor. None of that needed new code.
+Only the last was built. A leaving host gets no shelf from a store, is still proved and read from, and frees a shelf only after it has challenged a successor. None of that needed new code.
 But leaving alone flatters: its slots count as held, and its copy acknowledges a duplicate. So a holder that is *out of reach* also makes its slot `suspect`, is a stand-in, and is no successor for a stray.
 Those three now hold for a host with only IPv6 too.
 
 What counts is where a keeper last reached the host. So a name is judged by where it leads, and a host that moves is judged again within a beat. Loopback, link-local, RFC 1918, 100.64/10 and fc00::/7 are all private.
+
+## Being out of reach is not asking to leave
+We first took the two for one state, and so no repair went to such a host ([B2881](bugs/b2881-no-repair-onto-a-private-address.md)). The host's record now has `Stays`, which says that it has not asked.
+
+| option | why not |
+|---|---|
+| Keep its standing `good`, and let only the view know | A keeper that cannot yet look up the keepers' names goes by the record. Every count of good hosts (room, limits, witnesses) would need an exception too |
+| Gossip its wish to stay | The swap could not be conditional on that |
+| **A flag in the record** | Chosen, and the only one built |
+
+A host that stays is like one that sheds all its shelves: it fills its own holes first, and its silence puts its shelves at risk.
+Repair draws it in a last tier, after guests, and never for a good shelf. Once hosts have held a repair up, it is drawn like any other, or free public keys could keep the shelf from it.
+Such holders confirm a silence only when no other holder answers. They may share the keepers' uplink, so its failure can then have the hosts outside declared gone, as at ba470c3f. That destroys nothing.
+No stray is handed over to such a host, so a network that has only these gathers strays.
 
 ## Which networks are public
 Key 16 of the set says so. `holdfast scope` signs the admin's choice, which then stands. Until then:

@@ -73,7 +73,7 @@ type Welcome struct {
 	Overruled []identity.SignedSet `cbor:"98,keyasint,omitempty"` // see [identity.Trust.Overruled]
 	// Resting has the keepers that have given their work to those in Keepers. They still answer from the catalog.
 	Resting []rpc.Peer `cbor:"5,keyasint,omitempty"`
-	// NeedsIPv4 tells a host that has joined that it answered only over IPv6, and so can hold no seat.
+	// NeedsIPv4 tells a host that has joined that it answered only over IPv6, and so can only stand in.
 	NeedsIPv4 bool `cbor:"9,keyasint,omitempty"`
 	// NeedsPublicAddr is likewise for a host that answered at a private address, in a public network.
 	NeedsPublicAddr bool `cbor:"16,keyasint,omitempty"`

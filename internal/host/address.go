@@ -62,17 +62,17 @@ func (h *Host) addressIsUnfit() bool {
 	return h.contact.unfit.what != ""
 }
 
-// unfitAddress returns why the keepers give no shelves to a host at an address, or zero.
+// unfitAddress returns why the keepers give no new files to a host at an address, or zero.
 func unfitAddress(w api.Welcome, address nat.Address) problem {
 	switch {
 	case w.NeedsPublicAddr:
 		return problem{
-			what: "the keepers reach this host at a private address, which readers outside its network cannot call, so it may hold no shelves",
+			what: "the keepers reach this host at a private address, which readers outside its network cannot call, so it gets shelves only as a last resort",
 			advice: "give a public IP address and port that lead to it with --advertise, in place of " + address.Addr +
 				". If every reader is inside, the network's admin can run `holdfast scope private`",
 		}
 	case w.NeedsIPv4:
-		return problem{what: "the keepers can call this host only over IPv6, which not every reader has, so it may hold no shelves", advice: address.Advice}
+		return problem{what: "the keepers can call this host only over IPv6, which not every reader has, so it gets shelves only as a last resort", advice: address.Advice}
 	}
 	return problem{}
 }

@@ -42,7 +42,7 @@ type contact struct {
 	problem  *problem  // nil while pings come, unless its join is refused
 	news     api.News
 
-	unfit problem // why its address may hold no shelves, or zero
+	unfit problem // why its address gets it no new files, or zero
 }
 
 // problem is why the keepers are not in touch.

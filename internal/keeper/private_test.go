@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -54,9 +55,13 @@ func (o *office) addHostAt(ip netip.Addr) *node {
 	return o.addGuest()
 }
 
+func (o *office) nextOutsideIP() netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 18, byte(len(o.hosts)), 1})
+}
+
 func (o *office) addOutsideHosts(count int) {
 	for range count {
-		o.addHostAt(netip.AddrFrom4([4]byte{198, 18, byte(len(o.hosts)), 1}))
+		o.addHostAt(o.nextOutsideIP())
 	}
 }
 
@@ -233,29 +238,124 @@ func TestAHostThatGoesByANameIsJudgedByWhereThatLeads(t *testing.T) {
 	})
 }
 
-func TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		o := newOffice(t)
-		o.awaitStanding(api.Leaving, o.inside...)
-		o.sign(identity.Private)
-		f := o.put(1000)
-		spare := o.addHostAt(netip.MustParseAddr("10.0.0.2"))
-		o.awaitStanding(api.Good, spare)
-		o.sign(identity.Public)
-		o.awaitStanding(api.Leaving, spare)
-		o.inside[0].stop()
-		time.Sleep(2 * time.Duration(o.deadline))
-		var stuck error
-		if !o.hasShelves(spare) {
-			stuck = errors.New("the slot is still lost, though a host that could rebuild it is idle")
-		}
-		knownbug.Shows(t, "B2881", stuck)
-
-		o.sign(identity.Private)
-		o.awaitWhole(f, o.inside[0])
-	})
+// newPrivateOffice returns a public network whose hosts are all inside. Its file was stored before it was public, and spare has none of it.
+func newPrivateOffice(t *testing.T) (o *office, f file, spare *node) {
+	o = newOffice(t)
+	o.awaitStanding(api.Leaving, o.inside...)
+	o.sign(identity.Private)
+	f = o.put(1000)
+	spare = o.addHostAt(netip.MustParseAddr("10.0.0.2"))
+	o.awaitStanding(api.Good, spare)
+	o.sign(identity.Public)
+	o.awaitStanding(api.Leaving, spare)
+	return o, f, spare
 }
 
 func (o *office) hasShelves(h *node) bool {
 	return slices.ContainsFunc(o.anyStatus().Hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Shelves > 0 })
+}
+
+// B2881. The keeper is alone, so only hosts inside can confirm the silence.
+func TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o, f, spare := newPrivateOffice(t)
+		if time.Sleep(time.Duration(o.deadline)); o.hasShelves(spare) {
+			t.Fatal("a good shelf has moved to a private address")
+		}
+		lost := o.inside[0]
+		lost.stop()
+		if time.Sleep(time.Duration(o.deadline)); o.standing(lost) != api.Gone || !o.hasShelves(spare) {
+			t.Fatalf("after a deadline the holder is %s, and the idle host has its seat: %v", o.standing(lost), o.hasShelves(spare))
+		}
+		if report, err := o.client.Stat(t.Context(), f.cid); err != nil || report.State != api.FileRepairing {
+			t.Errorf("stat says %q, %v", report.State, err)
+		}
+		o.wantRefused(f.data)
+		o.wantRefused(random(1000))
+
+		o.start(lost)
+		if time.Sleep(3 * time.Duration(o.deadline)); len(o.shelvesOn(lost)) == 0 {
+			t.Error("a shelf was freed for a successor at a private address")
+		}
+
+		o.addOutsideHosts(4)
+		o.awaitWhole(f, append(o.inside, spare)...)
+		o.wantReadFromOutside(f)
+		o.awaitTrash(1, lost, spare)
+	})
+}
+
+func TestAHostAtAPrivateAddressMendsItsOwnShelf(t *testing.T) {
+	for name, damage := range map[string]func(*office, file, *node){
+		"deleted": func(o *office, _ file, h *node) {
+			h.stop()
+			o.deleteShelves(h)
+			o.start(h)
+		},
+		"rotted": func(o *office, f file, h *node) {
+			entry, _ := o.encode(f.data)
+			o.rotByteAt(h, entry, 0)
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			o, f, spare := newPrivateOffice(t)
+			spare.stop()
+			time.Sleep(time.Duration(o.deadline))
+			damage(o, f, o.inside[0])
+			time.Sleep(2 * time.Duration(o.deadline))
+			stop(o.inside[2:]...)
+			o.wantReadNow(f)
+		})
+	}
+}
+
+func TestAPrivateAddressIsTheLastResortOfARepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		o := newOffice(t)
+		o.addOutsideHosts(5)
+		f := o.put(1000)
+		first := o.awaitWhole(f, o.inside...)[0]
+		first.stop()
+		second := o.awaitWhole(f, append(o.inside, first)...)[0]
+		if slices.ContainsFunc(o.inside, func(h *node) bool { return len(o.shelvesOn(h))+len(o.filesOn(h, ".trash")) > 0 }) {
+			t.Fatal("a shelf went to a private address, though a host outside had room")
+		}
+
+		for _, h := range o.inside {
+			h.stop()
+			h.leaving = true
+			o.start(h)
+		}
+		second.stop()
+		if time.Sleep(2 * time.Duration(o.deadline)); slices.ContainsFunc(o.inside, o.hasShelves) {
+			t.Fatal("a shelf went to a host that has asked to leave")
+		}
+		stays := o.inside[0]
+		stays.stop()
+		stays.leaving = false
+		o.start(stays)
+		o.await("the host that stays to stand in", func() bool { return o.hasShelves(stays) })
+	})
+}
+
+// The hosts outside have room, but cannot read the slots inside.
+func TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers(t *testing.T) {
+	for _, outside := range []int{1, 4, 30} {
+		simtest.RunNamed(t, fmt.Sprint(outside, " outside"), func(t *testing.T) {
+			o, f, spare := newPrivateOffice(t)
+			for range outside {
+				for _, in := range append(o.inside, spare) {
+					simtest.Network(t).Cut([]netip.Addr{o.nextOutsideIP()}, []netip.Addr{in.source})
+				}
+				o.addOutsideHosts(1)
+			}
+			time.Sleep(2 * time.Duration(o.deadline))
+			o.inside[0].stop()
+			if time.Sleep(time.Duration(o.deadline)); !o.hasShelves(spare) {
+				t.Fatal("the slot is still lost, though a host that could rebuild it is idle")
+			}
+			stop(o.inside[2:]...)
+			o.wantReadNow(f)
+		})
+	}
 }

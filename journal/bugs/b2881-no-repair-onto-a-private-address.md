@@ -1,19 +1,23 @@
 # B2881: in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses
 
-Status: open. Effect: loss.
+Status: fixed.
 
 ## How it showed
 A second model tried it on real processes, at 2 of 6 (P4). A network of ba470c3f had a keeper at a public address, and seven hosts at 10.0.0.x. After the upgrade one holder was killed.
 Three deadlines later its slots were still lost, though the seventh host was idle. After 40 s it had not even been declared gone, which takes 5 s. With `holdfast scope private` they were rebuilt.
+Hosts with public addresses did not help, since they cannot read the slots inside. So ordinary churn would have destroyed the file.
 
 ## Cause
-[Such a host counts as leaving](../hosts-at-private-addresses.md), and no repair goes to a leaving host. A fix would let it stand in, as a guest does for an invited host.
+[Such a host counts as leaving](../hosts-at-private-addresses.md), like one that has asked to. No repair went to a leaving host, not even of its own holes.
+Nor was one asked to confirm a silence, and a lone keeper declares no host gone by itself.
 
-## Why it is a loss
-Another model added four hosts with public addresses, on fake time. The slot was still lost after four deadlines, since those cannot read the slots inside. So nothing repairs such a file, and ordinary churn destroys what ba470c3f would have kept.
+## Fix
+The host's record says whether it has asked to leave. One that has not is a stand-in of last resort, mends its own shelves, and confirms a silence if no other holder can. The same holds for a host with only IPv6.
+On real processes, the same network rebuilt the slot in 13 s, and `stat` said `repairing`.
 
-## Known issue
-`status` warns of the private addresses and of the late repair. Until the admin acts, each host that goes takes such a file nearer to loss. Add hosts with public addresses. If the file also has [too few slots outside](b2784-no-rebuild-out-of-a-private-network.md), run `holdfast scope --dir network private` until it is repaired.
+## Cost
+A shelf that such a host rebuilds moves a second time, once a host with a public address has room.
 
 ## Tests
-`TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt` in `internal/keeper` is expected to fail.
+`TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt`, `TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers`, `TestAHostAtAPrivateAddressMendsItsOwnShelf` and `TestAPrivateAddressIsTheLastResortOfARepair` in `internal/keeper`.
+`TestNoDropIsOrderedForASuccessorThatIsOutOfReach` in `internal/keeper/handover`.

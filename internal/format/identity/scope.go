@@ -6,7 +6,7 @@ type Scope uint8
 // The scopes. Their numbers are stored in sets.
 const (
 	Unsigned Scope = iota // the keepers go by their own addresses
-	Public                // from the internet, so a host with a private address may hold no seat
+	Public                // from the internet, so a host with a private address can only stand in
 	Private               // only from the hosts' own network, so any address will do
 )
 

@@ -57,6 +57,8 @@ type Host struct {
 	SilenceAtMS int64         `cbor:"62,keyasint,omitempty"`
 	// ForeignDrop is the last that the host has shown. Key 90 was a count of seats, and is not to be used again.
 	ForeignDrop ForeignDrop `cbor:"91,keyasint,omitzero"`
+	// Stays means that it is leaving only because some readers cannot call it, and has not asked to. Under any other standing it means nothing.
+	Stays bool `cbor:"45,keyasint,omitempty"`
 	// Key 25 is read only by [Catalog.migrate].
 
 	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.
@@ -64,6 +66,11 @@ type Host struct {
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed
+}
+
+// TakesRepairs reports whether the host may be given a lost shelf, if only as a last resort.
+func (h Host) TakesRepairs() bool {
+	return h.Standing == api.Good || h.Standing == api.Leaving && h.Stays
 }
 
 // MaxUnreadTrash bounds what a host can add to its record by refusing to show its trash.
@@ -323,7 +330,7 @@ func (c *Catalog) updateHost(ctx context.Context, num group.HostNum, change func
 		h.Num, h.Peer.ID = old.Num, old.Peer.ID
 		t.require(stillAt(hostKey(num), old.Revision))
 		t.do(put(hostKey(num), h))
-		if h.Standing != old.Standing || h.Offences[judge.FailedRead] != old.Offences[judge.FailedRead] {
+		if h.Standing != old.Standing || h.Stays != old.Stays || h.Offences[judge.FailedRead] != old.Offences[judge.FailedRead] {
 			t.do(put(standingKey(num), h.Standing))
 		}
 		return nil

@@ -78,6 +78,27 @@ func TestNoDropIsOrderedDuringARecoveryScan(t *testing.T) {
 	})
 }
 
+// The view may know of it before the catalog has the successor as leaving.
+func TestNoDropIsOrderedForASuccessorThatIsOutOfReach(t *testing.T) {
+	for name, want := range map[string]view.Host{"private": {NeedsPublicAddr: true}, "IPv6 only": {NeedsIPv4: true}, "in reach": {}} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			c := keepertest.NewStray(t)
+			c.EndScan()
+			s := serviceOn(c.Swarm)
+			rec, _ := s.Catalog.Group(c.Rec.ID)
+			c.EditView(func(v *view.View) {
+				v.Hosts = slices.Clone(v.Hosts)
+				successor := v.Host(rec.Seats[shelftest.Index].Host)
+				successor.NeedsPublicAddr, successor.NeedsIPv4 = want.NeedsPublicAddr, want.NeedsIPv4
+			})
+			_, err := s.HandOverShelf(t.Context(), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}, rec)
+			if c.Dropped.Load() == want.OutOfReach() {
+				t.Errorf("dropped: %v, with %v", c.Dropped.Load(), err)
+			}
+		})
+	}
+}
+
 // The stray's host needs them if its successor also keeps the slots of another seat.
 func TestADropNamesTheHolderOfEverySeat(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

@@ -338,9 +338,9 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 			w.seats, w.inventoryWanted = seats, true
 		}
 	}
-	switch {
-	case leaving && h.record.Standing == api.Good:
-		s.setStanding(h.record, api.Leaving, time.Now().UnixMilli())
+	switch stays := !reply.Leaving; {
+	case leaving && (h.record.Standing == api.Good || h.record.Standing == api.Leaving && h.record.Stays != stays):
+		s.setLeaving(h.record, stays)
 	case !leaving && h.record.Standing == api.Leaving:
 		s.setStanding(h.record, api.Good, time.Now().UnixMilli())
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// needsIPv4 reports whether a host may hold no seat because it has answered only over IPv6. Whoever can reach a
+// needsIPv4 reports whether a host may only stand in, because it has answered only over IPv6. Whoever can reach a
 // keeper must be able to read every file, so that is the case unless no keeper has IPv4 either. Such a host
 // counts as leaving: it is still read from and proved, and its shelves move to others.
 func (s *Service) needsIPv4(h catalog.Host) bool {

@@ -16,7 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// needsPublicAddr reports whether a host may hold no seat because it was reached at a private address, and the
+// needsPublicAddr reports whether a host may only stand in, because it was reached at a private address, and the
 // network is public. Like one that [Service.needsIPv4], it counts as leaving. See journal/hosts-at-private-addresses.md.
 func (s *Service) needsPublicAddr(h catalog.Host) bool {
 	scope := s.Self.Trust().Set().Scope

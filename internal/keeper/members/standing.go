@@ -125,6 +125,16 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	s.changeHost(h, change, "host changed standing", "standing", to)
 }
 
+// setLeaving has a host's shelves move. If they were moving already, only [catalog.Host.Stays] changes.
+func (s *Service) setLeaving(h catalog.Host, stays bool) {
+	change := func(h *catalog.Host) {
+		if h.Stays = stays; h.Standing != api.Leaving {
+			h.Standing, h.SinceMS, h.Share = api.Leaving, time.Now().UnixMilli(), s.ShareHeldBy(h.Num)
+		}
+	}
+	s.changeHost(h, change, "host changed standing", "standing", api.Leaving, "asked", !stays)
+}
+
 // declareGone saves a host's downtime with the verdict, as the catalog may have refused it until now.
 // A host that is gone and has no shelves is not watched, so nothing would save it later.
 func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host) {

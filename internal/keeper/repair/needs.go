@@ -28,7 +28,7 @@ func (s *Service) troubled(v *view.View) iter.Seq[*group.Record] {
 		}
 		var hosts []group.HostNum
 		for h := range v.All() {
-			if holder := v.Holder(h.Num); holder.Presence != seats.Here || holder.Shed != 0 {
+			if holder := v.Holder(h.Num); holder.Presence != seats.Here || holder.Shed != 0 || holder.OutOfReach {
 				hosts = append(hosts, h.Num)
 			}
 		}

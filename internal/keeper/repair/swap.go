@@ -109,7 +109,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
 	successor, _ := s.Catalog.Host(built.Host)
-	if successor.Standing != api.Good || successor.Peer.ID != mv.to.Peer.ID {
+	if !successor.TakesRepairs() || successor.Peer.ID != mv.to.Peer.ID {
 		return errAbandoned
 	} else if err := mv.stillFit(successor); err != nil {
 		return err
@@ -129,7 +129,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
 		}
 		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) seats.Holder { return holder })
-		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
+		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from || successor.Standing != api.Good && !need.LacksSlots() {
 			return errCancelled
 		}
 		if built.Host != from.Host && !mv.Limits.Admits(v.Swarm.Seated(rec, built.Index), v.Host(built.Host).Host) {

@@ -18,6 +18,6 @@ func reportIPv6Only(v *view.View, r *api.SwarmReport) {
 	}
 	if seats > 0 || hosts > 0 && v.Holders == 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts with %d seats answer only over IPv6, so a reader with only IPv4 cannot reach them. "+
-			"They get no new shelves, and those that they have move to others, until their owners open an IPv4 port", hosts, seats))
+			"They get no new files, stand in only for lost shelves, and those that they have move to others, until their owners open an IPv4 port", hosts, seats))
 	}
 }

@@ -22,7 +22,7 @@ func (s *Service) reportPrivateHosts(v *view.View, r *api.SwarmReport) {
 		return
 	}
 	r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts with %d seats have private addresses, such as %s, so a reader outside their network cannot reach them. "+
-		"They get no new shelves, and those that they have move to others. Give them public addresses, or if every reader is inside, run `holdfast scope private`",
+		"They get no new files, stand in only for lost shelves, and those that they have move to others. Give them public addresses, or if every reader is inside, run `holdfast scope private`",
 		len(hosts), seats, v.Host(hosts[0]).Record.Peer.Addr))
 	files := 0
 	for _, rec := range s.Catalog.GroupsWith(hosts) {

@@ -25,13 +25,17 @@ type Holder struct {
 	Presence Presence
 	Shed     group.Cut // the shelves that it wants moved, though it stays
 	SinceMS  int64
+	// OutOfReach means that some readers cannot call it, so that it is to shed all its shelves.
+	OutOfReach bool
 	// Dismissed means that it is gone for failing its readers, and could still
 	// prove its shelves.
 	Dismissed bool
 }
 
 // Keeps reports whether the host is here, and content to hold a group's shelf.
-func (h Holder) Keeps(id group.ID) bool { return h.Presence == Here && !h.Shed.Takes(id) }
+func (h Holder) Keeps(id group.ID) bool { return h.Presence == Here && !h.sheds(id) }
+
+func (h Holder) sheds(id group.ID) bool { return h.OutOfReach || h.Shed.Takes(id) }
 
 // Reason is why a shelf needs work.
 type Reason uint8
@@ -39,7 +43,7 @@ type Reason uint8
 // The reasons.
 const (
 	Lost      Reason = iota + 1 // it is gone or damaged
-	Departing                   // it is good, and its host wants to leave, has no room for it, or may be a thief's
+	Departing                   // it is good, and its host wants to leave, has no room for it, is out of reach, or may be a thief's
 	Holed                       // it is good, but for some slots
 	AtRisk                      // its host is silent, or its answer is overdue. It may be rebuilt, but not yet change hands
 	Misplaced                   // it is good, but shares a machine or a region with too many of its group
@@ -65,6 +69,9 @@ type Need struct {
 	// StandIn means that the shelf departs because the rules on invitations deny its holder the seat.
 	StandIn bool
 }
+
+// LacksSlots reports false for a need to move a good shelf.
+func (n Need) LacksSlots() bool { return n.Reason != Departing && n.Reason != Misplaced }
 
 // Needs returns the work that a group needs.
 func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
@@ -173,7 +180,7 @@ func reasonFor(rec *group.Record, t group.Fault, h Holder) (Reason, int64) {
 		return AtRisk, dateOfAbsence(rec, t, h.SinceMS)
 	case h.Presence == Leaving:
 		return Departing, h.SinceMS
-	case h.Shed.Takes(rec.ID) && !awaitsRepair(rec, t):
+	case h.sheds(rec.ID) && !awaitsRepair(rec, t):
 		return Departing, h.SinceMS
 	case t.Kind == group.Holed:
 		return Holed, t.UnixMS

@@ -166,6 +166,10 @@ func (h *Host) Reachable() bool {
 	return h.Status.Standing == api.Good || h.Status.Standing == api.Slow
 }
 
+func (h *Host) means(siblings int) placement.Means {
+	return placement.Means{Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Shelves: h.Shelves - h.Unfilled, Siblings: siblings, Newcomer: h.Newcomer}
+}
+
 func (h *Host) holder() seats.Holder {
 	if holder := HolderOf(h.Record); holder.Presence != seats.Here || !h.Status.Missed && !h.Status.LongInDoubt {
 		holder.Shed = h.Status.Shed
@@ -180,6 +184,9 @@ func HolderOf(h catalog.Host) seats.Holder {
 	case api.Good:
 		return seats.Holder{}
 	case api.Leaving:
+		if h.Stays {
+			return seats.Holder{OutOfReach: true, SinceMS: h.SinceMS}
+		}
 		return seats.Holder{Presence: seats.Leaving, SinceMS: h.SinceMS}
 	}
 	// Lies to readers ban a host before they dismiss it.

@@ -216,9 +216,7 @@ func (v *View) Weigh() {
 	means, invited := make([]placement.Means, len(answering)), make([]placement.Means, 0, len(answering))
 	v.Holders = 0
 	for i, h := range answering {
-		means[i] = placement.Means{
-			Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Shelves: h.Shelves - h.Unfilled, Siblings: onMachine[h.Machine] - 1, Newcomer: h.Newcomer,
-		}
+		means[i] = h.means(onMachine[h.Machine] - 1)
 		if h.Guest {
 			means[i].Siblings += guestsOn[h.Machine]
 		} else {
@@ -235,7 +233,7 @@ func (v *View) Weigh() {
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.poolForRepairs(hosts, typical), Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.Swarm.Sides, v.Swarm.UnsignedInvitations = v.Sides, v.unsignedInvitations()
 	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
 	for h := range v.All() {
@@ -243,8 +241,10 @@ func (v *View) Weigh() {
 			v.Rebuilds[order.Shelf.Group] = append(v.Rebuilds[order.Shelf.Group], catalog.Spare{Index: order.Shelf.Index, Host: h.Num})
 		}
 		v.sources[h.Num] = h.Source(h.Record)
+		outOfReach := h.Record.TakesRepairs() && (h.OutOfReach() || h.Record.Standing != api.Good) // Either may have the news first.
+		v.Swarm.SomeOutOfReach = v.Swarm.SomeOutOfReach || outOfReach
 		v.Swarm.Hosts[h.Num] = planner.Host{
-			Host: h.Host, Member: h.Record.Standing == api.Good, Reachable: h.Reachable(), ReachedByOthers: h.Status.Reached,
+			Host: h.Host, Member: h.Record.TakesRepairs(), OutOfReach: outOfReach, Reachable: h.Reachable(), ReachedByOthers: h.Status.Reached,
 			Slow: h.Status.Standing == api.Slow || h.SlowLink, Up: h.Status.Up,
 			Free: h.Status.Free, Unwritable: h.Status.Unwritable, Shedding: h.Status.Shed != 0, Spare: h.Status.Spare, Orders: h.Status.Orders,
 			AsOf: h.StatusAt, StatusCount: h.Status.Replies, MostlyDown: h.MostlyDown, BanWaits: h.Record.BanWaits(), ForLosses: v.Room.forLosses(h),
@@ -279,14 +279,11 @@ func (v *View) Sample(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
 
 // SampleBySeats returns up to n hosts that are answering and are ok, each drawn in
 // proportion to the seats that it holds, so that making keys earns no say. Hosts
-// with no seat are drawn only when none has one.
+// that are out of reach are drawn only when no other has a seat, and those with no seat only when none has one.
 func (v *View) SampleBySeats(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
-	var holders []*Host
-	seats := 0
-	for h := range v.All() {
-		if h.Shelves > 0 && h.Answering() && ok(h) {
-			holders, seats = append(holders, h), seats+h.Shelves
-		}
+	holders, seats := v.holdersThat(func(h *Host) bool { return h.Answering() && ok(h) })
+	if seats == 0 {
+		holders, seats = v.holdersThat(func(h *Host) bool { return h.lastResort() && ok(h) })
 	}
 	if seats == 0 {
 		return v.Sample(rng, n, ok)
@@ -300,6 +297,16 @@ func (v *View) SampleBySeats(rng *rand.Rand, n int, ok func(*Host) bool) []*Host
 		holders[i], holders[j], seats = holders[j], holders[i], seats-holders[j].Shelves
 	}
 	return holders[:n]
+}
+
+// holdersThat returns the hosts that have seats and are ok, and how many seats they have in all.
+func (v *View) holdersThat(ok func(*Host) bool) (holders []*Host, seats int) {
+	for h := range v.All() {
+		if h.Shelves > 0 && ok(h) {
+			holders, seats = append(holders, h), seats+h.Shelves
+		}
+	}
+	return holders, seats
 }
 
 // KeeperOfHost returns the keeper that is to look after a host.

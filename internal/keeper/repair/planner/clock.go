@@ -124,7 +124,7 @@ func (r *round) rebuildTimes(need seats.Need, rec *group.Record) (byLink, bySpee
 // its time is over, all of its moves could be theirs, and a new host could still finish in time.
 func (r *round) lastChance(h *history, rec *group.Record) bool {
 	left, liars := r.deadlineOf(h.need).Sub(r.now), rec.Code.N-rec.Code.K
-	if !lacksSlots(h.need) || left > r.now.Sub(h.firstAt) || len(h.moves) > liars {
+	if !h.need.LacksSlots() || left > r.now.Sub(h.firstAt) || len(h.moves) > liars {
 		return false
 	}
 	byLink, bySpeeds := r.rebuildTimes(h.need, rec)

@@ -12,7 +12,7 @@ import (
 // while the group needs any other work. Regions do not count: a label is a host's own word, and other
 // hosts' labels must not take a good shelf away.
 func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
-	absent := func(seat group.Seat) bool { return !s.host(seat.Host).answering() }
+	absent := func(seat group.Seat) bool { return !s.host(seat.Host).answering() || s.host(seat.Host).OutOfReach }
 	if rec.Stage != group.Indexed || len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, absent) {
 		return seats.Need{}, false
 	}

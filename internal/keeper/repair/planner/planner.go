@@ -5,7 +5,7 @@
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
 // shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
 // repeating honest work. speed.go measures rebuilds. lastsources.go shares out the links of a group that is down to k slots.
-// standin.go says when a repair may break the rules on invitations.
+// standin.go says when a repair may break the rules on invitations and on addresses.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -71,7 +71,7 @@ type Move struct {
 	portions   int           // of the shelf, that its host has claimed so far
 	bottleneck group.HostNum // the source that it has to itself, if any
 
-	standsIn bool      // the rules on invitations deny the host the seat
+	standsIn bool      // the host does not suit the seat
 	released bool      // the host has finished its part
 	lowRisk  bool      // no acknowledged slot depends on the move
 	due      time.Time // the end of the move's turn
@@ -95,7 +95,7 @@ type Move struct {
 // or if a lost holder has come back with only holes to fill. Nor does any host stand in for a good shelf.
 // A stand-in is replaced whatever holes it reports.
 func (mv *Move) Meets(now seats.Need) bool {
-	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.standsIn && !lacksSlots(now) {
+	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) || mv.standsIn && !now.LacksSlots() {
 		return false
 	}
 	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder || mv.StandIn)

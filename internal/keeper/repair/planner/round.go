@@ -183,7 +183,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	turn := r.turn(need, rec)
 	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
 	mv.Yields = extra || r.followsLost(h)
-	mv.standsIn = mv.To != mv.Holder && !r.host(mv.To).MaySit(rec.Code, need.Shelf.Index)
+	mv.standsIn = mv.To != mv.Holder && !r.host(mv.To).suits(rec.Code, need.Shelf.Index)
 	mv.turn, mv.timed = turn, !extra && !lastSources && mv.To != begun && mv.To != mv.Holder
 	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)

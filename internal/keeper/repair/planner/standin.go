@@ -15,6 +15,8 @@ import (
 // a host in another side's seat. At worst it deletes its shelf, which leaves the seat as empty as it
 // was. So a repair takes a stand-in rather than miss its deadline, and the stand-in is replaced as soon as
 // a proper host can be found. Until then the group acknowledges no store.
+//
+// A host that is out of some readers' reach is a stand-in in any seat. [seats.Needs] has it replaced.
 
 // StandIns returns the indexes of a group's seats that stand-ins hold.
 func (s Swarm) StandIns(rec *group.Record) (indexes []int) {
@@ -112,23 +114,41 @@ func (s Swarm) hasReadySuccessor(rec *group.Record, index int) bool {
 }
 
 func (h Host) maySucceed(rec *group.Record, index int) bool {
-	return h.Member && h.MaySit(rec.Code, index) && rec.IndexOf(h.Num) < 0
+	return h.Member && h.suits(rec.Code, index) && rec.IndexOf(h.Num) < 0
 }
 
-// A tier is the hosts that one pass of a search may take, as far as invitations go.
+// A tier is the hosts that one pass of a search may take, as far as invitations and addresses go.
 type tier func(placement.Host) bool
 
 func anyHost(placement.Host) bool      { return true }
 func anyInvited(h placement.Host) bool { return !h.Guest }
 
-// tiers returns the tiers to search, the best first. An open network has one.
+// tiers returns the tiers to search, the best first. Hosts that are out of reach come last, unless the repair is held up, and get no good shelf.
 func (s *search) tiers() []tier {
+	tiers := s.tiersByInvitation()
+	if !s.SomeOutOfReach || s.heldUp() {
+		return tiers
+	}
+	var inReach, outOfReach []tier
+	for _, t := range tiers {
+		inReach = append(inReach, func(h placement.Host) bool { return t(h) && !s.host(h.Num).OutOfReach })
+		outOfReach = append(outOfReach, func(h placement.Host) bool { return t(h) && s.host(h.Num).OutOfReach })
+	}
+	if !s.need.LacksSlots() {
+		return inReach
+	}
+	return append(inReach, outOfReach...)
+}
+
+// heldUp reports whether hosts have held a repair up for long. Guests, or a leaked invitation, can offer one host
+// after another that never finishes, so such a repair is no longer steered towards them.
+func (s *search) heldUp() bool { return s.overdue() && len(s.triedHosts) > 0 }
+
+// tiersByInvitation returns one tier for an open network.
+func (s *search) tiersByInvitation() []tier {
 	if !s.Closed {
 		return []tier{anyHost}
-	}
-	// Guests, or a leaked invitation, can offer one host after another that never finishes.
-	// So a repair that hosts have held up for long is no longer steered towards them.
-	if s.overdue() && len(s.triedHosts) > 0 {
+	} else if s.heldUp() {
 		return []tier{anyInvited, anyHost}
 	}
 	code, index := s.rec.Code, s.need.Shelf.Index
@@ -136,18 +156,13 @@ func (s *search) tiers() []tier {
 	if s.AwaitsSides(code) {
 		tiers = s.withinLimit(tiers[0])
 	}
-	if index < identity.SidedSeats(code, s.Sides) && lacksSlots(s.need) {
+	if index < identity.SidedSeats(code, s.Sides) && s.need.LacksSlots() {
 		tiers = append(tiers, anyInvited)
 	}
-	if index < placement.InvitedSeats(code, s.Sides) && lacksSlots(s.need) {
+	if index < placement.InvitedSeats(code, s.Sides) && s.need.LacksSlots() {
 		tiers = append(tiers, anyHost)
 	}
 	return tiers
-}
-
-// lacksSlots reports false for a need to move a good shelf.
-func lacksSlots(need seats.Need) bool {
-	return need.Reason != seats.Departing && need.Reason != seats.Misplaced
 }
 
 // onlyImproves reports whether the move's one purpose is to meet the placement limits, so that looser ones are no use to it.
@@ -159,7 +174,7 @@ func (s *search) onlyImproves() bool {
 // and either half of its deadline is gone, which leaves time for three more, or the group is down to k slots.
 func (s *search) overdue() bool {
 	left := s.deadlineOf(s.need).Sub(s.now)
-	return lacksSlots(s.need) && s.steps > 0 && (left < time.Duration(s.deadline)/2 || s.need.Margin <= 0)
+	return s.need.LacksSlots() && s.steps > 0 && (left < time.Duration(s.deadline)/2 || s.need.Margin <= 0)
 }
 
 // worthWaiting reports whether the present tier has a host that may yet meet the need: one that is

@@ -21,6 +21,8 @@ type Swarm struct {
 	Link   int64            // of a typical host, in bytes a second
 	// UnsignedInvitations is how many have had hosts, if the set is silent on sides; see [Swarm.AwaitsSides].
 	UnsignedInvitations int
+	// SomeOutOfReach is set if any host is [Host.OutOfReach].
+	SomeOutOfReach bool
 	// EarlierLimits has the limits for the groups that are under another code than new ones.
 	EarlierLimits map[erasure.Code]placement.Limits
 	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
@@ -49,7 +51,8 @@ func (s Swarm) LimitsOf(code erasure.Code) placement.Limits {
 // Host is what a [Planner] knows of a host.
 type Host struct {
 	placement.Host
-	Member          bool    // neither gone, banned nor leaving
+	Member          bool    // neither gone nor banned, nor has it asked to leave
+	OutOfReach      bool    // a member that some readers cannot call, so it can only stand in
 	Reachable       bool    // whatever its standing, its shelves can be read
 	ReachedByOthers bool    // probers reach it though its keeper does not, so a rebuilder may
 	Slow            bool    // in its answers or its link; it rebuilds only what nobody else can
@@ -84,6 +87,9 @@ func (h Host) answering() bool { return h.Member && h.Reachable }
 func (h Host) present() bool   { return h.Member || h.Reachable }
 func (h Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
 func (h Host) helps() bool     { return h.answering() && !h.Slow }
+
+// suits reports whether the host would be more than a stand-in in a seat.
+func (h Host) suits(code erasure.Code, index int) bool { return !h.OutOfReach && h.MaySit(code, index) }
 
 // hasPriority reports whether this planner has the first use of the capacity in a host's latest status.
 // Priority rotates with each status. Otherwise a host could choose its planner, and so its groups, by

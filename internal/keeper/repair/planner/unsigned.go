@@ -62,7 +62,7 @@ func (s *search) withinLimit(proper tier) []tier {
 		proper,
 	}
 	switch {
-	case lacksSlots(s.need):
+	case s.need.LacksSlots():
 		return tiers
 	case s.need.StandIn && holder.Guest && holder.MaySit(s.rec.Code, s.need.Shelf.Index): // Only that makes the group safer.
 		return slices.Clip(tiers[:1])

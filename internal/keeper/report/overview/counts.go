@@ -22,7 +22,7 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 	holders := make([]seats.Holder, len(v.Hosts))
 	for num := range holders {
 		holders[num] = v.ApparentHolder(group.HostNum(num))
-		here[num] = holders[num].Presence == seats.Here
+		here[num] = holders[num].Presence == seats.Here && !holders[num].OutOfReach
 	}
 	holder := func(num group.HostNum) seats.Holder {
 		if int(num) >= len(holders) {
