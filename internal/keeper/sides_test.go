@@ -1,11 +1,13 @@
 package keeper_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -161,6 +163,27 @@ func TestALostCatalogDoesNotStandInForTheAdminsWordOnSides(t *testing.T) {
 		s.wantRefusal("the admin has yet to sign")
 
 		s.signSides(2, "second")
+		s.awaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing })
+		s.put(1000)
+	})
+}
+
+// With one invitation there was never a limit to lose. Every host is back, and has the tally of the lost catalog.
+func TestAnUpgradedNetworkWithOneInvitationStoresAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newClosedSwarm(t)
+		f := s.put(1000)
+		time.Sleep(time.Duration(s.deadline))
+		s.loseCatalog()
+		s.awaitWhole(f)
+		time.Sleep(2 * time.Duration(s.deadline))
+		var refused error
+		if status := s.anyStatus(); !status.Storing {
+			refused = fmt.Errorf("no store is taken: %q", status.Warnings)
+		}
+		knownbug.Shows(t, "B3000", refused)
+
+		s.signSides(2)
 		s.awaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing })
 		s.put(1000)
 	})
