@@ -20,4 +20,4 @@ A shelf that such a host rebuilds moves a second time, once a host with a public
 
 ## Tests
 `TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt`, `TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers`, `TestAHostAtAPrivateAddressMendsItsOwnShelf` and `TestAPrivateAddressIsTheLastResortOfARepair` in `internal/keeper`.
-`TestNoDropIsOrderedForASuccessorThatIsOutOfReach` in `internal/keeper/handover`.
+`TestNoDropIsOrderedForASuccessorThatIsOutOfReach` in `internal/keeper/handover`, and `TestHostsThatAreOutOfReachComeAfterGuestsAndGetNoGoodShelf` in `internal/keeper/repair/planner`.

@@ -239,3 +239,25 @@ func TestAnyOldGroupComesIntoLineWithoutLosingProtection(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsThatAreOutOfReachComeAfterGuestsAndGetNoGoodShelf(t *testing.T) {
+	const inReach = 25
+	for _, reason := range []seats.Reason{seats.Lost, seats.Departing} {
+		for _, room := range []bool{true, false} {
+			w := newClosedWorld(append([]identity.InvitationID{guest}, slices.Repeat([]identity.InvitationID{1}, 50)...)...)
+			for num := inReach + 1; num < len(w.hosts); num++ {
+				w.hosts[num].OutOfReach = true
+			}
+			need := w.need(23, reason) // A guest may have this seat.
+			if need.Bytes = 1; !room {
+				w.hosts[inReach].Free = 0
+			}
+			s := w.swarm()
+			s.SomeOutOfReach = true
+			moves, _ := w.Dispatch(w.now, s, w.Queue(w.now, []seats.Need{need}, false))
+			if wanted := room || reason == seats.Lost; (len(moves) == 1) != wanted || wanted && (moves[0].To == inReach) != room {
+				t.Errorf("for reason %v, with room in reach: %v, the moves are %+v", reason, room, moves)
+			}
+		}
+	}
+}
