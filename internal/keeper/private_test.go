@@ -313,6 +313,7 @@ func TestAPrivateAddressIsTheLastResortOfARepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		o := newOffice(t)
 		o.addOutsideHosts(5)
+		o.awaitStanding(api.Good, o.hosts[len(o.inside):]...)
 		f := o.put(1000)
 		first := o.awaitWhole(f, o.inside...)[0]
 		first.stop()
