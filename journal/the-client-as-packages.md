@@ -2,7 +2,7 @@
 
 - **Problem.** `client` had 10,900 lines in 82 files, nearly all methods on one struct of 36 fields. Any part could reach the state of any other, and relays, windows and terms were about to be added. A store remembered bad hosts in six places.
 - **Choice.** A package for each job under `internal/client`. The public package keeps the types that callers see, and their documentation. A store has one table of bad hosts.
-- **Check.** Simulator seeds 1 to 30 gave the same checksums before and after the split.
+- **Check.** Simulator seeds 1 to 30 gave the same checksums before, after the split, and with the table.
 - **Cost.** The product grew by 1,100 lines, of which 460 are code. The design review had hoped to lose 250.
 
 ## The packages
