@@ -44,3 +44,21 @@ A search found two such offsets in 3,698 tries. A host could do that if it may c
 
 With that, the claim that a host may name its rows holds on paper: the masks of different roots are independent, so an untagged row leaves the tag uniform. The rows must be looked up in the keeper's list, since a mask ignores an entry's other fields.
 The nonces are sound: the three kinds of input to the key's hash cannot coincide, and a stripe's masks use 50 blocks of the counter at 8 of 24. `Covers` was only read, and no fault was found.
+
+## Later changes
+Another model read these, and wrote none of them.
+
+**Stand-ins and liars.** In seeds 375 and 472 the last failed moves all go to members of a league, and nothing promises that keepers stop trying. So the judge was wrong.
+But it is not true that keepers cannot tell those from unlucky hosts: in seed 375 two had earned bans, which waited for the admin. Such a host is still offered an honest stand-in's seat, and we did not try what happens if it passes its first proof.
+The excuse also covered a stand-in that was down, and a side whose only liar was down. It no longer does, and both records still pass.
+It is still a count. `status` does not say which shelves are moving, so an excused seat that is resting can hide another move.
+
+**[Repair that feeds itself](repair-must-not-feed-itself.md).**
+- P224 promises more than the code does: a suspended host that serves again keeps its seats, so a pause spares more than the day ([B3020](bugs/b3020-a-suspended-host-can-keep-its-seats.md)). One that goes on starving its readers lost them all, in 20 runs of 20.
+- By reading, free keys cannot hold the pause open, since only bytes count. A league can, if it is given 5% of the bytes anew each day and then fails their readers.
+- The test of a dismissal's end, and the two edited tests in `audit`, assert what they did. The one of `unban` now gets its dismissal from wrong bytes, and not from withheld ones.
+
+**Host names.** We found no undeclared name with a dot that the front serves. The name that left the list of served ones in `TestBucketsInHostNames` is of a kind that the same test now wants refused, and P185's scope says what the code does.
+B2742's expected failure is an ordinary unsigned read, which P183 wants served. So it illustrates the limit, and can never stop showing.
+
+**P93** agrees with the planner, with two reserves that the limit had before. A repair goes over it if no other host can take a lost slot. And with so little redundancy that three invitations could never keep it, stores do not wait for the admin (`placement.WasLimited`).

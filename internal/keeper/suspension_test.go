@@ -1,0 +1,60 @@
+package keeper_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestASuspendedHostHasAllItsShelvesMoved(t *testing.T) {
+	t.Parallel()
+	// The host holds up all reads until it is suspended. No other can take its seats until some graces later.
+	seatsLeft := func(t *testing.T, relents bool) error {
+		s := newStored(t)
+		stop(s.spare...)
+		for _, h := range s.spare {
+			s.await("a spare host to be gone", func() bool { return s.standing(h) == api.Gone })
+		}
+		for range 18 { // Each round of checks costs it some.
+			s.put(ownGroup)
+		}
+		h, serving := s.holders[0], make(chan struct{})
+		front := s.putFrontOn(h)
+		api.ReadShelf.Handle(front.Server, func(ctx context.Context, c rpc.Caller, req api.ReadRequest, w io.Writer) error {
+			select {
+			case <-serving:
+				return front.read(ctx, c, req, w)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		s.await("the suspension", func() bool { return s.standing(h) == api.Gone })
+		if relents {
+			close(serving)
+		}
+		time.Sleep(3 * s.deadline.Grace())
+		for _, h := range s.spare {
+			s.start(h)
+		}
+		time.Sleep(time.Duration(s.deadline))
+		hosts := s.anyStatus().Hosts
+		if i := slices.IndexFunc(hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Shelves > 0 }); i >= 0 {
+			return fmt.Errorf("a deadline later it is %s, with %d seats", hosts[i].Standing, hosts[i].Shelves)
+		}
+		return nil
+	}
+	simtest.RunNamed(t, "if it goes on starving its readers", func(t *testing.T) {
+		if err := seatsLeft(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	simtest.RunNamed(t, "if it serves again", func(t *testing.T) { knownbug.Shows(t, "B3020", seatsLeft(t, true)) })
+}
