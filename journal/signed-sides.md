@@ -67,4 +67,5 @@ Each seed with three or four invitations now has sides, and half of those with t
 No seed signs sides in the middle of a run: `keeper/sides_test.go`, the check's scenario `sides` and the archive of ba470c3f test that.
 
 Seeds 375 and 472 then broke `settled`: shelves were still moving at the end. In both, a stand-in held a seat whose side had only liars free, and keepers went on offering it to them, with back-off.
-To stop trying would leave the file dependent on one side for good, after a few failures that an honest host can have too. So the judge was wrong. It now excuses one move for each such seat, and none where an honest host of the side is free.
+Nothing promises that they stop, so the judge was wrong. It now excuses one move for each such seat, and none where an honest host of the side is free.
+We first said that keepers could not know those hosts for liars. In seed 375 they did, and the bans were waiting for the admin: [a second reading](a-second-reading.md) found that, and narrowed the excuse.

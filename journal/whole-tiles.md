@@ -49,6 +49,21 @@ A helper asks for all of a tile's pieces together. Only reads for rebuilders do,
 | three at a time | 16 | 125 ms |
 | **one at a time** | 16 | 57 ms |
 
+## On slow links
+`drill storm --target --random 0.05 --over 0 --calm 0.6` ran in turn before and after both steps, on 32 quiet cores with the disks in memory. Each run had a fresh seed. Its links of 2 Mbit/s keep half tiles, so this shows only what the change costs there.
+
+| | before | after |
+|---|---|---|
+| heal time, of the deadline | 0.83, 0.80, 0.82 | 0.81, 0.79, 0.82 |
+| fetch p99, times calm | 1.02, 1.50, 1.09 | 1.05, 1.56, 1.15 |
+| the slowest restore, of its link | 0.83, 0.77, 0.77 | 0.75, 0.71, 0.75 |
+| stores that were acknowledged | 0.45, 0.99, 0.79 | 0.98, 1.00, 0.97 |
+| the largest host, MiB | 52, 56, 57 | 58, 63, 59 |
+
+The second run before had too few calm fetches to count. No fetch failed, and no honest host lost a seat. Restores were slower in all three runs after, which was not traced.
+
+`TestOneHostStandsInForAWholeFile` went with the rule that it tested, and two other tests now count stand-ins for each stripe. A second model read that, and found that they give up nothing else.
+
 ## Wrong guesses
 - That writes needed work. The slot's writer already starts the sync of each finished tile in one piece: 0.2 seeks a MB is one a tile.
 - That whole blocks could come eight stripes at a time, as for a reader. With 15 helpers that withhold, a rebuild took 40 s where it had taken 34, since each part waits for the disks again. Parts of 16 stripes pass that test.
