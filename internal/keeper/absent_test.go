@@ -14,6 +14,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -70,12 +72,12 @@ func (s *swarm) putRecord(rec group.Record) {
 
 // editGeneration changes the generation's record in etcd, as any keeper's key can.
 // With asReleased, it leaves the record with no format, as the releases up to ba470c3f did.
-func (s *swarm) editGeneration(asReleased bool, change func(*catalog.Generation)) {
+func (s *swarm) editGeneration(asReleased bool, change func(*belief.Record)) {
 	const key = "n"
 	var record struct {
-		Generation catalog.Generation `cbor:"1,keyasint"`
-		Cluster    uint64             `cbor:"2,keyasint"`
-		Format     uint               `cbor:"-1,keyasint,omitempty"`
+		Generation belief.Generation `cbor:"1,keyasint"`
+		Cluster    uint64            `cbor:"2,keyasint"`
+		Format     uint              `cbor:"-1,keyasint,omitempty"`
 	}
 	etcd := s.standIn.Client(simtest.Sockets(s.T, simtest.Loopback))
 	chunks, err := etcd.GetStream(s.Context(), key)
@@ -89,7 +91,7 @@ func (s *swarm) editGeneration(asReleased bool, change func(*catalog.Generation)
 		}
 	}
 	s.must(codec.Unmarshal(value[:len(value)-4], &record)) // without its checksum
-	if change(&record.Generation); asReleased {
+	if belieftest.Edit(&record.Generation, change); asReleased {
 		record.Format = 0
 	}
 	_, err = etcd.Txn(s.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(record)))).Commit()
@@ -207,7 +209,7 @@ func TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval(t *testing.T
 		s.awaitSealed(s.holders[0], id)
 		time.Sleep(s.deadline.Grace()) // for the group to be indexed
 		stop(s.holders...)
-		s.editGeneration(false, func(g *catalog.Generation) { g.Witnesses = nil }) // so that their silence holds back no denial
+		s.editGeneration(false, func(r *belief.Record) { r.Witnesses = nil }) // so that their silence holds back no denial
 		s.putRecord(group.Record{ID: id.Group, Code: s.code, Stage: group.Indexed, Contents: group.List{}.Contents()})
 		s.remove(s.network.Keeper())
 		for range 12 {

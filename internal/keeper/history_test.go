@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -234,7 +234,7 @@ func TestAnUpgradedCatalogKeepsNotFoundOnlyIfItNeverWentBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		upgrade := func() {
-			s.editGeneration(true, func(g *catalog.Generation) { g.History = catalog.Unrecorded })
+			s.editGeneration(true, func(r *belief.Record) { r.History = belief.Unrecorded })
 			s.keeper.stop()
 			s.start(s.keeper)
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -162,7 +164,8 @@ func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		v := *k.View()
-		v.Generation.WentBack, v.Phase = true, view.Scanning
+		v.Phase = view.Scanning
+		belieftest.Edit(&v.Generation, func(r *belief.Record) { r.WentBack = true })
 		k.SetView(&v)
 		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
 		err := k.restoreList(t.Context(), held, k.Host.Peer)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -156,9 +157,9 @@ func TestAWaitKeepsItsTallyUntilItIsOver(t *testing.T) {
 		_, err := a.AddHost(ctx, catalog.Host{Peer: rpc.Peer{ID: identity.ID{i + 1}}})
 		must(t, err)
 	}
-	tallyOf := func(generation uint64, seats int64) catalog.Memory {
+	tallyOf := func(generation uint64, seats int64) belief.Memory {
 		mark := group.Mark{Generation: generation, Revision: 1}
-		return catalog.Memory{Mark: mark, Tally: group.Tally{Signed: mark, Complete: mark, MostSeats: seats, Holders: group.Holders{{Seats: seats}}}}
+		return belief.Memory{Mark: mark, Tally: group.Tally{Signed: mark, Complete: mark, MostSeats: seats, Holders: group.Holders{{Seats: seats}}}}
 	}
 	sum := func(holders group.Holders) (seats int64) {
 		for _, h := range holders {
@@ -187,7 +188,7 @@ func TestAWaitKeepsItsTallyUntilItIsOver(t *testing.T) {
 	must(t, a.EndWait(ctx, a.Generation().Number))
 	wantSeats("after the wait", 3, 0)
 	must(t, a.NewGeneration(ctx, false))
-	if g := a.Generation(); g.Wait.Over || sum(g.Wait.Tally.Holders) != 3 || g.WentBack {
+	if g := a.Generation(); g.WaitOver() || sum(g.Awaited().Holders) != 3 || g.WentBack() {
 		t.Errorf("the next generation is %+v", g)
 	}
 }
@@ -204,14 +205,14 @@ func TestACatalogThatIsBehindHasForgottenTheGenerationThatItWentBackTo(t *testin
 	if a.Generation().Forgot(ordered) {
 		t.Error("a restart alone has it forget an order")
 	}
-	must(t, a.CatchUp(ctx, catalog.Memory{Mark: group.Mark{Generation: 9 << 32}}))
+	must(t, a.CatchUp(ctx, belief.Memory{Mark: group.Mark{Generation: 9 << 32}}))
 	if !a.Generation().Forgot(ordered) {
 		t.Error("it is sure of what came of an order")
 	}
 
 	ordered = a.Mark() // The next snapshot is from within that wait.
 	must(t, a.NewGeneration(ctx, false))
-	must(t, a.CatchUp(ctx, catalog.Memory{Mark: group.Mark{Generation: 20 << 32}}))
+	must(t, a.CatchUp(ctx, belief.Memory{Mark: group.Mark{Generation: 20 << 32}}))
 	if !a.Generation().Forgot(ordered) {
 		t.Error("it is sure of what came of an order that was given during a wait")
 	}

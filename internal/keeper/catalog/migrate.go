@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
-	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 )
 
 // This file has all that the catalog knows of the records of earlier releases. The first keeper to open such a catalog
@@ -16,13 +16,13 @@ const thisFormat = 1
 
 // needsMigration reports whether the catalog is as an earlier release left it.
 func (s *state) needsMigration() bool {
-	return s.generation.value.Number != 0 && s.generation.value.Format < thisFormat
+	return s.generation.value.Generation.Number != 0 && s.generation.value.Format < thisFormat
 }
 
 // migrate rewrites the heads that need it, and returns the generation as this format has it. The migration
 // is done once that has been written. Until then it may be cut off, or run by several keepers at once.
 // If ok is false, another keeper has written meanwhile, and the caller should look again.
-func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) (_ Generation, ok bool, err error) {
+func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) (_ belief.Generation, ok bool, err error) {
 	g, found := old.value.Generation, oldRecords{}
 	if _, err := c.fetch(ctx, func(ch change) { found.take(g, ch) }); err != nil {
 		return g, false, err
@@ -33,19 +33,15 @@ func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) 
 			return g, false, err
 		}
 	}
-	if g.History == Unrecorded && (g.Word.State != Wanted || g.BehindMS != 0) {
-		g.History = found.history(g, c.leastK(g))
-	}
-	g.noteForgottenTally() // Release 779d6422 kept no such list.
-	return g, true, nil
+	return g.Migrate(found.history(c.leastK(g))), true, nil
 }
 
 // leastK is the smallest k of any code that the network has had. Without a set, one host may be all that a file has.
-func (c *Catalog) leastK(g Generation) int {
+func (c *Catalog) leastK(g belief.Generation) int {
 	if c.opts.Trust == nil {
 		return 1
 	}
-	c.newestSet(g)
+	c.Outdated(g) // which adopts its set
 	return c.opts.Trust.Set().LeastK()
 }
 
@@ -59,7 +55,7 @@ type oldRecords struct {
 }
 
 // take passes over a record that cannot be decoded, as the mirror does.
-func (o *oldRecords) take(g Generation, ch change) {
+func (o *oldRecords) take(g belief.Generation, ch change) {
 	switch kind, _ := ch.split(); {
 	case kind == kindHead:
 		if head, changed := migrateHead(g, ch.value); changed {
@@ -68,14 +64,14 @@ func (o *oldRecords) take(g Generation, ch change) {
 			t.do(put(ch.key, head))
 			o.headWrites = append(o.headWrites, t)
 		}
-	case kind == kindHost && g.History == Unrecorded:
+	case kind == kindHost && g.Unrecorded():
 		var host struct {
 			GivenUp bool `cbor:"25,keyasint"`
 		}
 		if codec.Unmarshal(ch.value, &host) == nil && host.GivenUp {
 			o.hostsGivenUp++
 		}
-	case kind == kindGroup && g.History == Unrecorded:
+	case kind == kindGroup && g.Unrecorded():
 		var rec struct {
 			Struck  bool `cbor:"21,keyasint"`
 			GivenUp bool `cbor:"20,keyasint"`
@@ -87,44 +83,33 @@ func (o *oldRecords) take(g Generation, ch change) {
 }
 
 // history works out that of a catalog of release 0f04413, from the traces that each kind of loss left there.
-func (o *oldRecords) history(g Generation, leastK int) History {
+func (o *oldRecords) history(leastK int) belief.History {
 	switch {
-	case g.BehindMS != 0:
-		return Rebuilt
 	case o.struck:
-		return FilesStruck
+		return belief.FilesStruck
 	case o.groupGivenUp || o.hostsGivenUp >= leastK: // Fewer would not have held up a restart.
-		return WaitEnded
+		return belief.WaitEnded
 	}
-	return NeverLost
+	return belief.NeverLost
 }
 
-// migrateHead gives a head a [Loss] under which it is believed just if it was before. Release 779d6422 wrote none, in
+// migrateHead gives a head a [belief.Loss] under which it is believed just if it was before. Release 779d6422 wrote none, in
 // heads or generations. It told losses apart by the history and the date of the last, which ba470c3f wrote too.
-func migrateHead(g Generation, value []byte) (head NameHead, changed bool) {
+func migrateHead(g belief.Generation, value []byte) (head NameHead, changed bool) {
 	var old struct {
-		History  *History `cbor:"3,keyasint"` // nil once it has been migrated
-		BehindMS int64    `cbor:"4,keyasint"`
+		History  *belief.History `cbor:"3,keyasint"` // nil once it has been migrated
+		BehindMS int64           `cbor:"4,keyasint"`
 	}
 	if codec.Unmarshal(value, &old) != nil || codec.Unmarshal(value, &head) != nil || old.History == nil {
 		return NameHead{}, false
-	} else if head.Loss != (Loss{}) && g.LastLoss != (Loss{}) {
+	} else if head.Loss != (belief.Loss{}) && g.LastLoss() != (belief.Loss{}) {
 		return NameHead{}, false
 	}
-	believed := *old.History == g.History && old.BehindMS == g.BehindMS
-	if believed == (head.Loss == g.LastLoss) {
+	believed := g.IsLossOf(*old.History, old.BehindMS)
+	if believed == (head.Loss == g.LastLoss()) {
 		return NameHead{}, false
-	} else if head.Loss = g.LastLoss; !believed {
-		head.Loss = Loss{Draw: 1} // A true one has a mark.
+	} else if head.Loss = g.LastLoss(); !believed {
+		head.Loss = belief.Loss{Draw: 1} // A true one has a mark.
 	}
 	return head, true
-}
-
-// witnessesOf allows for the tallies of release 779d6422, whose witnesses were the holders of seats. They are signed, and
-// a host may bring one at any time, so they cannot be converted at opening.
-func witnessesOf(t group.Tally) group.Holders {
-	if len(t.Witnesses) > 0 {
-		return t.Witnesses
-	}
-	return t.Holders
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 )
 
 // NameHead is a name's latest version, with what the catalog knew of its own losses when that was committed.
@@ -21,34 +22,31 @@ type NameHead struct {
 	Written group.Mark      `cbor:"2,keyasint"`
 	// Keys 3 and 4 are read only by [Catalog.migrate].
 
-	Loss Loss `cbor:"5,keyasint,omitzero"` // the generation's last
+	Loss belief.Loss `cbor:"5,keyasint,omitzero"` // the generation's last
 	// Shown is a later version that hosts have shown, if any. The name then needs a resume, whatever becomes of those hosts.
 	Shown uint64 `cbor:"6,keyasint,omitempty"`
 	// Fences counts the writes that have been acknowledged without a version, as this one had their bytes.
 	Fences uint64 `cbor:"7,keyasint,omitempty"`
 }
 
-// VouchesFor reports whether no later version than a head can have been lost, as far as the catalog has learned.
+// IsLatestIn reports whether no later version than a head can have been lost, as far as a generation has learned.
 // For the zero head, that is whether the name has no version. It goes only by what a restart leaves as it is.
-func (g Generation) VouchesFor(h NameHead) bool {
+func (h NameHead) IsLatestIn(g belief.Generation) bool {
 	switch {
 	case h == NameHead{}:
-		return g.History == NeverLost
+		return g.NeverLost()
 	case h.Shown > 0:
 		return false
 	}
-	return h.Loss == g.LastLoss
+	return h.Loss == g.LastLoss()
 }
-
-// MayLackHeads reports whether hosts may have committed versions that the catalog lacks: it was lost, or has started from disks.
-func (g Generation) MayLackHeads() bool { return g.History.Lost() || g.Resumed != 0 }
 
 // HeadSwap is what a keeper saw when it let a version follow. The commit fails if any of it has changed.
 type HeadSwap struct {
 	Name       slot.Name
 	Old        NameHead
 	Generation uint64
-	Loss       Loss
+	Loss       belief.Loss
 }
 
 // NameHead returns a name's head in this keeper's mirror, or the zero value.
@@ -124,7 +122,7 @@ func (p *commitPlan) addSwap(request *commit) error {
 		return nil
 	}
 	_, taken := p.heads[swap.Name]
-	if g := p.state.generation.value; taken || p.state.heads[swap.Name.Owner][swap.Name.Label].value != swap.Old || g.Number != swap.Generation || g.LastLoss != swap.Loss {
+	if g := p.state.generation.value.Generation; taken || p.state.heads[swap.Name.Owner][swap.Name.Label].value != swap.Old || g.Number != swap.Generation || g.LastLoss() != swap.Loss {
 		return fmt.Errorf("name %v has moved on: %w", swap.Name, ErrConflict)
 	} else if swap.Old == (NameHead{}) && p.countNames(swap.Name.Owner) >= api.MaxNames {
 		return fmt.Errorf("other names have used up the owner's limit: %w", ErrConflict)
@@ -148,13 +146,13 @@ func (p *commitPlan) writeHeads(t *txn) {
 	if len(p.heads) > 0 {
 		t.require(stillAt(kindGeneration, g.revision))
 	}
-	now := group.Mark{Generation: g.value.Number, Revision: p.state.revision}
+	now := group.Mark{Generation: g.value.Generation.Number, Revision: p.state.revision}
 	for name, version := range p.heads {
 		if old, exists := p.state.heads[name.Owner][name.Label]; exists || len(p.state.heads[name.Owner]) < api.MaxNames/2 {
 			t.require(stillAt(headKey(name), old.revision))
 		} else { // Towards the limit the count must hold too, though any of the owner's writes then costs a retry.
 			t.require(clientv3.Compare(clientv3.ModRevision(headKey(slot.Name{Owner: name.Owner})), "<", p.state.revision+1).WithPrefix())
 		}
-		t.do(put(headKey(name), NameHead{Version: version, Written: now, Loss: g.value.LastLoss}))
+		t.do(put(headKey(name), NameHead{Version: version, Written: now, Loss: g.value.Generation.LastLoss()}))
 	}
 }

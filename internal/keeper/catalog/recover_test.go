@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -182,11 +183,11 @@ func TestTheMirrorFollowsEtcdBackInTime(t *testing.T) {
 	}
 
 	since := k.Mark()
-	must(t, k.CatchUp(t.Context(), catalog.Memory{Mark: late}))
+	must(t, k.CatchUp(t.Context(), belief.Memory{Mark: late}))
 	if g := k.Generation(); !g.UnbrokenSince(since) || g.UnbrokenSince(early) || g.UnbrokenSince(late) {
 		t.Errorf("generation %+v should be unbroken since %+v, and neither %+v nor %+v", g, since, early, late)
 	}
-	if g := k.Generation(); !g.WentBack || !g.Knows(late) || !g.Knows(early) || g.Number <= late.Generation {
+	if g := k.Generation(); !g.WentBack() || !g.Knows(late) || !g.Knows(early) || g.Number <= late.Generation {
 		t.Errorf("generation %+v should have absorbed %+v", g, late)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 )
 
 // The same keys and values come from etcd and from our own disk.
@@ -20,7 +21,7 @@ func FuzzApply(f *testing.F) {
 		hostKey(1):                              Host{Num: 1},
 		keeperKey(identity.ID{2}):               Keeper{Session: 3},
 		usageKey(identity.ID{3}, identity.ID{}): 4,
-		kindGeneration:                          generationRecord{Generation: Generation{Number: 2, Past: []group.Mark{{Generation: 1}}}, Ended: 1},
+		kindGeneration:                          generationRecord{Generation: belief.Of(2, belief.Record{Past: []group.Mark{{Generation: 1}}}), Ended: 1},
 		kindRevocations:                         identity.Revoked{{}},
 	} {
 		f.Add(key, codec.MustMarshal(value))
@@ -39,16 +40,4 @@ func FuzzApply(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestGenerationsRiseAndRememberOnlySoMuch(t *testing.T) {
-	var g Generation
-	for range maxPast + 10 {
-		g.Revision = 5
-		next := g.next(nil, 1, Memory{})
-		if next.Number <= g.Number || !next.Knows(group.Mark{Generation: g.Number, Revision: 5}) || len(next.Past) > maxPast {
-			t.Fatalf("generation %d was followed by %d, with %d before it", g.Number, next.Number, len(next.Past))
-		}
-		g = next
-	}
 }

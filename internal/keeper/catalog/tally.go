@@ -5,33 +5,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
-// Tally returns the hosts that the catalog would have to hear, if it were lost now. During
-// a wait those include all that it is waiting for, and if it has yet to learn who they
-// are, the tally is zero.
+// Tally returns the hosts that the catalog would have to hear, if it were lost now.
 func (c *Catalog) Tally() group.Tally {
-	now, g, seats := c.Mark(), c.Generation(), c.SeatsByHost()
-	tally := g.Wait.Tally
-	switch {
-	case g.Complete():
-		tally = group.Tally{Complete: now, MostSeats: max(tally.MostSeats, c.Totals().Seats), Holders: group.DrawHolders(seats)}
-	case tally.IsZero():
-		return tally
-	default:
-		for _, h := range tally.Later {
-			seats[h.Host] = max(seats[h.Host], h.Seats)
-		}
-		tally.Later = group.DrawHolders(seats)
-	}
-	tally.BehindMS = g.BehindMS
-	if len(g.Witnesses) <= group.MaxWitnesses { // Release 0.1.0 chose more.
-		tally.Witnesses = g.Witnesses
-	}
-	// The wait may go by a stolen key's tally. Signed again with a mark that is yet to come, it would
-	// outrank every later one, and no removal would void it.
-	if tally.Signed = now; tally.Complete.Compare(now) > 0 {
-		tally.Complete = now
-	}
-	return tally
+	now := c.Mark()
+	return c.Generation().DrawTally(now, c.SeatsByHost(), c.Totals().Seats)
 }
 
 // SeatsByHost leaves out the groups that have no files, which any offer can open.

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -147,7 +148,7 @@ func listHolders(v *view.View, rec *group.Record) []listHolder {
 // list any file, so no keeper denies one.
 // It returns none once the admin has ended the wait of a lost catalog, which denies no file anyway.
 func (s *Service) LostLists(v *view.View) (lost []group.ID) {
-	if g := v.Generation; g.History.Lost() && g.Word.State == catalog.Given {
+	if v.Generation.State() == belief.Lost {
 		return nil
 	} else if !s.Catalog.HasListsBut(v.Abandoned) {
 		return nil // It is still filling its index.

@@ -9,6 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -105,7 +107,8 @@ func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
 		})
 		for _, phase := range []view.Phase{view.Scanning, view.Waiting} {
 			v := *k.View()
-			v.Session, v.Generation.WentBack, v.Phase = 1, true, phase
+			v.Session, v.Phase = 1, phase
+			belieftest.Edit(&v.Generation, func(r *belief.Record) { r.WentBack = true })
 			k.Tick(&v, nil)
 			if k.Tasks.Wait(); sealed.Load() != (phase == view.Waiting) {
 				t.Errorf("in phase %v, but sealed: %v", phase, sealed.Load())

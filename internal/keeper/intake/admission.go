@@ -19,7 +19,7 @@ func (s *Service) Refusal(v *view.View) error {
 	if v.Swarm.AwaitsSides(s.CodeForNewFiles()) {
 		return s.busy(fmt.Sprintf("%d invitations have had hosts, and the admin has yet to sign whether sides keep each from taking a file: "+
 			"see `holdfast invitation sides`", v.Swarm.UnsignedInvitations))
-	} else if v.Unsigned && v.Generation.History.Lost() {
+	} else if v.Unsigned && v.Generation.WasLost() {
 		return s.busy("the catalog may have lost count of the invitations, and the admin has yet to sign whether sides keep each from taking a file: " +
 			"see `holdfast invitation sides`")
 	}

@@ -65,7 +65,7 @@ func (s *Service) tooFewHosts(v *view.View, room int64) error {
 	case fillsWith(limits.Newcomers): // Hosts have failed this one store.
 	case fillsWith(code.N):
 		why += fmt.Sprintf(": new hosts may all have one owner, so together they take at most %d slots of a file until they have been here for %v", limits.Newcomers, s.Deadline.Day())
-		if v.Generation.WentBack && v.Phase != view.Complete {
+		if v.Generation.WentBack() && v.Phase != view.Complete {
 			why += ", and a catalog that was lost takes every host for new until it has shown its shelves"
 		}
 	}

@@ -28,7 +28,7 @@ const (
 func (s *Service) askHosts(ctx context.Context, v *view.View, cids []slot.ContentID) map[slot.ContentID][]api.Location {
 	if len(cids) == 0 {
 		return nil
-	} else if err := s.Catalog.WriteError(); err == nil || !errors.Is(err, catalog.ErrFull) && !v.Generation.WentBack {
+	} else if err := s.Catalog.WriteError(); err == nil || !errors.Is(err, catalog.ErrFull) && !v.Generation.WentBack() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout()/2)

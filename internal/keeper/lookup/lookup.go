@@ -87,7 +87,7 @@ func (s *Service) judgeMiss(ctx context.Context) func() node.Miss {
 	indexed, miss := s.Catalog.StaysIndexed(), s.JudgeMiss(ctx)
 	return func() node.Miss {
 		switch {
-		case miss.Never && indexed() && !s.Catalog.Generation().History.Lost():
+		case miss.Never && indexed() && !s.Catalog.Generation().WasLost():
 			return miss
 		case miss.Loss != "" && s.Catalog.HasListsBut(s.View().Abandoned):
 			return miss

@@ -70,7 +70,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	if report.State == api.FileLost && slices.ContainsFunc(s.Catalog.FindUnlisted(cid, code.K), sameRoot) {
 		report.State = api.FileUnavailable // as when it is being rescued from those hosts
 	}
-	report.MayLackRoots = v.Phase != view.Complete || s.Catalog.Generation().Word.State == catalog.Wanted ||
+	report.MayLackRoots = v.Phase != view.Complete || s.Catalog.Generation().WordWanted() ||
 		slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
 	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })

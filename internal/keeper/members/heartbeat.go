@@ -233,7 +233,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	req.Keep = new(v.Room.KeptOn(v.Host(record.Num))) // Stores that are placed between two pings all count on the same room.
 	// A keeper that may deny files must hear at once of a copy of it that has been started elsewhere. Others
 	// can wait for the period, or two catalogs would each begin a generation at every beat.
-	if v.Generation.Word.State != catalog.Wanted {
+	if !v.Generation.WordWanted() {
 		req.Generation = generation
 	}
 	tally := s.generation.TallyFor(v, record.Peer.ID, w.tally)

@@ -138,7 +138,7 @@ func (s *Service) Look() *view.View {
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
 	stale := now.Real-last.Counted >= s.countInterval(len(last.Hosts))
 	keepersChanged := v.Session != last.Session || !slices.Equal(v.Working, last.Working)
-	generationChanged := v.Generation.Number != last.Generation.Number || !slices.Equal(v.Generation.Witnesses, last.Generation.Witnesses)
+	generationChanged := v.Generation.Number != last.Generation.Number || !slices.Equal(v.Generation.Witnesses(), last.Generation.Witnesses())
 	if stale || keepersChanged || generationChanged || s.Self.Trust().Set().Number != last.SetNumber {
 		began := time.Now()
 		s.Count(&v)

@@ -213,7 +213,7 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 	defer cancel()
 	known, enrolled := s.Catalog.HostByID(applicant.Peer.ID)
 	if !enrolled {
-		if s.becomesInvited(applicant, nil) && !s.Catalog.Generation().WentBack { // It may be an old guest that was forgotten.
+		if s.becomesInvited(applicant, nil) && !s.Catalog.Generation().WentBack() { // It may be an old guest that was forgotten.
 			applicant.InvitedMS = applicant.JoinedMS
 		}
 		_, err := s.Catalog.AddHost(ctx, applicant)

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -64,8 +65,8 @@ func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity
 }
 
 // mayHideNames reports whether a recovery is under way, with enough hosts unheard to have all that is left of a name.
-func (s *Service) mayHideNames(g catalog.Generation) bool {
-	return g.History.Lost() && g.Word.State == catalog.Wanted && len(s.View().Unheard()) >= s.Self.Trust().Set().LeastK()
+func (s *Service) mayHideNames(g belief.Generation) bool {
+	return g.WasLost() && g.WordWanted() && len(s.View().Unheard()) >= s.Self.Trust().Set().LeastK()
 }
 
 // labelsOnShelves returns the labels under which an operator has signed a version that the survey finds, and that the catalog lacks.

@@ -66,7 +66,7 @@ func (s *Service) Tick(v *view.View) {
 
 func (s *Service) countSkipped(ctx context.Context) error {
 	resumed := s.Catalog.NamesWith(func(h catalog.NameHead) bool { return h.Version.Number >= slot.ResumeStep })
-	lost := s.Catalog.Generation().History.Lost()
+	lost := s.Catalog.Generation().WasLost()
 	behind := s.Catalog.NamesWith(func(h catalog.NameHead) bool { return h.Shown > 0 && !lost })
 	names := slices.DeleteFunc(resumed, func(name slot.Name) bool {
 		return len(s.skippedVersions(ctx, name, s.Catalog.NameHead(name).Version.Number)) == 0

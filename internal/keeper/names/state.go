@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -15,9 +16,9 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 	s.witness.Confirm(ctx)
 	head := s.Catalog.NameHead(name)
 	g := s.Catalog.Generation() // after the head, so that it has come at least as far
-	state, seen := api.NameState{Label: name.Label}, catalog.HeadSwap{Name: name, Old: head, Generation: g.Number, Loss: g.LastLoss}
-	vouched := g.VouchesFor(head)
-	if (vouched || !g.History.Lost()) && !s.IsBelieved(g) {
+	state, seen := api.NameState{Label: name.Label}, catalog.HeadSwap{Name: name, Old: head, Generation: g.Number, Loss: g.LastLoss()}
+	vouched := head.IsLatestIn(g)
+	if (vouched || !g.WasLost()) && !s.IsBelieved(g) {
 		return state, seen, api.ErrNamesUnsure
 	}
 	if vouched && s.isOvertakenOnShelves(ctx, name, head, g) {
@@ -27,7 +28,7 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 		vouched = s.Catalog.NameHead(name).Version != head.Version
 	}
 	if vouched {
-		state.Head, state.Fences, state.NeverLost = head.Version, head.Fences, !g.History.Lost()
+		state.Head, state.Fences, state.NeverLost = head.Version, head.Fences, !g.WasLost()
 		return state, seen, ctx.Err()
 	}
 	loss, err := s.lossOf(ctx, seen)
@@ -39,7 +40,7 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 
 // isOvertakenOnShelves reports whether hosts can prove that a version after a head was committed: by its commit note, or by the
 // version after that. This finds a disk that went back by less time than hosts take to hear of the catalog's progress.
-func (s *Service) isOvertakenOnShelves(ctx context.Context, name slot.Name, head catalog.NameHead, g catalog.Generation) bool {
+func (s *Service) isOvertakenOnShelves(ctx context.Context, name slot.Name, head catalog.NameHead, g belief.Generation) bool {
 	if g.UnbrokenSince(head.Written) {
 		return false
 	}

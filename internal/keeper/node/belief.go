@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// This file alone decides how far the catalog may be trusted. Each answer needs all that the one before it does, and more:
+// Package belief says what the catalog's record allows, and the view what the hosts have shown. The answers here need both.
+// Each needs all that the one before it does, and more:
 //
 //	status says "sure"                  IsSure       the wait for hosts is over, and the witnesses answer
 //	a name's head, the list of names    IsBelieved   the catalog is founded, or known to have been lost
@@ -24,9 +25,9 @@ func (n *Node) IsSure(v *view.View) bool {
 }
 
 // IsBelieved reports whether what the catalog says in a generation is the latest. No answer that an old catalog would get wrong is given without it.
-func (n *Node) IsBelieved(g catalog.Generation) bool {
-	v, founded := n.View(), g.History == catalog.NeverLost || g.History.Lost()
-	return founded && n.IsSure(v) && v.Generation.Number == g.Number && !n.Catalog.Damaged()
+func (n *Node) IsBelieved(g belief.Generation) bool {
+	v := n.View()
+	return g.State() != belief.New && n.IsSure(v) && v.Generation.Number == g.Number && !n.Catalog.Damaged()
 }
 
 // IsSettled catches up with the catalog, and reports whether it is believed, and waits for nothing more.
@@ -34,25 +35,25 @@ func (n *Node) IsSettled(ctx context.Context) bool {
 	return n.KnowsAll(ctx) && n.isSettled(n.Catalog.Generation())
 }
 
-func (n *Node) isSettled(g catalog.Generation) bool {
-	return n.IsBelieved(g) && g.Word.State == catalog.Given && (g.History.Lost() || n.Catalog.HasAllLists())
+func (n *Node) isSettled(g belief.Generation) bool {
+	return n.IsBelieved(g) && (g.State() == belief.Lost || g.State() == belief.Sound && n.Catalog.HasAllLists())
 }
 
 // Miss is what it means that the catalog has no record of a file. The zero value means that it is too soon to tell.
 type Miss struct {
 	Never bool   // the file was not acknowledged before the call
-	Loss  string // waiting will not tell; this is the catalog's [catalog.History.Loss]
+	Loss  string // waiting will not tell; this is the catalog's [belief.Generation.HowLost]
 
 	KnowsAll bool // see [api.Whereabouts.KnowsAll]
 }
 
 // JudgeMiss catches up with the catalog. Its result holds for a search, of the lists and the unlisted files, that follows it.
 func (n *Node) JudgeMiss(ctx context.Context) Miss {
-	if v := n.View(); !n.IsSure(v) && !v.Generation.History.Lost() || !n.KnowsAll(ctx) {
+	if v := n.View(); !n.IsSure(v) && !v.Generation.WasLost() || !n.KnowsAll(ctx) {
 		return Miss{}
 	}
 	g := n.Catalog.Generation()
-	return Miss{Never: n.isSettled(g) && !g.History.Lost(), Loss: g.History.Loss(), KnowsAll: true}
+	return Miss{Never: n.isSettled(g) && !g.WasLost(), Loss: g.HowLost(), KnowsAll: true}
 }
 
 var (
@@ -66,7 +67,7 @@ var (
 
 // CheckStore returns why the witnesses allow no new store now, or nil.
 func (n *Node) CheckStore(v *view.View) error {
-	if v.RivalMayDeny() || v.Generation.Wait.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
+	if v.RivalMayDeny() || v.Generation.FearsRival() && !n.HasToldWitnesses(n.Deadline.HeardLately()) {
 		return ErrRival
 	} else if !n.IsWitnessed(v) && v.LacksWriteQuorum() {
 		return ErrNoWitnesses
@@ -105,7 +106,7 @@ func (n *Node) NoteWitnessed(generation uint64, since time.Time) {
 // IsWitnessed reports whether so many witnesses have answered lately that no other catalog can have acknowledged a write.
 func (n *Node) IsWitnessed(v *view.View) bool {
 	c := n.confirmed.Load()
-	return len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed) ||
+	return len(v.Generation.Witnesses()) == 0 || n.isRecent(v.Witnessed) ||
 		c != nil && c.generation == v.Generation.Number && n.isRecent(c.since)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -52,10 +53,10 @@ var errSeatsClaimed = errors.New("the inventory must wait until the host's seats
 
 // claimingSeats passes on the pages of an inventory until one has seats to claim. It claims those, and those
 // of all later pages, and then yields [errSeatsClaimed]. A host has one such inventory in a generation.
-func (s *Service) claimingSeats(ctx context.Context, g catalog.Generation, h members.OwnHost, pages iter.Seq2[[]api.Holding, error]) iter.Seq2[[]api.Holding, error] {
+func (s *Service) claimingSeats(ctx context.Context, g belief.Generation, h members.OwnHost, pages iter.Seq2[[]api.Holding, error]) iter.Seq2[[]api.Holding, error] {
 	claimed := true
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) { claimed = schedule.claims.generation == g.Number })
-	if claimed || !g.WentBack || h.Status.Scanned == g.Number {
+	if claimed || !g.WentBack() || h.Status.Scanned == g.Number {
 		return pages
 	}
 	return func(yield func([]api.Holding, error) bool) {

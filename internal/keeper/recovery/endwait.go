@@ -7,7 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -21,7 +21,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	caughtUp, v := s.CatchUp(ctx), s.View()
 	g, latest := v.Generation, s.Catalog.Generation()
 	switch {
-	case !caughtUp || g.Number != latest.Number || g.History != latest.History || g.Word.State != latest.Word.State:
+	case !caughtUp || !g.SameVerdict(latest):
 		return api.WaitEnded{}, node.ErrNoQuorum
 	case v.Phase == view.Scanning:
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
@@ -32,13 +32,13 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	var err error
 	switch {
 	case !ended.Waiting:
-	case g.History.Lost() && v.RivalMayHaveQuorum() && !req.AcceptLoss:
+	case g.WasLost() && v.RivalMayHaveQuorum() && !req.AcceptLoss:
 		return api.WaitEnded{}, mayHaveRival(ended)
-	case g.History.Lost():
+	case g.WasLost():
 		err = s.goOnWithout(ctx, v)
 	case isFirstCatalog(g, req) && (!incomplete || s.Catalog.Totals().Files == 0):
 		ended.Founded, err = true, s.found(ctx, v)
-	case g.History == catalog.NeverLost && !incomplete:
+	case g.NeverLost() && !incomplete:
 		ended.Resuming = true // To cut the grace short would cost not_found, and gain only minutes.
 		return ended, nil
 	case !req.AcceptLoss:
@@ -49,7 +49,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	if err != nil {
 		return api.WaitEnded{}, node.ErrNoQuorum
 	}
-	ended.CatalogLost = g.History.Lost() || ended.Waiting && !ended.Founded
+	ended.CatalogLost = g.WasLost() || ended.Waiting && !ended.Founded
 	return ended, nil
 }
 
@@ -63,7 +63,7 @@ func (s *Service) countMissing(ctx context.Context, v *view.View) (missing api.W
 			missing.SeatsUnheard += int64(s.Catalog.ShelfCount(record.Num))
 		}
 	}
-	if v.Generation.Word.State != catalog.Given {
+	if !v.Generation.HasWord() {
 		for _, h := range v.Unheard() {
 			hosts[h.Host] = true
 		}
@@ -81,8 +81,8 @@ func (s *Service) countMissing(ctx context.Context, v *view.View) (missing api.W
 
 // isFirstCatalog reports whether a catalog may be founded. Release 0f04413 kept no note in the admin's
 // folder of whether the network is new, so a catalog that it began, with no sign of a loss, needs none.
-func isFirstCatalog(g catalog.Generation, req api.EndWaitRequest) bool {
-	return g.History == catalog.Unfounded && req.NewNetwork || g.History == catalog.Unrecorded
+func isFirstCatalog(g belief.Generation, req api.EndWaitRequest) bool {
+	return g.Unfounded() && req.NewNetwork || g.Unrecorded()
 }
 
 func (s *Service) found(ctx context.Context, v *view.View) error {
@@ -98,7 +98,7 @@ func (s *Service) found(ctx context.Context, v *view.View) error {
 // goOnWithout records the loss first, so that no keeper denies a file if the rest is cut off.
 func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
 	if s.isNewLoss(v) {
-		if err := s.Catalog.RecordLoss(ctx, v.Generation.Number, catalog.WaitEnded); err != nil {
+		if err := s.Catalog.RecordLoss(ctx, v.Generation.Number, belief.WaitEnded); err != nil {
 			return err
 		}
 	}
@@ -116,14 +116,14 @@ func (s *Service) goOnWithout(ctx context.Context, v *view.View) error {
 // that is so if the keepers have restarted since, and too few hosts are back to show that their disks are not old.
 func (s *Service) isNewLoss(v *view.View) bool {
 	g := v.Generation
-	return !g.History.Lost() || !g.WentBack && (v.Phase != view.Complete || !s.IsWitnessed(v) && !g.UnbrokenSince(g.LastLoss.At))
+	return !g.WasLost() || !g.WentBack() && (v.Phase != view.Complete || !s.IsWitnessed(v) && !g.UnbrokenSinceLoss())
 }
 
 // wouldLoseCatalog tells the admin what there is to accept.
-func wouldLoseCatalog(g catalog.Generation, missing api.WaitEnded) error {
+func wouldLoseCatalog(g belief.Generation, missing api.WaitEnded) error {
 	why := fmt.Sprintf("%d hosts, with %d seats, are away or have lost their disks, and %d groups have lost their packing lists",
 		missing.HostsUnheard, missing.SeatsUnheard, missing.GroupsGivenUp)
-	if g.History != catalog.NeverLost {
+	if !g.NeverLost() {
 		why = "nothing shows that this is the network's first catalog; " + why
 	}
 	err := *api.ErrWouldLoseCatalog
@@ -140,7 +140,7 @@ func mayHaveRival(missing api.WaitEnded) error {
 
 // dropSilentWitnesses acts on the admin's word that the hosts which do not answer are with no other keepers.
 func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
-	lately, old := time.Now().Add(-s.Deadline.HeardLately()), s.Catalog.Generation().Witnesses
+	lately, old := time.Now().Add(-s.Deadline.HeardLately()), s.Catalog.Generation().Witnesses()
 	if v.WitnessedSince(old, s.CodeForNewFiles()).After(lately) {
 		return nil
 	}

@@ -11,11 +11,11 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -107,7 +107,7 @@ func (s *Service) BringInventoryForward(w *members.Monitor) {
 
 // runInventory takes one host's inventory, acts on what it shows, and records that
 // the host has been heard.
-func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h members.OwnHost) error {
+func (s *Service) runInventory(ctx context.Context, g belief.Generation, h members.OwnHost) error {
 	number := g.Number
 	findings, compared, err := s.takePages(ctx, h.Record, s.claimingSeats(ctx, g, h, s.pagesOf(ctx, h.Record)))
 	if errors.Is(err, errSeatsClaimed) {
@@ -115,7 +115,7 @@ func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h memb
 	}
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
 	// A wait that counted a host whose files found no room, or are in unread trash, could end, and those files would be denied.
-	heard := err == nil && compared.isWhole() && generation.KeptItsDisk(g.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
+	heard := err == nil && compared.isWhole() && g.KeptItsDisk(h.Record.Peer.ID, h.HasTally, compared.oldest)
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {
@@ -129,7 +129,7 @@ func (s *Service) runInventory(ctx context.Context, g catalog.Generation, h memb
 	if err != nil {
 		return err
 	}
-	if h.Status.Scanned != number && g.WentBack {
+	if h.Status.Scanned != number && g.WentBack() {
 		// The catalog may have forgotten that the host fails its readers, and may give it
 		// seats whose shelves it has since dropped.
 		s.audit.ProbeSoon(h.Monitor)

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
@@ -31,7 +32,7 @@ func TestTheSeatsThatAnOldCatalogBringsBackAreProvedAtOnce(t *testing.T) {
 		k := newRig(t)
 		api.Inventory.Handle(k.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) { return nil, nil })
 		v, monitor := *k.View(), k.Members.MonitorOf(k.Host.Num)
-		v.Generation.Number, v.Generation.WentBack = 7, true
+		v.Generation = belief.Of(7, belief.Record{WentBack: true})
 		dueOn(monitor) // it had moved out of them
 		own, _ := monitor.Snapshot()
 		check(t, k.runInventory(t.Context(), v.Generation, own))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
@@ -26,7 +27,7 @@ type Evidence struct {
 	HolderGone bool
 
 	// The catalog.
-	Generation catalog.Generation
+	Generation belief.Generation
 	Scanning   bool       // hosts in reach have yet to show their shelves in this generation
 	List       group.List // the group's packing list, if this keeper has it
 	UnixMS     int64
@@ -148,7 +149,7 @@ func (e Evidence) keepsOtherSeat(rec *group.Record) bool {
 // holderCameFirst reports whether the holder has the seat only because this scan heard it first, with an
 // assignment that is below this shelf's.
 func (e Evidence) holderCameFirst(rec *group.Record) bool {
-	return e.Scanning && rec.RecoveredMS != 0 && rec.RecoveredMS >= e.Generation.FirstLossMS && !e.Shelf.SignerRemoved &&
+	return e.Scanning && rec.RecoveredMS != 0 && e.Generation.InThisRecovery(rec.RecoveredMS) && !e.Shelf.SignerRemoved &&
 		e.Holder != nil && e.Generation.Forgot(e.Holder.Label.Mark) && e.Shelf.Label.Compare(e.Holder.Label) > 0
 }
 

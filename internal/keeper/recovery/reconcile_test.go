@@ -8,6 +8,8 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
@@ -39,7 +41,7 @@ func newStory() *story {
 	return &story{rec, Evidence{
 		Host: catalog.Host{Num: stray, Standing: api.Good}, Held: api.Holding{Assigned: true},
 		Shelf: assigned(lost, 9), Holder: assigned(lost, 3),
-		Generation: catalog.Generation{Number: own, Resumed: lost}, Scanning: true, List: keepertest.OneFile,
+		Generation: belief.Of(own, belief.Record{Resumed: lost}), Scanning: true, List: keepertest.OneFile,
 	}}
 }
 
@@ -77,12 +79,14 @@ func lacksOneOfTwo(s *story) {
 }
 
 func aboveCopy(s *story) {
-	s.Generation.Number, s.Generation.Past = copied+1, []group.Mark{{Generation: own}}
+	s.Generation.Number = copied + 1
+	belieftest.Edit(&s.Generation, func(r *belief.Record) { r.Past = []group.Mark{{Generation: own}} })
 }
 
 func restarted(s *story) {
 	g := &s.Generation
-	g.Number, g.Resumed, g.Past = g.Number+1, g.Number, append(g.Past, group.Mark{Generation: g.Number})
+	belieftest.Edit(g, func(r *belief.Record) { r.Resumed, r.Past = g.Number, append(r.Past, group.Mark{Generation: g.Number}) })
+	g.Number++
 }
 
 func strayHas(generation uint64, order uint32) func(*story) {

@@ -79,7 +79,7 @@ func hasNoShelf(err error) bool {
 
 // mayHaveLostFiles reports whether a group's list may lack files that it once had.
 func (s *Service) mayHaveLostFiles(id group.ID) bool {
-	return s.Catalog.Generation().History.Lost() || s.isStruck(id)
+	return s.Catalog.Generation().WasLost() || s.isStruck(id)
 }
 
 // isUnseen reports whether a host has yet to show a shelf to this generation.

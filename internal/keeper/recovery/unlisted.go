@@ -179,7 +179,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
 	shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
 	// After the word, k hosts could so have honest ones lose their seats. But an empty group has none to lose.
-	if s.Catalog.Generation().Word.State != catalog.Given || len(list) == 0 {
+	if !s.Catalog.Generation().HasWord() || len(list) == 0 {
 		shelf.Recovered = s.mayHaveForgotten(d.Label)
 	}
 	if d.ListStands() && !s.isStruck(id.Group) {

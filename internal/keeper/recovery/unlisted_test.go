@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -323,7 +324,7 @@ func TestAFileOnAShelfFromBeforeLostHistoryIsWarnedOf(t *testing.T) {
 		}
 		lost := g.Catalog.Mark()
 		lost.Revision += 1000
-		check(t, g.Catalog.CatchUp(t.Context(), catalog.Memory{Mark: lost}))
+		check(t, g.Catalog.CatchUp(t.Context(), belief.Memory{Mark: lost}))
 		if got := counted(before); got != int64(len(g.extra)) {
 			t.Errorf("%d files are counted on a shelf from before the loss", got)
 		}
@@ -352,7 +353,7 @@ func TestAListIsTakenFromAStrayShelfThatAnInventoryFinds(t *testing.T) {
 func TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		g := newGrowing(t)
-		check(t, g.Catalog.CatchUp(t.Context(), catalog.Memory{Mark: group.Mark{Revision: 1 << 40}}))
+		check(t, g.Catalog.CatchUp(t.Context(), belief.Memory{Mark: group.Mark{Revision: 1 << 40}}))
 		check(t, g.Catalog.EndWait(t.Context(), g.Catalog.Generation().Number))
 		list := g.inventory()
 		if rec, _ := g.Catalog.Group(g.Rec.ID); len(list) != 3 || len(rec.Partial) > 0 {
@@ -364,7 +365,7 @@ func TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord(t *testing.
 // partialAfterTheWord has hosts show files of lost history once the admin has given the word.
 func (g *growing) partialAfterTheWord() error {
 	ctx := g.t.Context()
-	check(g.t, g.Catalog.CatchUp(ctx, catalog.Memory{Mark: group.Mark{Revision: 1 << 40}}))
+	check(g.t, g.Catalog.CatchUp(ctx, belief.Memory{Mark: group.Mark{Revision: 1 << 40}}))
 	check(g.t, g.Catalog.GiveWord(ctx, g.Catalog.Generation().Number))
 	if list := g.inventory(); len(g.extra.Without(list)) > 0 {
 		g.t.Fatalf("only %d files are listed", len(list))

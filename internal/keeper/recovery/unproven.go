@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 )
 
@@ -40,7 +40,7 @@ func (u *unprovenHosts) remove(num group.HostNum) bool {
 
 // startInventory reports whether a host's inventory has begun. Unproven hosts have half of the places,
 // and only the time that the slowest host needs to list its shelves and to describe one.
-func (s *Service) startInventory(g catalog.Generation, h members.OwnHost) bool {
+func (s *Service) startInventory(g belief.Generation, h members.OwnHost) bool {
 	num := h.Record.Num
 	if s.Catalog.ShelfCount(num) > 0 {
 		return s.Tasks.Start(inventoryTask, num, func(ctx context.Context) error { return s.runInventory(ctx, g, h) })

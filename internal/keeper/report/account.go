@@ -36,7 +36,7 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	case !enrolled:
 		return api.Account{}, rpc.Errorf(rpc.NotFound, "this host has not joined")
 	}
-	if h.Standing != api.Good && s.Catalog.Generation().Witnesses.Has(from.ID) { // It is needed until another has taken its place.
+	if h.Standing != api.Good && s.Catalog.Generation().Witnesses().Has(from.ID) { // It is needed until another has taken its place.
 		complete = false
 	}
 	a := api.Account{

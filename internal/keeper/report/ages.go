@@ -64,7 +64,7 @@ func addrOfKeeper(v *view.View, h *view.Host) string {
 // old losses anew: at once if a seat has no holder, and else by the first round of challenges.
 // And a date that is yet to come says nothing of a loss's age.
 func (s *Service) isUndated(v *view.View, sinceMS int64) bool {
-	behind := v.Generation.BehindMS
+	behind := v.Generation.BehindMS()
 	future := time.Until(time.UnixMilli(sinceMS)) > s.Deadline.Move()
 	return sinceMS == 0 || future || behind != 0 && sinceMS < behind+time.Duration(s.Deadline).Milliseconds()
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -53,13 +53,13 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 // and the admin's word. Each has its own warning, since unheard seats may be a loss.
 func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	g := v.Generation
-	r.CatalogLost = g.History.Lost()
+	r.CatalogLost = g.WasLost()
 	if r.AwaitsAdmin = v.LostWitnesses(); r.AwaitsAdmin {
 		r.Warnings = append(r.Warnings, "a third or more of the hosts that witness the catalog have gone at once, or come back with empty disks. They may have been with other keepers, so an unknown file "+
 			"and the latest version of any name are unavailable. Bring them back with their disks, or, if these keepers have not been replaced, run `holdfast end-wait --yes`, which gives up not_found for good")
 	}
 	s.reportUnreadTrash(v, r)
-	if g.Number == 0 || g.Word.State == catalog.Given {
+	if g.Number == 0 || g.HasWord() {
 		return
 	}
 	r.AwaitsHosts, r.AwaitsAdmin = v.Phase != view.Complete && !g.Complete(), v.WantsWord(s.Self.Trust().Set())
@@ -67,28 +67,28 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	if progress := v.Progress(); r.AwaitsHosts || r.AwaitsAdmin && progress.Unheard() > 0 {
 		r.SeatsHeard, r.SeatsAwaited = progress.Heard, progress.Awaited
 		cause := "the keepers have started again from their disks, which may be old"
-		if g.Word.State == catalog.Wanted {
+		if g.WordWanted() {
 			cause = "the catalog was lost, or may have gone back in time"
 		}
 		heard := fmt.Sprintf("the hosts of %d of %d seats have been heard", r.SeatsHeard, r.SeatsAwaited)
-		if r.SeatsAwaited == 0 && g.Wait.Tally.IsZero() {
+		if r.SeatsAwaited == 0 && !g.HasTally() {
 			heard = "only hosts that remember nothing of it have been heard"
 		}
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and %s. The rest may hold files that the keepers "+
 			"do not know of, and so do not repair. Start the missing hosts", cause, heard))
 	}
 	if r.AwaitsAdmin || r.AwaitsHosts {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%s; %d known hosts have not been heard", waitAdvice(g.History), r.HostsUnheard))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s; %d known hosts have not been heard", waitAdvice(g), r.HostsUnheard))
 	}
 }
 
 // waitAdvice says what end-wait would do for a catalog that is waiting.
-func waitAdvice(history catalog.History) string {
+func waitAdvice(g belief.Generation) string {
 	switch {
-	case history.Lost():
-		return history.Loss() + ", so an unknown file is unavailable, and never not_found. " +
+	case g.WasLost():
+		return g.HowLost() + ", so an unknown file is unavailable, and never not_found. " +
 			"Nothing can be purged until you run `holdfast end-wait`: do that once every host that will come back has been heard"
-	case history == catalog.NeverLost:
+	case g.NeverLost():
 		return "the catalog may be old, so an unknown file is unavailable until the hosts that are away come back. " +
 			"`holdfast end-wait --yes` goes on without them, and gives up not_found for good"
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -195,8 +196,8 @@ func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Sign
 
 // endNotFound has the catalog count as lost. If it does already, names that were resumed stay so, as a strike takes no head.
 func (s *Service) endNotFound(ctx context.Context) error {
-	if g := s.Catalog.Generation(); !g.History.Lost() {
-		return s.Catalog.RecordLoss(ctx, g.Number, catalog.FilesStruck)
+	if g := s.Catalog.Generation(); !g.WasLost() {
+		return s.Catalog.RecordLoss(ctx, g.Number, belief.FilesStruck)
 	}
 	return nil
 }

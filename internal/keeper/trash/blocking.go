@@ -56,5 +56,5 @@ func (s *Service) mayBeAcknowledged(p group.Place, keeping []catalog.Unlisted, f
 	for _, u := range keeping {
 		indexes.Add(u.Shelf.Index)
 	}
-	return indexes.Count() >= p.Entry.Code.K || forgotten && s.Catalog.Generation().History.Lost()
+	return indexes.Count() >= p.Entry.Code.K || forgotten && s.Catalog.Generation().WasLost()
 }

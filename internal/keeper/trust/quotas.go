@@ -17,7 +17,7 @@ func (s *Service) listOperators(ctx context.Context, _ rpc.Caller, _ rpc.None) (
 		return nil, node.ErrNoQuorum
 	}
 	// A keeper cannot tell that its disk is old. Hosts remember the revocations that it would then lack.
-	if v := s.View(); s.Catalog.Generation().WentBack || len(s.Catalog.Hosts()) > 0 {
+	if v := s.View(); s.Catalog.Generation().WentBack() || len(s.Catalog.Hosts()) > 0 {
 		if !slices.ContainsFunc(v.Hosts, func(h view.Host) bool { return h.Status.Scanned != 0 }) {
 			return nil, rpc.Errorf(rpc.Unavailable, "no host has answered since the keepers started, so they cannot tell which keys are revoked")
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 )
@@ -113,7 +114,7 @@ func TestNewcomersFillAGroupAloneOnlyIfNoOlderHostsHoldFiles(t *testing.T) {
 
 func TestALostCatalogTakesItsUnheardHostsForOlderHolders(t *testing.T) {
 	v := viewWith(crowd{}, crowd{48, 48, 0, disk, link, true})
-	v.Generation.WentBack, v.Generation.Number = true, 2
+	v.Generation = belief.Of(2, belief.Record{WentBack: true})
 	for phase, want := range map[Phase]bool{Scanning: true, Waiting: false, Complete: false} {
 		if v.Phase = phase; v.HasOlderHolders(eightOf24.K) != want {
 			t.Errorf("in phase %d, got %v", phase, !want)

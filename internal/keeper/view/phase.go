@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 )
 
 // Phase is how much the catalog is known to have of what the hosts hold.
@@ -25,7 +25,7 @@ const (
 	// can last for days.
 	Waiting
 	// Complete means that the keepers have stopped waiting for hosts. To say not_found they also
-	// need a catalog that was never lost: see [catalog.History].
+	// need a catalog that was never lost: see [belief.History].
 	Complete
 )
 
@@ -48,13 +48,8 @@ const MaxScanGraces = 4
 // limit returns how long a generation's scan may last. Those that follow each other closely share their
 // time, from when the catalog last found that it was behind, or keepers that kept restarting would never end one.
 // So do keepers that restart in turn, within one generation. Each still gives the hosts in reach a fifth of a grace.
-func (s *Scan) limit(g catalog.Generation, grace time.Duration) time.Duration {
-	beganMS := g.LossMS
-	if beganMS != 0 {
-		beganMS = max(beganMS, s.joinedMS)
-	}
-	used := time.Duration(max(0, beganMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond
-	return max(MaxScanGraces*grace-used, grace/5)
+func (s *Scan) limit(g belief.Generation, grace time.Duration) time.Duration {
+	return max(MaxScanGraces*grace-g.ScanTimeUsed(s.joinedMS), grace/5)
 }
 
 // Update takes in a new view, and returns its phase.
@@ -86,8 +81,8 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 		}
 		*s = Scan{generation: first, session: v.Session, joinedMS: joinedMS, began: began, rush: now}
 	}
-	s.wentBack, s.over = g.WentBack, s.over || now-s.began > s.limit(g, grace)
-	s.complete = s.complete || s.over && g.Wait.Over // by another keeper's scan, or the admin's word
+	s.wentBack, s.over = g.WentBack(), s.over || now-s.began > s.limit(g, grace)
+	s.complete = s.complete || s.over && g.WaitOver() // by another keeper's scan, or the admin's word
 	if s.complete || v.Session == 0 {
 		return
 	}
@@ -99,7 +94,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 			heard++
 		case h.Record.Standing == api.Good || h.Record.Standing == api.Leaving:
 			unheard++
-		case h.Record.Standing == api.Gone && h.Record.Revision > g.Wait.Began && !v.mayStayAway(h):
+		case h.Record.Standing == api.Gone && g.AfterWaitBegan(h.Record.Revision) && !v.mayStayAway(h):
 			gone++ // giving a host up tells us nothing of what it holds
 		}
 	}
@@ -112,16 +107,16 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 	// Keys are free, so they count only towards a longer wait, or where the catalog knew
 	// of them all. A file that is still promised is on k honest hosts: with fewer than k
 	// hosts unheard, or k seats, one of them has shown it.
-	tally := g.Wait.Tally
-	nearlyAll := !tally.IsZero() && v.heardOf(tally.Holders).nearlyAll(k) && v.heardOf(tally.Later).nearlyAll(k)
-	if g.WentBack {
+	awaited := g.Awaited()
+	nearlyAll := g.HasTally() && v.heardOf(awaited.Holders).nearlyAll(k) && v.heardOf(awaited.Later).nearlyAll(k)
+	if g.WentBack() {
 		// This catalog may not know of all the hosts, so it gives them the grace to join
 		// again. Until one brings a tally, it does not know whom to wait for.
 		s.over = s.over || unheard == 0 && now-s.rush > grace
 		s.complete = s.over && nearlyAll
 	} else {
 		s.over = s.over || unheard < k
-		s.complete = unheard+gone < k || s.over && (g.Wait.Over || nearlyAll && len(tally.Holders) > 0)
+		s.complete = unheard+gone < k || s.over && (g.WaitOver() || nearlyAll && len(awaited.Holders) > 0)
 	}
 	s.complete = s.complete && !v.awaitsWitnesses()
 }
@@ -136,8 +131,8 @@ func (p Progress) nearlyAll(k int) bool { return p.Unheard() < int64(k) || 10*p.
 
 // awaited returns the lists of the hosts that held seats before the catalog may have gone back.
 func (v *View) awaited() []group.Holders {
-	g := v.Generation
-	return []group.Holders{g.Wait.Tally.Holders, g.Wait.Tally.Later, g.Word.Unheard}
+	a := v.Generation.Awaited()
+	return []group.Holders{a.Holders, a.Later, a.Unheard}
 }
 
 // Progress goes by whichever list of awaited hosts has most seats unheard.
@@ -157,7 +152,7 @@ func (v *View) heardOf(holders group.Holders) Progress {
 // mayStayAway reports whether a host need not be heard after a restart. Anyone can be a guest, so those that have been given up
 // must not hold the keepers back, and a revoked host cannot be heard. If the keepers' disks were old, the witnesses would show it.
 func (v *View) mayStayAway(h *Host) bool {
-	return (h.Revoked || h.Guest && h.Retired()) && v.Generation.Word.State == catalog.Suspended
+	return (h.Revoked || h.Guest && h.Retired()) && v.Generation.WordSuspended()
 }
 
 // shareOf counts a list's seats, and as heard those of the hosts that are ok.
@@ -182,13 +177,12 @@ func seatsOf(list group.Holders) (seats map[identity.ID]int64, total int64) {
 
 // CatchingUp reports whether the catalog has gone back in time, and hosts may yet
 // come with what it has forgotten.
-func (v *View) CatchingUp() bool { return v.Generation.WentBack && v.Phase == Scanning }
+func (v *View) CatchingUp() bool { return v.Generation.WentBack() && v.Phase == Scanning }
 
 // RepairsWait reports whether a seat that seems lost may only have been forgotten, since its holder has
 // not had a grace to show its shelf, or the keepers are still working through the shelves.
 // Neither new hosts nor restarts of the keepers make that longer.
 func (v *View) RepairsWait(now time.Time, d settings.Deadline) bool {
-	g := v.Generation
-	overdue := g.Number != 0 && !g.Wait.Over && now.Sub(time.UnixMilli(g.FirstLossMS)) > d.Grace()
+	overdue := v.Generation.WaitOutlasts(d.Grace(), now)
 	return v.Phase == Scanning && (v.ScanAge <= d.Grace() && !overdue || v.Refilling)
 }

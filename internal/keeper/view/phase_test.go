@@ -9,6 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 )
@@ -24,7 +26,7 @@ type hosts struct {
 
 // viewOf waits for so many seats: those of the hosts, and the rest on hosts that it does not know.
 func viewOf(wentBack bool, seats int64, kinds ...hosts) *View {
-	v := &View{Session: 1, Generation: catalog.Generation{Number: 7, WentBack: wentBack, Wait: catalog.Wait{Began: 100}}}
+	v := &View{Session: 1}
 	tally, num := group.Tally{Complete: group.Mark{Generation: 6}}, group.Vacant
 	name := func(host identity.ID, held int64) {
 		if seats -= held; held > 0 {
@@ -46,7 +48,7 @@ func viewOf(wentBack bool, seats int64, kinds ...hosts) *View {
 		}
 	}
 	name(identity.ID{}, seats)
-	v.Generation.Wait.Tally = tally
+	v.Generation = belief.Of(7, belief.Record{WentBack: wentBack, Wait: belief.Wait{Began: 100, Tally: tally}})
 	return v
 }
 
@@ -54,7 +56,9 @@ func TestTheCatalogIsCompleteOnlyOnceNearlyAllSeatsAreHeard(t *testing.T) {
 	heard := func(count, seats int) hosts { return hosts{count: count, seats: seats, heard: true} }
 	mute := func(count, seats int) hosts { return hosts{count: count, seats: seats} }
 	unmarked, ended, restarted := viewOf(true, 0, heard(30, 0)), viewOf(false, 500, heard(8, 5), hosts{count: 92, goneAt: 101}), viewOf(false, 150, mute(30, 5))
-	unmarked.Generation.Wait.Tally, ended.Generation.Wait.Over, restarted.Generation.Wait.Over = group.Tally{}, true, true
+	belieftest.Edit(&unmarked.Generation, func(r *belief.Record) { r.Wait.Tally = group.Tally{} })
+	belieftest.Edit(&ended.Generation, func(r *belief.Record) { r.Wait.Over = true })
+	belieftest.Edit(&restarted.Generation, func(r *belief.Record) { r.Wait.Over = true })
 
 	grace := network.Deadline.Grace()
 	const atOnce, never = 0, time.Duration(1 << 62)
@@ -126,11 +130,13 @@ func TestANewSetInterruptsNeitherRepairsNorDenials(t *testing.T) {
 	var s Scan
 	v := viewOf(false, 150, hosts{count: 30, seats: 5, heard: true})
 	s.Update(v, 0, network)
-	v.Generation.Number, v.Generation.Continues, v.Generation.Wait.Over = 8, 7, true
+	v.Generation.Number = 8
+	belieftest.Edit(&v.Generation, func(r *belief.Record) { r.Continues, r.Wait.Over = 7, true })
 	if phase := s.Update(v, time.Second, network); phase != Complete {
 		t.Errorf("after a new set, the phase is %v", phase)
 	}
-	v.Generation.Number, v.Generation.Continues = 9, 0
+	v.Generation.Number = 9
+	belieftest.Edit(&v.Generation, func(r *belief.Record) { r.Continues = 0 })
 	if phase := s.Update(v, 2*time.Second, network); phase != Scanning {
 		t.Errorf("after a restart, the phase is %v", phase)
 	}
@@ -142,7 +148,8 @@ func TestANewSetDuringAWaitBeginsNoScan(t *testing.T) {
 	v, quiet := viewOf(true, 500, hosts{count: 30, seats: 5, heard: true}), 2*network.Deadline.Grace()
 	s.Update(v, 0, network)
 	s.Update(v, quiet, network)
-	v.Generation.Number, v.Generation.Continues = 8, 7
+	v.Generation.Number = 8
+	belieftest.Edit(&v.Generation, func(r *belief.Record) { r.Continues = 7 })
 	if phase := s.Update(v, quiet+time.Second, network); phase != Waiting {
 		t.Errorf("after a new set, the phase is %v", phase)
 	}
@@ -165,11 +172,12 @@ func TestKeepersThatRestartInTurnShareTheTimeOfAScan(t *testing.T) {
 	} {
 		var scan Scan
 		if !c.restarted {
-			scan.Update(&View{Generation: catalog.Generation{Number: 6}}, 0, network)
+			scan.Update(&View{Generation: belief.Generation{Number: 6}}, 0, network)
 		}
 		v := viewOf(true, 1000, hosts{count: 30, seats: 10, heard: true})
-		g, ms := &v.Generation, wentBack.Milliseconds()
-		g.LossMS, g.FirstLossMS, g.BehindMS, v.Counted = ms, ms, ms, wentBack+c.age
+		ms := wentBack.Milliseconds()
+		v.Counted = wentBack + c.age
+		belieftest.Edit(&v.Generation, func(r *belief.Record) { r.LossMS, r.FirstLossMS, r.BehindMS = ms, ms, ms })
 		scan.Update(v, 0, network)
 		if got := scan.Update(v, c.runs, network); got != c.want {
 			t.Errorf("%s: the phase is %d, want %d", c.name, got, c.want)
@@ -195,8 +203,9 @@ func TestHostsThatShowNoShelvesDoNotHoldUpEachKeeperThatRestarts(t *testing.T) {
 	} {
 		k := network.Code.K
 		v := viewOf(false, int64(150+k*c.seats), hosts{count: 30, seats: 5, heard: true}, hosts{count: k, seats: c.seats})
-		g, ms := &v.Generation, began.Milliseconds()
-		g.LossMS, g.FirstLossMS, g.Wait.Over, v.Counted = ms, ms, c.waitOver, began+c.age
+		ms := began.Milliseconds()
+		v.Counted = began + c.age
+		belieftest.Edit(&v.Generation, func(r *belief.Record) { r.LossMS, r.FirstLossMS, r.Wait.Over = ms, ms, c.waitOver })
 		var scan Scan
 		scan.Update(v, 0, network)
 		if got := scan.Update(v, grace/2, network); got != c.want {

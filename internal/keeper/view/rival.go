@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Keepers that are cut off may be replaced, and cannot learn of it. A host that the new keepers reach refuses the old ones, or
@@ -14,7 +13,7 @@ import (
 // RivalMayDeny reports whether other keepers may be running with enough hosts to deny a file that these acknowledge.
 // So they may if no tally says who their witnesses are, as when a removed keeper signed it.
 func (v *View) RivalMayDeny() bool {
-	return v.RivalMayHaveQuorum() || v.Counted < v.rival.until && v.Generation.Word.State != catalog.Given
+	return v.RivalMayHaveQuorum() || v.Counted < v.rival.until && !v.Generation.HasWord()
 }
 
 // rivalTimer is for the time in which other keepers have lost their hosts to these, and still go by earlier answers.
@@ -27,26 +26,23 @@ type rivalTimer struct {
 func (v *View) TimeRival(d settings.Deadline, restoring bool) {
 	// A host is given our mark with the ping after the first that it answers, or after the next if a generation has begun.
 	const beatsToTell = 3
-	possible := v.mayHaveRival()
+	possible := v.Generation.FearsRival()
 	if restoring || possible && !v.rival.possible || v.RivalMayHaveQuorum() {
 		v.rival.until = v.Counted + beatsToTell*d.Beat() + d.HeardLately()
 	}
 	v.rival.possible = possible
 }
 
-func (v *View) mayHaveRival() bool { return v.Generation.Wait.FearsRival() }
-
 // RivalMayHaveQuorum reports whether so many witnesses are unheard that other keepers could be working with them.
 func (v *View) RivalMayHaveQuorum() bool {
-	tally := v.Generation.Wait.Tally
-	return v.mayHaveRival() && (len(tally.Witnesses)+len(tally.Holders) == 0 || v.missesMostWitnesses())
+	return v.Generation.FearsRival() && (!v.Generation.KnowsRivalsHosts() || v.missesMostWitnesses())
 }
 
 // awaitsWitnesses reports whether a wait must go on although its tally names no seat, as in a swarm that has no file,
 // or where no host has brought one.
 func (v *View) awaitsWitnesses() bool {
-	tally := v.Generation.Wait.Tally
-	return v.mayHaveRival() && len(tally.Holders) == 0 && (tally.IsZero() || v.missesMostWitnesses())
+	g := v.Generation
+	return g.FearsRival() && len(g.Awaited().Holders) == 0 && (!g.HasTally() || v.missesMostWitnesses())
 }
 
 func (v *View) missesMostWitnesses() bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -33,7 +34,7 @@ import (
 type View struct {
 	Self       identity.ID
 	Session    uint64 // zero while this keeper may not write
-	Generation catalog.Generation
+	Generation belief.Generation
 	Phase      Phase
 	ScanAge    time.Duration // since this keeper began the generation's recovery scan
 	Refilling  bool          // see [Refill]

@@ -10,14 +10,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Package witness has the rule that these counts serve.
 
 // CountWitnesses must follow each count of the hosts.
 func (v *View) CountWitnesses(code erasure.Code) {
-	v.quorum, v.Witnessed = QuorumOf(v.Generation, code), v.WitnessedSince(v.Generation.Witnesses, code)
+	v.quorum, v.Witnessed = QuorumOf(v.Generation.Witnesses(), code), v.WitnessedSince(v.Generation.Witnesses(), code)
 }
 
 // WitnessedSince returns the latest time since which enough hosts of a list have answered for it to vouch for the catalog. It is zero if there is none.
@@ -33,9 +32,7 @@ func (v *View) WitnessedSince(list group.Holders, code erasure.Code) time.Time {
 		}
 	}
 	slices.SortFunc(times, func(a, b time.Time) int { return b.Compare(a) })
-	g := v.Generation
-	g.Witnesses = list
-	return times[:len(list)][QuorumOf(g, code).Read-1]
+	return times[:len(list)][QuorumOf(list, code).Read-1]
 }
 
 // CanTestify reports whether a host has shown what it remembers since the catalog may last have gone back, and has kept its disk.
@@ -44,12 +41,12 @@ func (v *View) CanTestify(h *Host) bool {
 }
 
 func (v *View) hasForgotten(h *Host) bool {
-	return h.Status.NoTally && v.Generation.History != catalog.Unfounded
+	return h.Status.NoTally && !v.Generation.Unfounded()
 }
 
 // MissedWitnesses returns those that have not answered since a time, if the rest are too few for the catalog to be believed.
 func (v *View) MissedWitnesses(since time.Time) group.Holders {
-	list, answered := v.Generation.Witnesses, map[identity.ID]bool{}
+	list, answered := v.Generation.Witnesses(), map[identity.ID]bool{}
 	if v.Witnessed.After(since) {
 		return nil
 	}
@@ -77,7 +74,7 @@ func (v *View) hasWriteQuorum(ok func(*Host) bool) bool {
 }
 
 func (v *View) witnessesThat(ok func(*Host) bool) (count int) {
-	listed, _ := seatsOf(v.Generation.Witnesses)
+	listed, _ := seatsOf(v.Generation.Witnesses())
 	for h := range v.All() {
 		if listed[h.Record.Peer.ID] > 0 && ok(h) {
 			count++
@@ -132,7 +129,7 @@ func lengthToOutlastAMachine(hosts []*Host, code erasure.Code) int {
 	for i, h := range hosts {
 		onMachine[h.Machine]++
 		most = max(most, onMachine[h.Machine])
-		spare := i + 1 - QuorumOf(catalog.Generation{Number: 1, Witnesses: all[:i+1]}, code).Read
+		spare := i + 1 - QuorumOf(all[:i+1], code).Read
 		if spare >= max(2*most, code.N-code.K) {
 			two = i + 1
 		} else if spare >= max(most, code.N-code.K) {

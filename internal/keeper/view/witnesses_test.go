@@ -8,7 +8,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Its session begins a moment before it can write that it is a backup.
@@ -25,7 +24,7 @@ func TestQuorumsOverlapAndOutlastNMinusKHosts(t *testing.T) {
 	for _, code := range []erasure.Code{{K: 1, N: 2}, {K: 2, N: 4}, {K: 2, N: 10}, {K: 8, N: 24}, {K: 20, N: 24}} {
 		for hosts := 1; hosts < 3*code.N; hosts++ {
 			witnesses := min(hosts, 2*code.N-1)
-			q := QuorumOf(catalog.Generation{Witnesses: make(group.Holders, witnesses)}, code)
+			q := QuorumOf(make(group.Holders, witnesses), code)
 			read, write := q.Read, q.Write
 			if read+write <= witnesses || 2*read <= witnesses {
 				t.Errorf("%v, %d witnesses: %d and %d need not overlap", code, witnesses, read, write)
@@ -61,9 +60,9 @@ func TestTheWitnessesOutlastAMachineWithManyHosts(t *testing.T) {
 				h.Num, h.Machine, h.Record.Standing, h.Record.Peer.ID[0] = group.HostNum(i+1), strconv.Itoa(min(i, others)), api.Good, byte(i)
 				v.Add(h)
 			}
-			g := catalog.Generation{Number: 1, Witnesses: v.ChooseWitnesses(code, func(*Host) bool { return true })}
-			if read := QuorumOf(g, code).Read; read > others || read > len(g.Witnesses)-(code.N-code.K) {
-				t.Errorf("%v, %d other machines: %d of %d witnesses must answer", code, others, read, len(g.Witnesses))
+			list := v.ChooseWitnesses(code, func(*Host) bool { return true })
+			if read := QuorumOf(list, code).Read; read > others || read > len(list)-(code.N-code.K) {
+				t.Errorf("%v, %d other machines: %d of %d witnesses must answer", code, others, read, len(list))
 			}
 		}
 	}

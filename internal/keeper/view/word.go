@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Unheard returns the hosts that may hold files that the catalog has forgotten: those that it knows
@@ -23,7 +22,7 @@ func (v *View) Unheard() (unheard group.Holders) {
 		switch id, standing := h.Record.Peer.ID, h.Record.Standing; {
 		case h.Status.Heard == g.Number || v.mayStayAway(h):
 			delete(seats, id)
-		case standing == api.Good || standing == api.Leaving || standing == api.Gone && h.Record.Revision > g.Word.Lapsed:
+		case standing == api.Good || standing == api.Leaving || standing == api.Gone && g.AfterWordLapsed(h.Record.Revision):
 			seats[id] += 0
 		}
 	}
@@ -38,7 +37,7 @@ func (v *View) Unheard() (unheard group.Holders) {
 // Neither the admin's word nor a restart makes them fewer. They may have any vacant seat, and groups that the catalog has never heard of.
 func (v *View) Forgotten(trust *identity.Trust) (hosts []identity.ID) {
 	g, away := v.Generation, map[identity.ID]bool{}
-	for _, id := range g.Forgotten {
+	for _, id := range g.Forgotten() {
 		away[id] = true
 	}
 	maps.DeleteFunc(away, func(id identity.ID, _ bool) bool { return trust.Revoked(id) })
@@ -63,18 +62,17 @@ func (v *View) HasShown(num group.HostNum) bool {
 func (v *View) TooManyUnheard(set identity.Set) bool {
 	unheard := v.Unheard()
 	_, away := seatsOf(unheard)
-	_, all := seatsOf(v.Generation.Wait.Tally.Holders)
+	_, all := seatsOf(v.Generation.Awaited().Holders)
 	return len(unheard) >= set.LeastK() && (all == 0 || 10*away > all)
 }
 
 // WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait.
 func (v *View) WantsWord(set identity.Set) bool {
-	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && v.TooManyUnheard(set) || v.LostWitnesses()
+	return v.Generation.WordWanted() || v.Generation.WordSuspended() && v.TooManyUnheard(set) || v.LostWitnesses()
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
 // which hosts that this catalog has never known join again, and may show that its disks were old.
 func (v *View) WordResumes(set identity.Set, d settings.Deadline) bool {
-	return v.Generation.Word.State == catalog.Suspended && v.Phase == Complete && v.ScanAge > d.Grace() && !v.WantsWord(set)
+	return v.Generation.WordSuspended() && v.Phase == Complete && v.ScanAge > d.Grace() && !v.WantsWord(set)
 }

@@ -64,7 +64,7 @@ func (s *Service) tellOfCharges() {
 		return
 	}
 	s.chargesDue = s.SteadyTime()
-	s.callMissing(poll{list: s.Catalog.Generation().Witnesses, save: true,
+	s.callMissing(poll{list: s.Catalog.Generation().Witnesses(), save: true,
 		asks: func(h *view.Host) bool { return h.StatusAt.After(lately) },
 		counts: func(_ *view.Host, c *contact) bool {
 			return !c.calling && c.charges == now && time.Since(c.answeredAt) < time.Duration(s.Deadline)
@@ -87,10 +87,11 @@ func (s *Service) setQuota(ctx context.Context, _ rpc.Caller, quota api.Quota) (
 		return rpc.None{}, s.Unavailable()
 	}
 	g := s.Catalog.Generation()
-	if len(g.Witnesses) == 0 {
-		g.Witnesses = s.choose(s.View())
+	list := g.Witnesses()
+	if len(list) == 0 {
+		list = s.choose(s.View())
 	}
-	if !s.isSavedBy(ctx, g) {
+	if !s.isSavedBy(ctx, list, g.FormerWitnesses()) {
 		return rpc.None{}, errQuotaNotSaved
 	}
 	return rpc.None{}, nil

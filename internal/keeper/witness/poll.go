@@ -132,7 +132,7 @@ func (s *Service) ping(ctx context.Context, call rpc.Call[api.PingRequest, api.P
 	if err != nil {
 		return reply, err
 	}
-	founded := s.Catalog.Generation().History != catalog.Unfounded
+	founded := !s.Catalog.Generation().Unfounded()
 	s.mu.Lock()
 	s.contacts[h.Peer.ID].forgetful = reply.NoTally && founded // A contact is kept while it is being called.
 	s.mu.Unlock()

@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -23,13 +23,13 @@ const hostsPerBeat = 256
 // Tick replaces the witnesses that have left. The list changes only while enough of both the old list and the new one
 // answer, so keepers that are cut off cannot regain a quorum on their own side. One keeper does this for all.
 func (s *Service) Tick(v *view.View) {
-	old, lately := v.Generation.Witnesses, s.lately()
+	old, lately := v.Generation.Witnesses(), s.lately()
 	s.NoteWitnessed(v.Generation.Number, v.Witnessed) // An answer counts for its full time, even if the host then loses its disk.
 	s.forgetAllBut(old)
 	s.tellOfTakeover(v)
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) {
 		return
-	} else if len(v.Generation.Former) > 0 {
+	} else if len(v.Generation.FormerWitnesses()) > 0 {
 		s.Tasks.Start(renewTask, nil, s.finishReplacing)
 		return
 	} else if !s.IsWitnessed(v) && !slices.ContainsFunc(old, s.isRevoked) {
@@ -42,7 +42,7 @@ func (s *Service) Tick(v *view.View) {
 	}
 	s.chosen = s.SteadyTime()
 	g, next := v.Generation, s.choose(v)
-	if len(old) == 0 && g.History == catalog.Unfounded && len(next) < s.CodeForNewFiles().N {
+	if len(old) == 0 && g.Unfounded() && len(next) < s.CodeForNewFiles().N {
 		return // Nothing is stored or believed yet, and so few hosts could take the quorum with them.
 	}
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next, s.CodeForNewFiles()).After(lately)) {
@@ -54,11 +54,11 @@ var tellTask = &task.Kind{Name: "tell the witnesses of a takeover", Limit: 1}
 
 // tellOfTakeover gives the witnesses this catalog's mark, which they then show to any keepers that it replaces.
 func (s *Service) tellOfTakeover(v *view.View) {
-	if g := v.Generation; !g.Wait.FearsRival() {
+	if g := v.Generation; !g.FearsRival() {
 		s.NoteTold(false)
-	} else if v.Session != 0 && len(g.Witnesses) > 0 && !s.HasToldWitnesses(0) {
+	} else if v.Session != 0 && len(g.Witnesses()) > 0 && !s.HasToldWitnesses(0) {
 		s.Tasks.Start(tellTask, nil, func(ctx context.Context) error {
-			if s.saveMark(ctx, g) {
+			if s.saveMark(ctx, g.Witnesses()) {
 				s.NoteTold(true)
 			}
 			return nil
@@ -85,7 +85,7 @@ func (s *Service) choose(v *view.View) group.Holders {
 	s.mu.Unlock()
 	lately := s.lately()
 	present := func(h *view.Host) bool {
-		return h.StatusAt.After(lately) || v.Generation.Witnesses.Has(h.Record.Peer.ID)
+		return h.StatusAt.After(lately) || v.Generation.Witnesses().Has(h.Record.Peer.ID)
 	}
 	if list := v.ChooseWitnesses(s.CodeForNewFiles(), func(h *view.Host) bool { return present(h) && !refused[h.Record.Peer.ID] }); len(list) > 0 {
 		return list
@@ -105,14 +105,14 @@ func (s *Service) forgetAllBut(list group.Holders) {
 
 // replace does nothing unless both lists answer now: those that have just been cut off answered lately too.
 // The new one must save a mark first, or hosts whose disks still fail would stop stores whenever they are tried again.
-func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.Holders) error {
+func (s *Service) replace(ctx context.Context, g belief.Generation, next group.Holders) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
-	now, after := time.Now(), g
-	if after.Witnesses = next; !s.haveAnswered(ctx, g, now) || len(g.Witnesses) > 0 && (!s.haveAnswered(ctx, after, now) || !s.saveMark(ctx, after)) {
+	now, old := time.Now(), g.Witnesses()
+	if !s.haveAnswered(ctx, g, old, now) || len(old) > 0 && (!s.haveAnswered(ctx, g, next, now) || !s.saveMark(ctx, next)) {
 		return nil
 	}
-	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, g.Witnesses, next); err != nil {
+	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, old, next); err != nil {
 		return err
 	}
 	return s.finishReplacing(ctx)
@@ -121,25 +121,25 @@ func (s *Service) replace(ctx context.Context, g catalog.Generation, next group.
 // finishReplacing goes back to the former list if that cannot be told of the change.
 func (s *Service) finishReplacing(ctx context.Context) error {
 	g := s.Catalog.Generation()
-	list := g.Witnesses
-	if len(g.Former) == 0 {
+	list := g.Witnesses()
+	if len(g.FormerWitnesses()) == 0 {
 		return nil
-	} else if !s.tellFormer(ctx, g) {
-		list = g.Former
+	} else if !s.tellFormer(ctx, g.FormerWitnesses()) {
+		list = g.FormerWitnesses()
 	}
-	return s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses, list)
+	return s.Catalog.SetWitnesses(ctx, g.Number, g.Witnesses(), list)
 }
 
-// tellFormer gives the catalog's mark to [catalog.Generation.Former], if there are any. One whose disk refuses it counts too,
+// tellFormer gives the catalog's mark to the former witnesses, if there are any. One whose disk refuses it counts too,
 // or such hosts could never be replaced. It has the mark until it restarts, and its disk has then gone back.
-func (s *Service) tellFormer(ctx context.Context, g catalog.Generation) bool {
-	if g.Witnesses = g.Former; len(g.Former) == 0 {
+func (s *Service) tellFormer(ctx context.Context, former group.Holders) bool {
+	if len(former) == 0 {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 	defer cancel()
 	mark := s.Catalog.Mark()
-	p := poll{list: g.Former, quorum: s.quorumOf(g).Write, save: true, counts: func(_ *view.Host, c *contact) bool { return c.told.Compare(mark) >= 0 }}
+	p := poll{list: former, quorum: s.quorumOf(former).Write, save: true, counts: func(_ *view.Host, c *contact) bool { return c.told.Compare(mark) >= 0 }}
 	for !s.poll(ctx, p) {
 		if !pause.For(ctx, s.Deadline.Retry()) {
 			return false

@@ -16,8 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -45,29 +46,29 @@ func New(n *node.Node, generation *generation.Service) *Service {
 // Record returns nil once enough witnesses have saved a mark of all that this keeper's catalog had at the call.
 // Nothing may be acknowledged before. Calls that overlap share their pings.
 func (s *Service) Record(ctx context.Context) error {
-	if v := s.View(); len(s.Catalog.Generation().Witnesses) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
+	if v := s.View(); len(s.Catalog.Generation().Witnesses()) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
-	if !s.isSavedBy(ctx, s.Catalog.Generation()) {
+	if g := s.Catalog.Generation(); !s.isSavedBy(ctx, g.Witnesses(), g.FormerWitnesses()) {
 		return node.ErrNoWitnesses
 	}
 	return nil
 }
 
-func (s *Service) isSavedBy(ctx context.Context, g catalog.Generation) bool {
-	return len(g.Witnesses) > 0 && s.saveMark(ctx, g) && s.tellFormer(ctx, g)
+func (s *Service) isSavedBy(ctx context.Context, list, former group.Holders) bool {
+	return len(list) > 0 && s.saveMark(ctx, list) && s.tellFormer(ctx, former)
 }
 
-func (s *Service) saveMark(ctx context.Context, g catalog.Generation) bool {
+func (s *Service) saveMark(ctx context.Context, list group.Holders) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 	defer cancel()
 	mark := s.Catalog.Mark()
-	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Write, save: true,
+	return s.poll(ctx, poll{list: list, quorum: s.quorumOf(list).Write, save: true,
 		counts: func(_ *view.Host, c *contact) bool { return c.saved.Compare(mark) >= 0 }})
 }
 
-func (s *Service) quorumOf(g catalog.Generation) view.Quorum {
-	return view.QuorumOf(g, s.CodeForNewFiles())
+func (s *Service) quorumOf(list group.Holders) view.Quorum {
+	return view.QuorumOf(list, s.CodeForNewFiles())
 }
 
 // Confirm asks the witnesses itself, briefly, if too few of their answers have come by way of their own keepers. One of those may be down.
@@ -78,18 +79,18 @@ func (s *Service) Confirm(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
-	if since := time.Now().Add(-s.Deadline.HeardLately() / 2); s.haveAnswered(ctx, v.Generation, since) {
+	if since := time.Now().Add(-s.Deadline.HeardLately() / 2); s.haveAnswered(ctx, v.Generation, v.Generation.Witnesses(), since) {
 		s.NoteWitnessed(v.Generation.Number, since)
 	}
 }
 
-// haveAnswered reports whether enough of a generation's witnesses have answered any keeper since a time. It calls those that have not.
-func (s *Service) haveAnswered(ctx context.Context, g catalog.Generation, since time.Time) bool {
+// haveAnswered reports whether enough of a list of witnesses have answered any keeper since a time. It calls those that have not.
+func (s *Service) haveAnswered(ctx context.Context, g belief.Generation, list group.Holders, since time.Time) bool {
 	v := s.View()
 	asks := func(h *view.Host) bool { // No keeper follows a revoked host, so none knows what it has shown.
-		return v.CanTestify(h) || s.Self.Trust().Revoked(h.Record.Peer.ID) && g.Wait.Over
+		return v.CanTestify(h) || s.Self.Trust().Revoked(h.Record.Peer.ID) && g.WaitOver()
 	}
-	return s.poll(ctx, poll{list: g.Witnesses, quorum: s.quorumOf(g).Read, asks: asks,
+	return s.poll(ctx, poll{list: list, quorum: s.quorumOf(list).Read, asks: asks,
 		counts: func(h *view.Host, c *contact) bool { return isSince(h.StatusAt, since) || isSince(c.answeredAt, since) }})
 }
 

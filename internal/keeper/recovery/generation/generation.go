@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -26,11 +27,11 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, s.declareRestore)
 	case alive && v.Generation.Number == 0: // The catalog begins the later ones by itself.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
-	case alive && s.Catalog.Damaged() && s.Catalog.Generation().Word.State != catalog.Wanted: // A record is as good as lost.
+	case alive && s.Catalog.Damaged() && !s.Catalog.Generation().WordWanted(): // A record is as good as lost.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
 	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
-	case v.Phase == view.Complete && !v.Generation.Wait.Over:
+	case v.Phase == view.Complete && !v.Generation.WaitOver():
 		unheard := v.Unheard()
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, number, unheard...) })
 	case v.WordResumes(s.Self.Trust().Set(), s.Deadline):
@@ -58,12 +59,12 @@ var shownTask = &task.Kind{Name: "record the forgotten hosts that have been hear
 // noteShown records which forgotten hosts are no longer missing, so that they do not count as such
 // again if they leave later. One keeper does this for all.
 func (s *Service) noteShown(v *view.View) {
-	if len(v.Generation.Forgotten) == 0 || !v.Ours(group.ID{}) || !s.CanWrite(v) || s.SteadyTime()-s.shownNoted < s.drawInterval(v) {
+	if len(v.Generation.Forgotten()) == 0 || !v.Ours(group.ID{}) || !s.CanWrite(v) || s.SteadyTime()-s.shownNoted < s.drawInterval(v) {
 		return
 	}
 	s.shownNoted = s.SteadyTime()
 	missing := v.Forgotten(s.Self.Trust())
-	shown := slices.DeleteFunc(slices.Clone(v.Generation.Forgotten), func(id identity.ID) bool { return slices.Contains(missing, id) })
+	shown := slices.DeleteFunc(slices.Clone(v.Generation.Forgotten()), func(id identity.ID) bool { return slices.Contains(missing, id) })
 	if number := v.Generation.Number; len(shown) > 0 {
 		s.Tasks.Start(shownTask, nil, func(ctx context.Context) error { return s.Catalog.NoteShown(ctx, number, shown) })
 	}
@@ -85,7 +86,7 @@ func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingR
 func (s *Service) restoreCharges(ctx context.Context, pages []identity.Signed[api.ChargePage]) error {
 	for _, signed := range pages[:min(len(pages), api.ChargePages)] {
 		g := s.Catalog.Generation()
-		if !g.History.Lost() {
+		if !g.WasLost() {
 			break
 		}
 		page, removed, err := signed.OpenPast(s.Self.Trust())
@@ -98,7 +99,7 @@ func (s *Service) restoreCharges(ctx context.Context, pages []identity.Signed[ap
 	return nil
 }
 
-func (s *Service) catchUpWith(ctx context.Context, h catalog.Host, memory catalog.Memory) error {
+func (s *Service) catchUpWith(ctx context.Context, h catalog.Host, memory belief.Memory) error {
 	if s.Catalog.Generation().AccountsFor(memory) {
 		return nil
 	}
@@ -111,7 +112,7 @@ func (s *Service) catchUpWith(ctx context.Context, h catalog.Host, memory catalo
 		"host", h.Peer.ID.Short(), "generation", memory.Mark.Generation, "revision", memory.Mark.Revision)
 	known, _ := s.Catalog.HostByID(h.Peer.ID)
 	v := s.View()
-	memory.Recent, memory.Outvoted = v.Host(known.Num).Status.Scanned != 0, len(v.Generation.Witnesses) > 0 && s.IsWitnessed(v)
+	memory.Recent, memory.Outvoted = v.Host(known.Num).Status.Scanned != 0, len(v.Generation.Witnesses()) > 0 && s.IsWitnessed(v)
 	return s.Catalog.CatchUp(ctx, memory)
 }
 
@@ -126,11 +127,11 @@ func (s *Service) Overtaken(ctx context.Context, host rpc.Peer) bool {
 // heedsRemovedKeepers reports whether what they signed may be the only sign of what was lost. At other times
 // such a key could begin one recovery scan after another.
 func (s *Service) heedsRemovedKeepers() bool {
-	return s.View().Phase == view.Scanning || s.Catalog.Generation().History == catalog.Unfounded
+	return s.View().Phase == view.Scanning || s.Catalog.Generation().Unfounded()
 }
 
 // memoryOf returns what a host holds that keepers truly signed.
-func (s *Service) memoryOf(reply api.PingReply) (m catalog.Memory) {
+func (s *Service) memoryOf(reply api.PingReply) (m belief.Memory) {
 	trust := s.Self.Trust()
 	m.Tally, _ = reply.Tally.Open(trust)
 	if reply.Mark != nil {

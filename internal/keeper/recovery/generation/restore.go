@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -47,8 +47,7 @@ func (s *Service) declareRestore(ctx context.Context) error {
 // hasJoinedSoundCatalog reports whether other keepers are at work on a catalog that was never lost, and that its hosts have confirmed since
 // it last started. Nothing of this keeper's disk has then gone into it.
 func (s *Service) hasJoinedSoundCatalog() bool {
-	g := s.Catalog.Generation()
-	return g.History == catalog.NeverLost && g.Word.State == catalog.Given && len(s.Catalog.Keepers()) > 1
+	return s.Catalog.Generation().State() == belief.Sound && len(s.Catalog.Keepers()) > 1
 }
 
 // ErrNeedlessRestore ends a keeper that would have a sound catalog count as lost.

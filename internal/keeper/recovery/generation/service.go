@@ -52,7 +52,7 @@ func (s *Service) Tick(v *view.View) {
 // and else nil. It may be called only within a tick.
 func (s *Service) TallyFor(v *view.View, host identity.ID, has []byte) *api.SignedTally {
 	if has == nil && s.awaitsTestimony(v, host) {
-		return nil // With a tally it would pass for a host that [KeptItsDisk].
+		return nil // With a tally it would pass for a host that [belief.Generation.KeptItsDisk].
 	}
 	return s.tallier.newsFor(v, host, has)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -35,7 +34,7 @@ func (s *Service) drawInterval(v *view.View) time.Duration {
 // signTally signs a new tally when the hosts to be named have changed.
 func (s *Service) signTally(v *view.View) {
 	t, g := &s.tallier, v.Generation
-	if !g.Complete() && g.Wait.Tally.IsZero() {
+	if !g.Complete() && !g.HasTally() {
 		return
 	}
 	current := t.tally.Signed.Generation == g.Number && t.waiting != g.Complete()
@@ -52,30 +51,15 @@ func (s *Service) signTally(v *view.View) {
 	t.tally, t.waiting = tally, !g.Complete()
 }
 
-// KeptItsDisk reports whether a host that had seats, or was a witness, before a wait still has anything from then. An honest host that
-// has lost its disk must not count as heard, or files that are lost would be said never to have been stored.
-// A liar gains nothing by it: a host counts only for the seats that the wait's tally gives it.
-// oldest is the lowest generation among the labels of the host's shelves.
-func KeptItsDisk(w catalog.Wait, host identity.ID, hasTally bool, oldest uint64) bool {
-	named := w.Tally.Holders.Has(host) || w.Tally.Later.Has(host) || w.Tally.Witnesses.Has(host)
-	return !named || hasTally || oldest <= w.Tally.Complete.Generation
-}
-
 // awaitsTestimony reports whether the catalog would rely on a host's word that it has not gone back. It does not once enough
-// other witnesses have answered, or a loss has been counted since it last started from disks.
+// other witnesses have answered.
 func (s *Service) awaitsTestimony(v *view.View, host identity.ID) bool {
-	g := v.Generation
-	lossCounted := g.WentBack || g.History.Lost() && g.UnbrokenSince(g.LastLoss.At)
-	// It may also have forgotten a rival, unless the last witnesses or the admin have just ruled one out.
-	justListed := time.Since(time.UnixMilli(g.ListedMS)).Abs() < s.Deadline.HeardLately()
-	recovering := g.WentBack || g.Word.State == catalog.Wanted && v.ScanAge < time.Duration(s.Deadline)
-	mayHideRival := g.Witnesses.Has(host) && !recovering && g.History != catalog.Unfounded && !justListed
-	return (g.Wait.Tally.Witnesses.Has(host) && !lossCounted || mayHideRival) && !s.IsWitnessed(v)
+	return v.Generation.ReliesOn(host, time.Now(), v.ScanAge, s.Deadline) && !s.IsWitnessed(v)
 }
 
 // newsFor returns the tally, if a host should be given it.
 func (t *tallier) newsFor(v *view.View, host identity.ID, has []byte) *api.SignedTally {
-	erased := has == nil && t.waiting && t.tally.Holders.Has(host) // see [KeptItsDisk]
+	erased := has == nil && t.waiting && t.tally.Holders.Has(host) // see [belief.Generation.KeptItsDisk]
 	if t.tally.Signed.Generation != v.Generation.Number || erased || slices.Equal(has, t.signed.Sig) {
 		return nil
 	}

@@ -1,6 +1,4 @@
-package catalog
-
-import "context"
+package belief
 
 // History says whether the catalog has a record of every file that the network ever acknowledged.
 // Keepers say not_found only while it is [NeverLost].
@@ -24,11 +22,11 @@ const (
 	FilesStruck
 )
 
-// Lost reports whether the catalog may have forgotten an acknowledged file.
-func (h History) Lost() bool { return h > NeverLost }
+// lost reports whether the catalog may have forgotten an acknowledged file.
+func (h History) lost() bool { return h > NeverLost }
 
-// Loss says, for people to read, how the catalog was lost. It is empty if it was not.
-func (h History) Loss() string {
+// describe says, for people to read, how the catalog was lost. It is empty if it was not.
+func (h History) describe() string {
 	switch h {
 	case Unrecorded, Unfounded, NeverLost:
 		return ""
@@ -42,29 +40,8 @@ func (h History) Loss() string {
 
 // after returns the history after a loss. The first loss is the one that is remembered.
 func (h History) after(loss History) History {
-	if h.Lost() {
+	if h.lost() {
 		return h
 	}
 	return loss
-}
-
-// Found makes the history [NeverLost], unless it is lost, and gives the admin's word in the same write.
-// It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) Found(ctx context.Context, number uint64) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		if !g.History.Lost() {
-			g.History = NeverLost
-		}
-		g.giveWord()
-		return true
-	})
-}
-
-// RecordLoss must succeed before whatever may make the catalog forget a file. Every name then needs a resume.
-// It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) RecordLoss(ctx context.Context, number uint64, loss History) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		g.countLoss(loss)
-		return true
-	})
 }

@@ -1,4 +1,4 @@
-package catalog
+package belief
 
 import (
 	"math"
@@ -73,8 +73,20 @@ func TestForgedMarksDoNotPushTrueOnesOutOfThePast(t *testing.T) {
 	for i := range uint64(maxPast) {
 		g.Revision = 9
 		next := g.under(1, math.MaxUint64-i)
-		if !next.Knows(g.now()) || len(next.Past) > maxPast {
-			t.Fatalf("it has forgotten the last generation, or remembers %d", len(next.Past))
+		if !next.Knows(g.now()) || len(next.r.Past) > maxPast {
+			t.Fatalf("it has forgotten the last generation, or remembers %d", len(next.r.Past))
+		}
+		g = next
+	}
+}
+
+func TestGenerationsRiseAndRememberOnlySoMuch(t *testing.T) {
+	var g Generation
+	for range maxPast + 10 {
+		g.Revision = 5
+		next := g.next(nil, 1, Memory{})
+		if next.Number <= g.Number || !next.Knows(group.Mark{Generation: g.Number, Revision: 5}) || len(next.r.Past) > maxPast {
+			t.Fatalf("generation %d was followed by %d, with %d before it", g.Number, next.Number, len(next.r.Past))
 		}
 		g = next
 	}

@@ -1,4 +1,4 @@
-package catalog
+package belief
 
 import (
 	"slices"
@@ -12,9 +12,9 @@ import (
 func TestTheHostsOfACatalogsOwnTallyAreMissedOnceItsDisksTurnOutToBeOld(t *testing.T) {
 	holder, restarted := identity.ID{4}, group.Mark{Generation: 1 << 32, Revision: 9}
 	tally := group.Tally{Signed: restarted, Complete: restarted, Holders: group.Holders{{Host: holder, Seats: 1}}}
-	waiting := Generation{Number: 2 << 32, History: NeverLost, Past: []group.Mark{restarted}, Restarted: restarted, Wait: Wait{Tally: tally}}
+	waiting := Of(2<<32, Record{History: NeverLost, Past: []group.Mark{restarted}, Restarted: restarted, Wait: Wait{Tally: tally}})
 	for behind, want := range map[bool][]identity.ID{false: nil, true: {holder}} {
-		if got := new(Catalog).nextAfterLoss(waiting, behind, Memory{}).Forgotten; !slices.Equal(got, want) {
+		if got := waiting.afterLoss(around(waiting), behind, Memory{}).Forgotten(); !slices.Equal(got, want) {
 			t.Errorf("behind: %v; it misses %v", behind, got)
 		}
 	}
