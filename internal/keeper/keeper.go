@@ -67,7 +67,7 @@ type MembersChangedError = node.MembersChangedError
 type Readings = report.Readings
 
 // Keeper is one keeper. Each service calls only those that are listed before it,
-// but through the hooks that [New] sets.
+// but through [above].
 type Keeper struct {
 	node       *node.Node
 	quorum     *quorum.Node // nil unless it is or was a member
@@ -75,6 +75,7 @@ type Keeper struct {
 	trust      *trust.Service
 	generation *generation.Service
 	witness    *witness.Service
+	copies     stopgap.Copies
 	groups     *groups.Service
 	members    *members.Service
 	fitness    *fitness.Service
@@ -112,14 +113,14 @@ func New(cfg Config) (_ *Keeper, err error) {
 		return nil, err
 	}
 	k.witness = witness.New(n, k.generation)
-	k.groups = groups.New(n, k.generation)
-	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups})
+	k.groups = groups.New(n, k.generation, &k.copies)
+	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups, Above: above{k}})
 	k.fitness = fitness.New(n, k.load, k.members)
 	k.relay = relay.New(n, k.fitness)
 	k.audit = audit.New(n, k.load, k.groups, k.members)
 	k.names = names.New(n, k.groups, k.witness)
 	k.intake = intake.New(n, intake.Deps{Witness: k.witness, Names: k.names, Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
-	k.handover = handover.New(n, k.groups, k.audit, k.intake)
+	k.handover = handover.New(n, k.groups, k.audit, k.intake, above{k})
 	k.repair = repair.New(n, repair.Deps{
 		Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Handover: k.handover,
 	})
@@ -131,23 +132,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 		Witness: k.witness,
 		Names:   k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
 	})
-
-	k.handover.RecordShelves = k.recovery.RecordShelves
-	k.handover.SuccessorFailed = k.repair.CheckForRing
-	k.members.Hooks = members.Hooks{Refused: k.recovery.StartClearing, Heartbeat: k.onHeartbeat, Strays: k.countStrays, Moves: k.repair.UnderWay}
 	return k, nil
-}
-
-func (k *Keeper) onHeartbeat(beat members.Heartbeat) {
-	k.repair.OnHeartbeat(beat)
-	k.trash.OnHeartbeat(beat)
-	k.roster.NotePage(beat.Host.Record.Num, beat.Roster)
-}
-
-func (k *Keeper) countStrays() members.StrayCounts {
-	counts := k.handover.Count()
-	counts.AwaitingHandover = k.repair.AwaitingHandover()
-	return counts
 }
 
 // Run serves on l until ctx ends, and returns once all its work has stopped.
@@ -199,7 +184,10 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return server.Serve(ctx, k.load.Listener(l)) })
 	g.Go(func() error { guard.Loop(ctx, k.runTicks); return nil })
 	g.Go(func() error { guard.Loop(ctx, k.repair.Run); return nil })
-	g.Go(func() error { guard.Loop(ctx, func(ctx context.Context) { stopgap.Run(ctx, n, k.groups) }); return nil })
+	g.Go(func() error {
+		guard.Loop(ctx, func(ctx context.Context) { stopgap.Run(ctx, n, k.groups, &k.copies) })
+		return nil
+	})
 	g.Go(func() error { guard.Loop(ctx, k.report.Run); return nil })
 	return g.Wait()
 }

@@ -162,7 +162,7 @@ func (s *Service) SealShelf(ctx context.Context, rec *group.Record, index int, h
 // [node.ErrTooSoon], and not the host's, if there is a later list than the one in rec.
 func (s *Service) sendList(ctx context.Context, signed func() (api.SealOrder, error), rec *group.Record, index int, host rpc.Peer) error {
 	err := s.putList(ctx, signed, rec, index, host)
-	if rpc.CodeOf(err) == rpc.Conflict && s.generation.Overtaken(ctx, host) || err != nil && s.HasGrown(rec.ID, rec.Contents) {
+	if rpc.CodeOf(err) == rpc.Conflict && s.rivals.Overtaken(ctx, host) || err != nil && s.HasGrown(rec.ID, rec.Contents) {
 		return node.ErrTooSoon
 	}
 	return err

@@ -13,7 +13,7 @@ import (
 
 func TestAShelfWithNoRoomForItsListHoldsUpIndexingOnlyUntilMostOthersHaveIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s, code := New(nodetest.New(t).Open(nil, nil).Node, nil), nodetest.TwoOfFour
+		s, code := New(nodetest.New(t).Open(nil, nil).Node, nil, nil), nodetest.TwoOfFour
 		rec := &group.Record{ID: group.NewID(), Code: code, Stage: group.Indexed, Contents: group.Contents{Files: 1}, Seats: make([]group.Seat, code.N)}
 		rec.Seats[0].Host = 1
 		nodetest.Check(t, s.Catalog.CreateGroup(t.Context(), rec, nil))

@@ -4,29 +4,37 @@
 package groups
 
 import (
+	"context"
+
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"sync/atomic"
 )
 
 // Service is safe for concurrent use.
 type Service struct {
 	*node.Node
-	generation *generation.Service
+	rivals Rivals
+	copies Copies
 
 	index        index
 	unknownCodes unknownCodes
+}
 
-	// Copies, if set, names the spares that this keeper had made while it could not record them.
-	Copies atomic.Pointer[func(*group.Record) []catalog.Spare]
+// Rivals finds out whether a host has heard from another catalog, and if so begins a generation above that one's.
+type Rivals interface {
+	Overtaken(context.Context, rpc.Peer) bool
+}
+
+// Copies names the spares that this keeper had made while it could not record them.
+type Copies interface {
+	SparesIn(*group.Record) []catalog.Spare
 }
 
 // New returns the service. It starts nothing.
-func New(n *node.Node, generation *generation.Service) *Service {
-	s := &Service{Node: n, generation: generation}
+func New(n *node.Node, rivals Rivals, copies Copies) *Service {
+	s := &Service{Node: n, rivals: rivals, copies: copies}
 	s.index.init()
 	s.unknownCodes.shelves = map[group.ShelfID]unknownCode{}
 	return s

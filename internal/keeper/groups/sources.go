@@ -35,8 +35,8 @@ func (s *Service) Sources(v *view.View, rec *group.Record, fresh bool) []api.Sou
 // whatever their hosts' standing. They are doubtful, and those whose hosts answer come first.
 func (s *Service) WithSpares(v *view.View, rec *group.Record, sources []api.Source) []api.Source {
 	spares := s.Catalog.SparesIn(rec.ID)
-	if copies := s.Copies.Load(); copies != nil {
-		spares = slices.Concat(spares, (*copies)(rec))
+	if copies := s.copies.SparesIn(rec); len(copies) > 0 {
+		spares = slices.Concat(spares, copies)
 	}
 	for _, silent := range []bool{false, true} {
 		for _, spare := range spares {

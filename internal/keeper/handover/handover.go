@@ -186,7 +186,7 @@ func (s *Service) handOver(ctx context.Context, stray Stray, rec *group.Record, 
 		if err == nil || rpc.CodeOf(err) == rpc.Conflict { // the successor keeps another slot at one of those places
 			// The catalog knows of unlisted files by their host, and must hear of the new one first.
 			if successor, ok := s.Catalog.HostByID(drop.Successor.ID); ok {
-				if err := s.RecordShelves(ctx, successor); err != nil {
+				if err := s.above.RecordShelves(ctx, successor); err != nil {
 					return api.DropReply{}, err
 				}
 			}
@@ -196,7 +196,7 @@ func (s *Service) handOver(ctx context.Context, stray Stray, rec *group.Record, 
 	if err == nil {
 		s.noteDrop(stray, reply)
 	} else if rpc.CodeOf(err) == rpc.Unavailable {
-		s.SuccessorFailed(shelf)
+		s.above.OnFailedSuccessor(shelf)
 	}
 	return reply, err
 }

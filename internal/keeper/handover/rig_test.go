@@ -18,7 +18,7 @@ type rig struct {
 func serviceOn(s *keepertest.Swarm) *Service {
 	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
 	storing := intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing})
-	return New(s.Base, s.Groups, auditing, storing)
+	return New(s.Base, s.Groups, auditing, storing, &s.Above)
 }
 
 func newRig(t *testing.T) rig {

@@ -11,9 +11,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
-	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // Service is safe for concurrent use.
@@ -21,18 +21,25 @@ type Service struct {
 	*node.Node
 	groups *groups.Service
 	audit  *audit.Service
-	intake *intake.Service
-
-	// RecordShelves tells the catalog what a host holds. It must be set before the first handover.
-	RecordShelves func(context.Context, catalog.Host) error
-	// SuccessorFailed is told of a seat whose holder a stray's host could not use as its successor. It must not block.
-	SuccessorFailed func(group.ShelfID)
+	intake Intake
+	above  Above
 
 	strays   strayTable
 	headless recent.Times[group.HostNum] // when each host last had a shelf without a label looked into
 }
 
+// Intake says how large a shelf may grow.
+type Intake interface{ ShelfSize(*view.View) int64 }
+
+// Above is what this service needs of those that are built on it.
+type Above interface {
+	// RecordShelves tells the catalog what a host holds.
+	RecordShelves(context.Context, catalog.Host) error
+	// OnFailedSuccessor is told of a seat whose holder a stray's host could not use as its successor. It must not block.
+	OnFailedSuccessor(group.ShelfID)
+}
+
 // New returns the service. It starts nothing.
-func New(n *node.Node, groups *groups.Service, audit *audit.Service, intake *intake.Service) *Service {
-	return &Service{Node: n, groups: groups, audit: audit, intake: intake, SuccessorFailed: func(group.ShelfID) {}}
+func New(n *node.Node, groups *groups.Service, audit *audit.Service, intake Intake, above Above) *Service {
+	return &Service{Node: n, groups: groups, audit: audit, intake: intake, above: above}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
+	"github.com/ferrowood/holdfast/internal/keeper/stopgap"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -36,6 +37,7 @@ type Swarm struct {
 	Generation *generation.Service
 	Groups     *groups.Service
 	Members    *members.Service
+	Above      Above
 	Network    rpctest.Network
 	EtcdMember *simetcd.Member
 
@@ -55,10 +57,8 @@ func Empty(t *testing.T) *Swarm {
 	s.Trust, err = trust.New(n.Node)
 	nodetest.Check(t, err)
 	s.Generation = generation.New(n.Node, s.Load, s.Trust)
-	s.Groups = groups.New(n.Node, s.Generation)
-	s.Members = members.New(n.Node, members.Deps{Load: s.Load, Trust: s.Trust, Generation: s.Generation, Groups: s.Groups})
-	s.Members.Hooks.Strays = func() members.StrayCounts { return members.StrayCounts{} }
-	s.Members.Hooks.Moves = func() int64 { return 0 }
+	s.Groups = groups.New(n.Node, s.Generation, new(stopgap.Copies))
+	s.Members = members.New(n.Node, members.Deps{Load: s.Load, Trust: s.Trust, Generation: s.Generation, Groups: s.Groups, Above: &s.Above})
 	n.Open(s.Members.Note, s.Groups.Note)
 	return s
 }

@@ -4,12 +4,15 @@
 package lookup
 
 import (
+	"time"
+
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
-	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -18,8 +21,8 @@ type Service struct {
 	*node.Node
 	groups  *groups.Service
 	members *members.Service
-	intake  *intake.Service
-	repair  *repair.Service
+	intake  Intake
+	repair  Repair
 
 	asking chan struct{} // full while hosts are being asked
 }
@@ -28,8 +31,19 @@ type Service struct {
 type Deps struct {
 	Groups  *groups.Service
 	Members *members.Service
-	Intake  *intake.Service
-	Repair  *repair.Service
+	Intake  Intake
+	Repair  Repair
+}
+
+// Intake knows of the files that have lately been stored, and which copies are true.
+type Intake interface {
+	FirstProof(api.TicketID, group.HostNum) time.Time
+	GenuineRoots([]catalog.Found) []slot.Hash
+}
+
+// Repair knows when the shelves that it lately moved were proved.
+type Repair interface {
+	MoveProof(group.ID, group.HostNum) time.Time
 }
 
 // New returns the service. It starts nothing.

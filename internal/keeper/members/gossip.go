@@ -53,7 +53,7 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 func (s *Service) gossipSince(since time.Duration) gossip {
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
-	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
+	g.Moves, g.Strays, g.FailedMove = s.above.Moves(), s.above.Strays(), s.Health.FailedMove()
 	g.Set, g.Overruled, g.WithoutVote = s.Self.Trust().SignedSet(), s.Self.Trust().Overruled(), s.Health.WithoutVote()
 	if since == 0 {
 		g.Ages = s.SavedAges()
@@ -209,7 +209,7 @@ func (r *hostTable) hearUnsaved(unsaved map[group.HostNum][]catalog.Complaint, d
 // MovesUnderWay adds up the moves that keepers are following. A host's word that it is
 // rebuilding does not count, since it could go on saying so for ever.
 func (s *Service) MovesUnderWay(v *view.View) int64 {
-	sum := s.Hooks.Moves()
+	sum := s.above.Moves()
 	for _, keeper := range v.Others() {
 		g, _ := s.LastGossip(keeper.ID)
 		sum += g.Moves
@@ -219,7 +219,7 @@ func (s *Service) MovesUnderWay(v *view.View) int64 {
 
 // StrayTotals adds up every keeper's counts.
 func (s *Service) StrayTotals(v *view.View) StrayCounts {
-	sum := s.Hooks.Strays()
+	sum := s.above.Strays()
 	for _, keeper := range v.Others() {
 		g, _ := s.LastGossip(keeper.ID)
 		c := g.Strays

@@ -36,7 +36,6 @@ func TestTheFirstGossipDecodesHoweverHighTheHostNumbers(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const last = codec.MaxElements
 		k, _ := newService(t)
-		k.Hooks = Hooks{Moves: func() int64 { return 0 }, Strays: func() StrayCounts { return StrayCounts{} }}
 		v := &view.View{Hosts: make([]view.Host, last+1)}
 		v.Hosts[last].Status.Proved = time.Hour
 		k.SetView(v)
@@ -55,7 +54,6 @@ func TestTheFirstGossipDecodesHoweverHighTheHostNumbers(t *testing.T) {
 func TestAHostThatHasNeverAnsweredIsNotHeardOfInGossip(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		teller, _ := newService(t)
-		teller.Hooks = Hooks{Moves: func() int64 { return 0 }, Strays: func() StrayCounts { return StrayCounts{} }}
 		answered := map[group.HostNum]time.Time{1: {}, 2: time.Now().Add(-time.Minute), 3: time.Now()}
 		v := &view.View{Self: teller.ID()}
 		for num, at := range answered {

@@ -83,14 +83,6 @@ type Heartbeat struct {
 	Roster    api.PageDigest  // of its latest page
 }
 
-// Hooks are how this service calls the services that are built on it. None may block.
-type Hooks struct {
-	Heartbeat func(Heartbeat)
-	Refused   func(catalog.Host) // a host that was sent away has asked to join
-	Strays    func() StrayCounts // this keeper's, for gossip
-	Moves     func() int64       // likewise
-}
-
 // dateMS returns one of the history's steady times as a date. Zero stays zero.
 func (m *Monitor) dateMS(steady time.Duration) int64 {
 	if steady == 0 {
@@ -287,7 +279,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		})
 		if h, ok := w.Snapshot(); ok && latest {
 			damaged := reply.Damaged[:min(len(reply.Damaged), MaxClaims)]
-			s.Hooks.Heartbeat(Heartbeat{Host: h, Sent: sent, Damaged: damaged, Untrashed: reply.Untrashed, Roster: reply.Roster})
+			s.above.OnHeartbeat(Heartbeat{Host: h, Sent: sent, Damaged: damaged, Untrashed: reply.Untrashed, Roster: reply.Roster})
 		}
 		if req.AskMark && s.generation.CheckMark(ctx, record, reply) == nil {
 			w.locked(func(*host, judge.Time) {

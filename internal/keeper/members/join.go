@@ -57,7 +57,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	// A host that is gone and still has shelves must prove them to be good again.
 	starting := !enrolled || known.Standing == api.Gone && s.Catalog.ShelfCount(known.Num) == 0
 	if err := s.refusal(known, starting); err != nil {
-		s.Hooks.Refused(known)
+		s.above.OnRefused(known)
 		return api.Welcome{}, err
 	}
 	unchanged := !starting && known.Region == applicant.Region && known.Voucher.Equal(req.Voucher)

@@ -10,10 +10,16 @@ import (
 
 var check = nodetest.Check
 
+// idle is a keeper that has no moves and no strays.
+type idle struct{ Above }
+
+func (idle) Moves() int64        { return 0 }
+func (idle) Strays() StrayCounts { return StrayCounts{} }
+
 // newService returns one that can time silences and count hosts.
 func newService(t *testing.T) (*Service, rpctest.Network) {
 	n := nodetest.New(t)
-	s := New(n.Node, Deps{Load: load.New(n.Node)})
+	s := New(n.Node, Deps{Load: load.New(n.Node), Above: idle{}})
 	n.Open(s.Note, nil)
 	return s, n.Network
 }

@@ -30,9 +30,7 @@ type Service struct {
 	trust      *trust.Service
 	generation *generation.Service
 	groups     *groups.Service
-
-	// Hooks must be set before the first call or tick.
-	Hooks Hooks
+	above      Above
 
 	table    hostTable
 	scan     view.Scan
@@ -58,13 +56,22 @@ type Deps struct {
 	Trust      *trust.Service
 	Generation *generation.Service
 	Groups     *groups.Service
+	Above      Above
+}
+
+// Above is what this service needs of those that are built on it. No method may block.
+type Above interface {
+	OnHeartbeat(Heartbeat)
+	OnRefused(catalog.Host) // a host that was sent away has asked to join
+	Strays() StrayCounts    // this keeper's, for gossip
+	Moves() int64           // likewise
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
 	s := &Service{
 		Node: n,
-		load: deps.Load, trust: deps.Trust, generation: deps.Generation, groups: deps.Groups,
+		load: deps.Load, trust: deps.Trust, generation: deps.Generation, groups: deps.Groups, above: deps.Above,
 		joins: newJoinMeter(n.Deadline),
 	}
 	s.table.init(n.Deadline, n.SteadyTime())

@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
-	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -70,7 +69,6 @@ func TestAHostsMachineFollowsItsName(t *testing.T) {
 			return dial(ctx, network, host.Peer.Addr)
 		}})
 		defer k.Base.Client.Close()
-		k.Members.Hooks.Heartbeat = func(members.Heartbeat) {}
 		h, err := k.Base.Catalog.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: host.Peer.ID, Addr: "host.example:7400"}, Machine: "a proxy", Standing: api.Good})
 		if err != nil {
 			t.Fatal(err)

@@ -22,9 +22,9 @@ type rig struct {
 func serviceOn(s *keepertest.Swarm) *Service {
 	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
 	storing := intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing})
-	handing := handover.New(s.Base, s.Groups, auditing, storing)
+	handing := handover.New(s.Base, s.Groups, auditing, storing, &s.Above)
 	service := New(s.Base, Deps{Load: s.Load, Groups: s.Groups, Members: s.Members, Audit: auditing, Handover: handing})
-	handing.RecordShelves, s.Members.Hooks.Refused = service.RecordShelves, service.StartClearing
+	s.Above.Recovery = service
 	return service
 }
 

@@ -51,7 +51,7 @@ type Service struct {
 	groups   *groups.Service
 	members  *members.Service
 	audit    *audit.Service
-	handover *handover.Service
+	handover Handover
 	gatherer *gather.Gatherer
 
 	inventories   members.PerHost[inventorySchedule]
@@ -68,7 +68,15 @@ type Deps struct {
 	Groups   *groups.Service
 	Members  *members.Service
 	Audit    *audit.Service
-	Handover *handover.Service
+	Handover Handover
+}
+
+// Handover gets rid of the strays that inventories find, and counts those that stay.
+type Handover interface {
+	DropStray(context.Context, handover.Stray, *group.Record) error
+	DropUnlabelled(context.Context, group.HostNum, *group.Record, group.ShelfID) error
+	NoteStrays(handover.StrayNotes, catalog.Host, []api.Holding)
+	SetStrays(catalog.Host, handover.StrayNotes)
 }
 
 // New returns the service. It starts nothing.

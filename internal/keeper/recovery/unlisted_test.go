@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/lookup"
@@ -89,7 +90,7 @@ func (g *growing) serve(s *rpc.Server, index int, disk io.ReaderAt) {
 }
 
 func (g *growing) lookUp(cids ...slot.ContentID) []api.Whereabouts {
-	found, err := lookup.New(g.Node, lookup.Deps{Groups: g.Groups}).Lookup(g.t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: cids})
+	found, err := lookup.New(g.Node, lookup.Deps{Groups: g.Groups, Intake: intake.New(g.Node, intake.Deps{Groups: g.Groups})}).Lookup(g.t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: cids})
 	check(g.t, err)
 	return found
 }

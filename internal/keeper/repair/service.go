@@ -1,15 +1,17 @@
 package repair
 
 import (
+	"context"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
-	"github.com/ferrowood/holdfast/internal/keeper/fitness"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
-	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -23,9 +25,9 @@ type Service struct {
 	load     *load.Service
 	groups   *groups.Service
 	members  *members.Service
-	fitness  *fitness.Service
+	fitness  Fitness
 	audit    *audit.Service
-	intake   *intake.Service
+	intake   Intake
 	handover *handover.Service
 
 	scheduler   scheduler
@@ -44,10 +46,19 @@ type Deps struct {
 	Load     *load.Service
 	Groups   *groups.Service
 	Members  *members.Service
-	Fitness  *fitness.Service
+	Fitness  Fitness
 	Audit    *audit.Service
-	Intake   *intake.Service
+	Intake   Intake
 	Handover *handover.Service
+}
+
+// Fitness tests this keeper's own links.
+type Fitness interface{ CheckLinks(context.Context) error }
+
+// Intake knows a file's other copies.
+type Intake interface {
+	CopiesOf(entry slot.Entry, operator identity.ID) []catalog.Found
+	SeemsWhole(catalog.Found) bool
 }
 
 // New returns the service. It starts nothing.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -42,7 +43,15 @@ func (o *outage) answers(num group.HostNum) bool {
 	return o.hosts[num] != nil && o.hosts[num].missed < lostAfter
 }
 
-func (o *outage) copiesIn(rec *group.Record) (copies []catalog.Spare) {
+// Copies has those of the last outage, until inventories have found them. The zero value has none.
+type Copies struct{ outage atomic.Pointer[outage] }
+
+// SparesIn returns the copies of a group's shelves.
+func (made *Copies) SparesIn(rec *group.Record) (copies []catalog.Spare) {
+	o := made.outage.Load()
+	if o == nil {
+		return nil
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for index := range rec.Seats {

@@ -21,7 +21,7 @@ func (o *outage) rebuild(ctx context.Context, rec *group.Record, shelf group.She
 		rec = rec.Clone()
 		rec.Contents = list.Contents()
 	}
-	sealed, err := o.groups.SealOrder(rec)
+	sealed, err := o.signer.SealOrder(rec)
 	if err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func (o *outage) rebuild(ctx context.Context, rec *group.Record, shelf group.She
 			return nil
 		}
 		_, err := node.Ask(ctx, o.Node, o.Deadline.Grace(), api.Rebuild, to.ReadersPeer, api.RebuildOrder{
-			Label: o.groups.Label(rec, shelf.Index, to.Record), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+			Label: o.signer.Label(rec, shelf.Index, to.Record), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 			WriteOffs: rec.WriteOffs, Permit: o.SharePermit(to.Record.Peer.ID, rec.ID, rec.Code),
 		})
 		refusal, refused := errors.AsType[*rpc.Error](err)

@@ -15,16 +15,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
+// Signer makes the parts of an order to rebuild a shelf.
+type Signer interface {
+	Label(rec *group.Record, index int, h catalog.Host) identity.Signed[group.Label]
+	SealOrder(*group.Record) (api.SealOrder, error)
+}
+
 // outage is what a keeper has seen and done since it last had a session.
 type outage struct {
 	*node.Node
-	groups *groups.Service
+	signer Signer
+	made   *Copies
 
 	queue   []group.ShelfID // those that need a copy, the most urgent first
 	audited atomic.Bool     // an audit has ended since the queue was made
@@ -37,18 +46,18 @@ type outage struct {
 }
 
 // Run orders copies whenever the keeper has no session, until ctx ends.
-func Run(ctx context.Context, n *node.Node, groups *groups.Service) {
+func Run(ctx context.Context, n *node.Node, signer Signer, made *Copies) {
 	var ended time.Time
 	for pause.For(ctx, n.Deadline.Beat()) {
 		if lacksQuorum(n) {
 			o := outage{
-				Node: n, groups: groups, hosts: map[group.HostNum]*host{}, copies: map[group.ShelfID]shelfCopy{},
+				Node: n, signer: signer, made: made, hosts: map[group.HostNum]*host{}, copies: map[group.ShelfID]shelfCopy{},
 				failed: map[node.HostInGroup]bool{}, unproved: map[node.HostInGroup]bool{},
 			}
 			o.run(ctx)
 			ended = time.Now()
 		} else if time.Since(ended) > time.Duration(n.Deadline) { // Inventories have found the copies by now.
-			groups.Copies.Store(nil)
+			made.outage.Store(nil)
 		}
 	}
 }
@@ -66,7 +75,7 @@ func (o *outage) run(ctx context.Context) {
 			continue
 		}
 		if surveyed, o.queue, mayAct = time.Now(), nil, o.survey(ctx); mayAct {
-			o.groups.Copies.Store(new(o.copiesIn))
+			o.made.outage.Store(o)
 			o.queue = o.needs()
 			if time.Since(auditAt) >= o.Settings.ProofPeriod()-o.Deadline.Grace()/2 && o.Tasks.Start(auditTask, nil, o.audit) {
 				auditAt = time.Now()

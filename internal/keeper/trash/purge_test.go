@@ -31,7 +31,7 @@ func newStray(t *testing.T) claim {
 	c := keepertest.NewStray(t)
 	auditing := audit.New(c.Base, c.Load, c.Groups, c.Members)
 	return claim{New(c.Base, Deps{
-		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil),
+		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil, &c.Above),
 	}), c}
 }
 

@@ -4,7 +4,11 @@
 package trash
 
 import (
+	"context"
+
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -20,7 +24,7 @@ type Service struct {
 	groups   *groups.Service
 	members  *members.Service
 	handover *handover.Service
-	recovery *recovery.Service
+	recovery Recovery
 
 	awaited  recent.Times[awaitedInventory] // since when
 	examined members.PerHost[int]           // how many shelves each host had trashed when its drops were last examined
@@ -31,7 +35,15 @@ type Deps struct {
 	Groups   *groups.Service
 	Members  *members.Service
 	Handover *handover.Service
-	Recovery *recovery.Service
+	Recovery Recovery
+}
+
+// Recovery reads what shelves hold beyond the catalog's lists.
+type Recovery interface {
+	BringInventoryForward(*members.Monitor)
+	IsBeyondAnyShelf(group.Place) bool
+	MayHaveLastSlots(context.Context, catalog.Host, []group.ShelfID) []bool
+	ReadSpare(context.Context, group.ID, api.Source, group.List) recovery.SpareRead
 }
 
 // New returns the service. It starts nothing.
