@@ -9,7 +9,7 @@ import (
 )
 
 // above has every call from a service to one that is built on it.
-type above struct{ k *Keeper }
+type above struct{ k *services }
 
 func (a above) OnHeartbeat(beat members.Heartbeat) {
 	a.k.repair.OnHeartbeat(beat)

@@ -13,7 +13,7 @@ import (
 func TestAKeeperWithNoSessionSaysThatItIsShortOfProcessor(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := keepertest.Empty(t)
-		k := New(s.Base, s.Load, s.Members)
+		k := New(s.Base, s.Load, s.Members, nil)
 		beat, now := k.Deadline.Beat(), k.SteadyTime()
 		for _, gap := range []time.Duration{0, beat, 4 * beat} {
 			now += gap

@@ -38,7 +38,7 @@ func TestWhichLinksCutAKeeperOff(t *testing.T) {
 						return api.PingReply{Padding: req.Padding}, nil
 					})
 				}
-				k := New(s.Base, s.Load, s.Members)
+				k := New(s.Base, s.Load, s.Members, nil)
 				go k.CheckLinks(t.Context())
 				time.Sleep(k.Deadline.Prompt() * 3 / 2)
 				if cutOff := k.Health.CutOff.Load(); cutOff != c.cutOff {
@@ -78,7 +78,7 @@ func TestAFewHostsCannotKeepAKeeperRestingWhileNoOtherWorks(t *testing.T) {
 						v.Working = append(v.Working, v.Self)
 					}
 				})
-				if err := New(s.Base, s.Load, s.Members).tryWaking(t.Context()); (err == nil) != c.wakes {
+				if err := New(s.Base, s.Load, s.Members, nil).tryWaking(t.Context()); (err == nil) != c.wakes {
 					t.Errorf("its try to take back its work ended with %v", err)
 				}
 			})

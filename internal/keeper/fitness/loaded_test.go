@@ -33,7 +33,7 @@ func lateHosts(t *testing.T, after func(*keepertest.Swarm) time.Duration, loaded
 			s.StartRebuilds(h, rebuilder, 1, 1)
 		}
 	}
-	return New(s.Base, s.Load, s.Members), hosts, pings
+	return New(s.Base, s.Load, s.Members, nil), hosts, pings
 }
 
 // B2842.

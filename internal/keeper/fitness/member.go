@@ -18,23 +18,23 @@ var ErrRestart = errors.New("etcd has stopped, so this keeper must be started ag
 
 // memberFailure returns why this keeper's own etcd has stopped for good, if it has.
 func (s *Service) memberFailure() error {
-	if s.Member == nil {
+	if s.member == nil {
 		return nil
 	}
-	return s.Member.Failure()
+	return s.member.Failure()
 }
 
 // awaitsFormer returns an error that names the former members that this keeper's etcd is waiting for, if any.
 func (s *Service) awaitsFormer() error {
-	if s.Member == nil {
+	if s.member == nil {
 		return nil
 	}
-	return s.Member.Waiting()
+	return s.member.Waiting()
 }
 
 // LacksVote reports whether this keeper is a member that is not part of a quorum. It can still do its
 // work, through the other members, but the quorum would not survive the loss of as many of those.
-func (s *Service) LacksVote() bool { return s.Member != nil && !s.Member.Votes() }
+func (s *Service) LacksVote() bool { return s.member != nil && !s.member.Votes() }
 
 // VoteOverdue returns for how long a keeper that has a session has lacked its vote, and whether that is over a grace.
 func (s *Service) VoteOverdue(keeper identity.ID) (time.Duration, bool) {

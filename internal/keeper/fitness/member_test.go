@@ -44,8 +44,7 @@ func TestAKeeperStartsAgainOnceItsEtcdHasRunOutOfDescriptors(t *testing.T) {
 	member := memberShortOfDescriptors(t)
 	simtest.Run(t, func(t *testing.T) {
 		s := keepertest.Empty(t)
-		k := New(s.Base, s.Load, s.Members)
-		k.Member = member
+		k := New(s.Base, s.Load, s.Members, member)
 		ctx, cancel := context.WithTimeout(t.Context(), k.Deadline.Grace())
 		defer cancel()
 		if err := k.AwaitRestart(ctx); !errors.Is(err, ErrRestart) {
@@ -59,8 +58,7 @@ func TestAKeeperWhoseEtcdHasJustFailedSaysWhy(t *testing.T) {
 	member := memberShortOfDescriptors(t)
 	simtest.Run(t, func(t *testing.T) {
 		s := keepertest.Empty(t)
-		k := New(s.Base, s.Load, s.Members)
-		k.Member = member
+		k := New(s.Base, s.Load, s.Members, member)
 		if why := k.WhyNoSession(); !strings.Contains(why, member.Failure().Error()) {
 			t.Errorf("it says: %s", why)
 		}

@@ -18,17 +18,15 @@ type Service struct {
 	*node.Node
 	load    *load.Service
 	members *members.Service
-
-	// Member is this keeper's part of etcd, if it has one. It must be set before the first tick.
-	Member *quorum.Node
+	member  *quorum.Node // this keeper's part of etcd, if it has one
 
 	absences absences
 	recalled sync.Once
 }
 
 // New returns the service. It starts nothing.
-func New(n *node.Node, load *load.Service, members *members.Service) *Service {
-	return &Service{Node: n, load: load, members: members}
+func New(n *node.Node, load *load.Service, members *members.Service, member *quorum.Node) *Service {
+	return &Service{Node: n, load: load, members: members, member: member}
 }
 
 // Register has a server answer this service's calls.

@@ -53,10 +53,10 @@ type Swarm struct {
 func Empty(t *testing.T) *Swarm {
 	n := nodetest.New(t)
 	s := &Swarm{Base: n.Node, Load: load.New(n.Node), Network: n.Network, EtcdMember: n.Member, t: t}
-	var err error
-	s.Trust, err = trust.New(n.Node)
+	sets, err := trust.OpenSets(&n.Config)
 	nodetest.Check(t, err)
-	s.Generation = generation.New(n.Node, s.Load, s.Trust)
+	s.Trust = trust.New(n.Node, sets)
+	s.Generation = generation.New(n.Node, s.Load, s.Trust, false)
 	s.Groups = groups.New(n.Node, s.Generation, new(stopgap.Copies))
 	s.Members = members.New(n.Node, members.Deps{Load: s.Load, Trust: s.Trust, Generation: s.Generation, Groups: s.Groups, Above: &s.Above})
 	n.Open(s.Members.Note, s.Groups.Note)

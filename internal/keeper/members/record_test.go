@@ -49,10 +49,10 @@ func newJoiner(t *testing.T) *joiner {
 	n, j := nodetest.New(t), new(joiner)
 	j.etcd.Store, n.Etcd = n.Etcd, &j.etcd
 	deps := Deps{Load: load.New(n.Node)}
-	var err error
-	deps.Trust, err = trust.New(n.Node)
+	sets, err := trust.OpenSets(&n.Config)
 	check(t, err)
-	deps.Generation = generation.New(n.Node, deps.Load, deps.Trust)
+	deps.Trust = trust.New(n.Node, sets)
+	deps.Generation = generation.New(n.Node, deps.Load, deps.Trust, false)
 	j.Service = New(n.Node, deps)
 	n.Open(j.Note, nil)
 	j.SetView(&view.View{Session: 1})

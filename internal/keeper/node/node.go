@@ -58,8 +58,8 @@ type Node struct {
 	Config
 	Deadline   settings.Deadline
 	Client     *rpc.Client
-	Relays     *rpc.Relays      // of Client; see package relay
-	Catalog    *catalog.Catalog // nil until the keeper runs
+	Relays     *rpc.Relays // of Client; see package relay
+	Catalog    *catalog.Catalog
 	Tasks      *task.Runner
 	Challenger *challenge.Challenger
 	Health     Health
@@ -77,10 +77,10 @@ type Node struct {
 }
 
 // New returns a node with an empty view. Its owner must close its client.
-func New(cfg Config) *Node {
+func New(cfg Config, c *catalog.Catalog, started time.Time) *Node {
 	d := cfg.Settings.Deadline
 	n := &Node{
-		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(), Origin: time.Duration(time.Now().UnixNano()),
+		Config: cfg, Catalog: c, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: started, Origin: time.Duration(started.UnixNano()),
 		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg), dates: knownDates{asked: Ages{}},
 	}
 	n.Relays = rpc.NewRelays(d.CallOverdue())
@@ -124,7 +124,7 @@ func (n *Node) DateMS(steady time.Duration) int64 {
 }
 
 // Files returns the folder of the keeper's own files.
-func (n *Node) Files() disk.FS { return cmp.Or(n.FS, disk.Dir(n.DataDir)) }
+func (c *Config) Files() disk.FS { return cmp.Or(c.FS, disk.Dir(c.DataDir)) }
 
 // ID returns this keeper's key.
 func (n *Node) ID() identity.ID { return n.Self.ID() }

@@ -18,7 +18,7 @@ type rig struct {
 
 func serviceOn(s *keepertest.Swarm) *Service {
 	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
-	return New(s.Base, Deps{Load: s.Load, Groups: s.Groups, Members: s.Members, Audit: auditing, Fitness: fitness.New(s.Base, s.Load, s.Members),
+	return New(s.Base, Deps{Load: s.Load, Groups: s.Groups, Members: s.Members, Audit: auditing, Fitness: fitness.New(s.Base, s.Load, s.Members, nil),
 		Intake: intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing}),
 	})
 }

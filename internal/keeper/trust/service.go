@@ -13,17 +13,11 @@ import (
 // Service is safe for concurrent use.
 type Service struct {
 	*node.Node
-	sets *setStore
+	sets *Sets
 }
 
-// New adopts the set on the keeper's disk. It fails if the keeper may not run under that set.
-func New(n *node.Node) (*Service, error) {
-	sets, err := openSetStore(&n.Config)
-	if err != nil {
-		return nil, err
-	}
-	return &Service{Node: n, sets: sets}, nil
-}
+// New returns the service. It starts nothing.
+func New(n *node.Node, sets *Sets) *Service { return &Service{Node: n, sets: sets} }
 
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {

@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +27,10 @@ const (
 	maxOverruledFile = 1 << 20
 )
 
-// setStore keeps the newest signed set on the keeper's own disk. It is not in the
+// Sets keeps the newest signed set on the keeper's own disk. It is not in the
 // catalog, since it decides who may connect to etcd. The keeper learns of a newer
 // one from the admin, from other keepers' gossip, and from what hosts remember.
-type setStore struct {
+type Sets struct {
 	fs   disk.FS
 	self *identity.Self
 	log  *slog.Logger
@@ -41,9 +40,9 @@ type setStore struct {
 	savedOverruled []identity.SignedSet
 }
 
-// openSetStore adopts the saved set, gives cfg its members, and checks that the keeper may run under it.
-func openSetStore(cfg *node.Config) (*setStore, error) {
-	s, trust := &setStore{fs: cmp.Or(cfg.FS, disk.Dir(cfg.DataDir)), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
+// OpenSets adopts the saved set, gives cfg its members, and checks that the keeper may run under it.
+func OpenSets(cfg *node.Config) (*Sets, error) {
+	s, trust := &Sets{fs: cfg.Files(), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
 	var err error
 	if s.saved, err = disk.ReadFile(s.fs, setFile, maxSetFile); err == nil {
 		_, err = trust.Adopt(s.saved)
@@ -67,7 +66,7 @@ func openSetStore(cfg *node.Config) (*setStore, error) {
 }
 
 // adopt takes up a set if it is newer. The newest is on disk when it returns nil.
-func (s *setStore) adopt(signed ...identity.SignedSet) error {
+func (s *Sets) adopt(signed ...identity.SignedSet) error {
 	trust := s.self.Trust()
 	changed, err := trust.Adopt(signed...)
 	if err != nil {
@@ -93,9 +92,9 @@ func (s *setStore) adopt(signed ...identity.SignedSet) error {
 	return nil
 }
 
-// hear is [setStore.adopt] for a set that came with some other message. A false
+// hear is [Sets.adopt] for a set that came with some other message. A false
 // one changes nothing, and a failed save is tried again with the next.
-func (s *setStore) hear(signed ...identity.SignedSet) {
+func (s *Sets) hear(signed ...identity.SignedSet) {
 	if err := s.adopt(signed...); err != nil && rpc.CodeOf(err) != rpc.Denied {
 		s.log.Warn("a restart would forget the newest set", "error", err)
 	}

@@ -41,7 +41,7 @@ func New(t *testing.T) Node {
 	n := node.New(node.Config{
 		Self: self, Settings: settings.Network{Code: TwoOfFour, Deadline: settings.DefaultDeadline}, Log: slog.New(slog.DiscardHandler),
 		FS: disktest.New(), Dial: rpctest.Dial(t), Etcd: etcd.Client(simtest.Sockets(t, simtest.Loopback)),
-	})
+	}, nil, time.Now())
 	// It charges no budget, so that a test may replace the catalog.
 	n.Client = rpctest.Client(t, self)
 	return Node{n, network, member, t}

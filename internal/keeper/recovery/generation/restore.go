@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -14,15 +15,13 @@ import (
 // the catalog has that on record. The keeper may be restarted in between, by someone who does not say so.
 const restoredFile = "restored"
 
-// NoteRestore finds out whether the keeper has been restored from a backup. It must be called before the first tick.
-func (s *Service) NoteRestore() error {
-	if s.Restored {
-		s.restored.Store(true)
-		return disk.WriteFile(s.Files(), restoredFile, nil)
+// NoteRestore reports whether the keeper has been restored from a backup, at this start or at one that the catalog has yet to record.
+func NoteRestore(cfg *node.Config) (restored bool, _ error) {
+	if cfg.Restored {
+		return true, disk.WriteFile(cfg.Files(), restoredFile, nil)
 	}
-	_, err := disk.ReadFile(s.Files(), restoredFile, 0)
-	s.restored.Store(err == nil)
-	return nil
+	_, err := disk.ReadFile(cfg.Files(), restoredFile, 0)
+	return err == nil, nil
 }
 
 // Restoring reports whether the keeper has been restored from a backup, and the catalog does not say so yet.

@@ -34,9 +34,11 @@ type Service struct {
 	shownNoted time.Duration // a steady time; only the tick uses it
 }
 
-// New returns the service. It starts nothing.
-func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
-	return &Service{Node: n, load: load, trust: trust}
+// New returns the service. It starts nothing. restored is what [NoteRestore] reported.
+func New(n *node.Node, load *load.Service, trust *trust.Service, restored bool) *Service {
+	s := &Service{Node: n, load: load, trust: trust}
+	s.restored.Store(restored)
+	return s
 }
 
 // Tick begins a generation or ends its wait, if either is due, and renews the tally and the list of forgotten hosts.
