@@ -199,3 +199,13 @@ Seven of these were run again at 817f5396, and traced further. A copy of the kee
 | 171320 | `kept`, `trash` | [B2463](bugs/b2463-the-judge-blamed-a-replaced-liars-upload.md), in the judge |
 | 172455 | `not-robbed` | B1425, by its verdict: the seat went to a shelf that a thief had ordered |
 | 170469, 172270 | nothing | No fix was meant for them, so the order of events has probably changed, and their causes remain |
+
+## Seeds 8810001 to 8810300
+They ran at b0340ba9, which has signed sides, the suspension of starvers and the split client. 296 passed. None lost a file or stopped repair. Each of the four that failed was also run at ba470c3f.
+
+| seed | broke | at ba470c3f | cause |
+|---|---|---|---|
+| 8810035 | `remembered` | fails too | [B55](bugs/b55-the-admins-word.md), by its faults: the keepers went back to a backup together with the hosts that ran |
+| 8810074 | `warned` | fails too | The judge. After 43 minutes in which the catalog took no write, `status` warned that 13 shelves "already lacked slots when the keepers started" ([B175](bugs/b175-a-wrong-clock-hides-an-old-loss.md)). The judge goes by the report's figures, and does not know that warning. It was not changed |
+| 8810138 | `not-robbed` | passes | A host that was mostly down stalled on a challenge, and that shelf was marked lost. Its seat moved 50 minutes later, when the host had long been sound. Like [B1670](bugs/b1670-a-mostly-down-host-loses-its-seats.md), from the trace alone |
+| 8810287 | `not-robbed` | passes | A seat moved while a stolen key was ordering rebuilds of it. Like [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md), from the verdict alone |

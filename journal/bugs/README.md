@@ -674,6 +674,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchallenged for longer than a period while keepers are cut off | **open** |
 | [B2681](b2681-sure-but-not-yet-not-found.md) | an ID that was never stored can be `unavailable` while `status` is sure | **open** |
 | [B2682](b2682-a-second-copy-after-an-old-catalog.md) | a file that is stored again after an old or lost catalog can get a second copy | **open** |
+| [B2683](b2683-an-offer-panicked-on-a-group-sealed-empty.md) | an offer failed with a panic if the keeper's latest group had been sealed empty | fixed |
 | [B2720](b2720-keys-were-published.md) | keys were published by pipes, the gateway and S3, and chains' keys by `put` | fixed |
 | [B2740](b2740-a-mirror-can-miss-an-overwrite.md) | a mirror that goes by size and date keeps the old bytes of an object that it copied during an overwrite | **limit** |
 | [B2741](b2741-a-bucket-in-the-host-name-was-ignored.md) | a bucket in the host name was ignored, so a sync deleted local files and a write went to another bucket | fixed |
@@ -692,7 +693,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2844](b2844-a-blind-keeper-believes-lying-probers.md) | a keeper that is cut off from most hosts believes the liars among the few that it reaches | **open** |
 | [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that was listed late, and could not be rebuilt, cost sound hosts their seats | **open** |
 | [B2880](b2880-a-lost-catalog-forgets-an-invitation.md) | after a lost catalog, an upgraded network stored with no limit and without its admin's word on sides | fixed |
-| [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | **open** |
+| [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | fixed |
 | [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | **open** |
 | [B2900](b2900-keys-passed-in-letters-and-some-tars.md) | keys passed the search in letters, and in some plain tars | fixed |
 | [B2901](b2901-a-secret-in-a-terse-note.md) | a secret in a note that neither begins nor is named like one is stored | **limit** |
+| [B3000](b3000-one-invitation-waits-for-sides.md) | an upgraded network with one invitation takes no store after a lost catalog, until its admin signs that it has no sides | **open** |
+| [B3020](b3020-a-suspended-host-can-keep-its-seats.md) | a suspended host that serves again keeps its seats, though P224 says that they all move | **open** |
