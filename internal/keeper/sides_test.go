@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -55,6 +56,8 @@ func TestOnceSidesAreSignedEachKeepsOldAndNewFilesAlone(t *testing.T) {
 			files := []file{s.put(1000), s.put(ownGroup)}
 			sides[1] = s.addSomeInvited("second", 3)
 			files = append(files, s.put(ownGroup))
+			// Two of the side's hosts may have drawn the seats that belong to no side, which they never leave (B825). It needs two more.
+			sides[1] = append(sides[1], s.addSomeInvited("second", 1)...)
 			s.signSides(2, "second")
 			s.inTime("the moves", func() { s.awaitOwnSeats(2) })
 			for range 3 {
@@ -66,6 +69,28 @@ func TestOnceSidesAreSignedEachKeepsOldAndNewFilesAlone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The second side's only hosts have the two seats that belong to no side. The file outlives the first side all the same.
+func TestASidesHostsInGuestsSeatsTakeOverFromStandIns(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := storeIn(startClosedSwarmOf(t, 6, 6))
+		second := s.addSomeInvited("second", 2)
+		stop(s.holders[4:]...)
+		s.awaitWhole(s.f, s.holders[4:]...)
+		s.addGuest() // Guests could take the seats that they leave.
+		s.addGuest()
+		s.signSides(2, "second")
+		time.Sleep(2 * time.Duration(s.deadline))
+		var stays error
+		if holders := s.awaitWhole(s.f); !slices.Contains(second, holders[1]) || !slices.Contains(second, holders[3]) {
+			stays = errors.New("two hosts of the second side have seats, and the first side still has theirs")
+		}
+		knownbug.Shows(t, "B825", stays)
+
+		stop(slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(second, h) })...)
+		s.wantReadNow(s.f)
+	})
 }
 
 // The hosts that run are enough for each side. A draw may keep to the sides by chance, so there are many.

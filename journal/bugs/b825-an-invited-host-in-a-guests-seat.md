@@ -5,6 +5,9 @@ Status: open. Effect: repair.
 ## How it showed
 Found by reading the planner, when stand-ins were added. `TestAnInvitedHostInAGuestsSeatTakesOverFromAStandIn` is the expected failure.
 
+With sides it made `TestOnceSidesAreSignedEachKeepsOldAndNewFilesAlone` fail by chance, in 7 runs of 144. That test's second side had three hosts, at 2 of 6. Each time they ended in seats 3, 4 and 5 of one group, so none was free for seat 1.
+The side still had more than k seats there. The test now adds a fourth host before signing, which leaves two for the side's own seats after any draw. `TestASidesHostsInGuestsSeatsTakeOverFromStandIns` is the expected failure for sides.
+
 ## Cause
 Seats are for invited hosts by index, and a stand-in is replaced only by a host that has no seat in the group. In a swarm whose invited hosts all have one, some may sit in the last (n−k)/2.
 The group then has enough invited hosts, but not in the right seats. The same holds for a host that stands in for another [side](../signed-sides.md), while all of that side's hosts have seats in the group.
