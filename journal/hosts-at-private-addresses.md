@@ -46,3 +46,8 @@ A private network has no finer scopes. To shut loopback hosts out of a LAN could
   We did not let that host decide, since keys are free.
 - **A file with fewer than k slots outside** cannot be rebuilt there, since a rebuild pulls, and no file passes through a keeper ([B2784](bugs/b2784-no-rebuild-out-of-a-private-network.md)).
 - **A public address behind a firewall** that lets in only the keepers is [B172](bugs/b172-a-host-serves-only-keepers.md).
+
+## A rebuild that waits for hosts outside
+`TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers` missed its deadline in about one run of ten, with 30 hosts outside. We first blamed the draw, but to prefer the host inside changed nothing: 5 runs of 48 failed.
+That host had been asked in time. It then spent 10 s or more, of a deadline of 20 s, on dials that got no answer. Moves that failed leave strays on the hosts outside, and those are listed as sources.
+This is not mended, and has no expected failure yet, since it depends on chance. In the test those calls now fail at once.
