@@ -36,19 +36,23 @@ func TestEveryEncodedFieldHasANumber(t *testing.T) {
 		}
 	}
 	for name, s := range structs {
-		if err := checkKeys(s, slices.Contains(closed, name)); err != nil {
+		if err := checkKeys(s, slices.Contains(closed, name), map[int]bool{}); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
-func checkKeys(s *types.Struct, isClosed bool) error {
-	taken := map[int]bool{}
+func checkKeys(s *types.Struct, isClosed bool, taken map[int]bool) error {
 	for i := range s.NumFields() {
 		field, tag := s.Field(i), reflect.StructTag(s.Tag(i)).Get("cbor")
 		key, options, _ := strings.Cut(tag, ",")
 		number, err := strconv.Atoi(key)
+		inner, isStruct := field.Type().Underlying().(*types.Struct)
 		switch {
+		case field.Embedded() && isStruct && tag == "": // Its fields are encoded as the outer struct's own.
+			if err := checkKeys(inner, false, taken); err != nil {
+				return err
+			}
 		case options == "toarray" && isClosed:
 			return nil
 		case options == "toarray":
