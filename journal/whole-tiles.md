@@ -1,5 +1,9 @@
 # Whole tiles
 
+**This is not merged.** It is [a patch](unmerged/whole-tiles.patch), which was taken back since it fails a fault test now and then.
+With 15 helpers that withhold, `TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut` allows 17 times a calm rebuild. The patch halves the calm one, to 2.1 s, and the other takes 34.1 s as before.
+But under the race detector it took 37 s once, and 39 s in one further run of 27. Without the patch all of 28 runs took 34.1 s. The cause was not traced; the parts into which whole blocks are cut are the first suspect.
+
 ## The problem
 On hard disks 2 PB healed in 1.08 of the deadline, where the links need 0.55. The disks were only 65% busy. A rebuild had two half tiles under way, and each waited for the slowest of 16 disks.
 And a stand-in asked for its tile a megabyte at a time, so other reads came between, and each cost a seek.
