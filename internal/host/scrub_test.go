@@ -34,12 +34,15 @@ func TestAKeeperCanHaveAShelfScrubbedAtOnce(t *testing.T) {
 
 func TestAHostKnowsOnlyOfScrubsThatFoundASlotWhole(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		r := newRig(t, time.Hour) // The host's own scrub is ten minutes off.
+		r := newRig(t, time.Hour)
 		s := r.open(5000, 6000, 7000, 8000)
+		since := func(i int) (time.Duration, error) {
+			return api.SinceScrub.Do(t.Context(), r.asOperator, r.peer, api.SlotOnShelf{Shelf: s.ID, Offset: s.Slots[i].Offset})
+		}
 		want := func(when string, known ...int) {
 			t.Helper()
-			for i, sl := range s.Slots {
-				age, err := api.SinceScrub.Do(t.Context(), r.asOperator, r.peer, api.SlotOnShelf{Shelf: s.ID, Offset: sl.Offset})
+			for i := range s.Slots {
+				age, err := since(i)
 				if (err == nil) != slices.Contains(known, i) || err == nil && (age-time.Minute).Abs() > time.Second {
 					t.Errorf("%s, slot %d was read %v ago: %v", when, i, age, err)
 				}
@@ -50,6 +53,13 @@ func TestAHostKnowsOnlyOfScrubsThatFoundASlotWhole(t *testing.T) {
 		}
 		want("before any scrub")
 		r.rot(s, 2)
+		// The host's own first round comes at a random time, and its next ten minutes later.
+		for end := time.Now().Add(time.Hour); time.Now().Before(end); time.Sleep(10 * time.Second) {
+			if _, err := since(0); err == nil {
+				break
+			}
+		}
+		time.Sleep(time.Minute)
 		must(order(r, api.ScrubShelf, s.ID))
 		time.Sleep(time.Minute)
 		r.want("", r.put(s, s.Slots[1]))
