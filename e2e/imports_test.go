@@ -12,7 +12,7 @@ import (
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
 	secrets
-	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns
+	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns system/recent
 	rpc/latency rpc api config gather
 
 	client/errs client/streams client/core client/locate client/fetch client/upload client/verify client/names client/wiring
@@ -22,7 +22,7 @@ var order = strings.Fields(`
 
 	keeper/placement keeper/judge keeper/seats keeper/forecast keeper/repair/planner keeper/belief
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
-	keeper/recent keeper/task keeper/audit/challenge keeper/node
+	keeper/task keeper/audit/challenge keeper/node
 	keeper/load keeper/probe keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
 	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper

@@ -16,7 +16,7 @@ A remembered time is dated by its age and the clock as it is now (`recent/times.
 None.
 
 ## Tests
-`TestATimeIsDatedByTheClockAsItIsNow` in `keeper/recent`.
+`TestATimeIsDatedByTheClockAsItIsNow` in `system/recent`.
 
 ## Attacked
 Only by reading, by a model that tested fixes: no clock was set. A lead, not tried: the steady clock stops while a machine is suspended, so a proof from before that would be dated too late.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // senders decides who may send a file that others are sending too. Waiting for them

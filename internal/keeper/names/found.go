@@ -13,8 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // highestVersions returns [api.NameLoss.Found], by the survey as it stands. The known versions count even if their hosts are away.

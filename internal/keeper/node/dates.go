@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // The dates in the catalog are by clocks that may have been wrong. So keepers also time each date by their

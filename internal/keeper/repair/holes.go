@@ -12,10 +12,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/system/pause"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // A host may finish a rebuild with holes, and say that it could not make those slots. The keeper does not

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/system/guard"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // A Kind is a kind of background work. Every tick asks for whatever looks
