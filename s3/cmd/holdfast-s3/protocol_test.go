@@ -29,7 +29,7 @@ func TestProtocol(t *testing.T) {
 		"buckets": testBuckets, "objects": testObjects, "list": testListings, "sums": testChecksums,
 		"auth": testSignatures, "rest": testUnsupported, "parts": testMultipart, "refused": testRefusedMultipart,
 		"whole": testUnderstood, "acl": testPrivateACLs, "if": testConditions, "dates": testDates, "self": testCopyOntoItself, "again": testRepeatedComplete,
-		"mirror": testMirrorOfAnOverwrite,
+		"mirror": testMirrorOfAnOverwrite, "retries": testDatesOfRetries,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			a.want(t, 200, "PUT /"+bucket, "")

@@ -27,7 +27,7 @@ func (f *front) CreateMultipartUpload(request context.Context, in s3response.Cre
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	attributes := h.attributes()
-	attributes.Modified = startOf(request)
+	attributes.Modified = firstAttemptOf(request)
 	out.Bucket, out.Key = *in.Bucket, *in.Key
 	out.UploadId, err = f.uploads.add(&upload{
 		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]*part{},

@@ -38,7 +38,7 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
-	o.Checksum, o.Modified = body.checksum.String(), startOf(request)
+	o.Checksum, o.Modified = body.checksum.String(), firstAttemptOf(request)
 	if err := f.apply(request, *in.Bucket, writing(request, o)); err != nil {
 		return out, err
 	}

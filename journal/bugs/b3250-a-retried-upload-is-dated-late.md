@@ -1,0 +1,33 @@
+# B3250: an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite
+
+Status: fixed.
+
+## How it showed
+`aws s3 sync` began to upload a file of 3 MB. The file was replaced by one of the same size, and two seconds later the front was killed and started again.
+That sync and the next exited 0, and the bucket kept the old bytes, in both of two runs.
+
+## Cause
+aws-cli signs each attempt anew, and sends the file that it opened for the first. Since [B2021](b2021-a-small-write-behind-a-proxy-is-dated-late.md) an object has the date of its signature, which was then later than the rewrite.
+A 503 has the same effect as a restart.
+
+## Fix
+Amazon's libraries give all attempts at a request one ID, and number them. A retry gets the date of its first attempt (`front/attempts.go`).
+A front that did not see that attempt dates the retry 15 minutes early. We chose that figure since a slow clock may already date a write as early, so the most that a date can be off by only doubles.
+
+## Options
+| for a retry whose first attempt was not seen | why not |
+|---|---|
+| refuse it for good | Each restart, each refused connection and each second front would fail uploads that succeed today, also for writers that never look at a date |
+| date it in 1970 | Every mirror that goes by dates would miss the overwrite, and a clean-up by age would delete the object |
+| save first attempts on the disk | It misses those that never arrived, or went to another front |
+| date every retry early, and remember nothing | Overload makes retries common, and each would widen [B2740](b2740-a-mirror-can-miss-an-overwrite.md) |
+
+## Cost
+The next sync sends once more a file that changed in the 15 minutes before such a retry. B2740's window is wider by that much for it.
+
+## What is left
+No request says when its sender read the file. So a rewrite is still missed if the attempts that a front never saw took over 15 minutes, or if the client does not mark its retries.
+That is B2740's choice again: each minute that a date is moved back for the uploader is one in which a mirror can miss the overwrite.
+
+## Tests
+`TestProtocol/retries` in `s3/cmd/holdfast-s3`.
