@@ -20,6 +20,10 @@ const (
 	handshakeHeadStart = 2 * time.Second
 )
 
+// internetSegment fills a packet of 1,280 bytes, which every path must carry for IPv6. A badly set tunnel drops larger ones without
+// a word, so a handshake succeeds and every transfer then stalls. The price is 1% of a link. See journal/bugs/b3251.
+const internetSegment = 1280 - 40 - 20
+
 var errTooPrivate = errors.New("that address is more private than the one that the host joined from")
 
 type minScopeKey struct{}
@@ -41,6 +45,9 @@ func dialTCP(opts ClientOptions) Dial {
 		to, _ := netip.ParseAddrPort(address)
 		if ScopeOf(to.Addr()) < minScopeIn(ctx) {
 			return errTooPrivate
+		}
+		if ScopeOf(to.Addr()) == Internet {
+			limitSegments(socket, internetSegment)
 		}
 		if opts.Source.IsValid() {
 			sharePorts(socket)

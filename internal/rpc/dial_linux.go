@@ -11,3 +11,8 @@ import (
 func sharePorts(socket syscall.RawConn) {
 	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
 }
+
+// limitSegments bounds the TCP segments that a socket sends, and those that it asks its peer for.
+func limitSegments(socket syscall.RawConn, bytes int) {
+	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, bytes) })
+}

@@ -22,3 +22,18 @@ func TestASocketWithASourceAddressGetsItsPortOnlyWhenItConnects(t *testing.T) {
 		t.Errorf("the option is %d (%v)", deferred, err)
 	}
 }
+
+// B3251: transfers stalled behind a router that dropped large packets. No socket here connects.
+func TestOnlyCallsOverTheInternetUseSmallPackets(t *testing.T) {
+	segment, errEnough := 0, errors.New("enough")
+	dial := dialTCP(ClientOptions{Prepare: func(_ context.Context, socket syscall.RawConn) error {
+		return errors.Join(errEnough, socket.Control(func(fd uintptr) {
+			segment, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		}))
+	}})
+	for addr, small := range map[string]bool{"203.0.113.1:1": true, "10.0.0.1:1": false, "127.0.0.1:1": false} {
+		if _, err := dial(t.Context(), "tcp", addr); !errors.Is(err, errEnough) || (segment == 1220) != small {
+			t.Errorf("a call to %s has segments of %d bytes (%v)", addr, segment, err)
+		}
+	}
+}

@@ -6,3 +6,6 @@ import "syscall"
 
 // sharePorts has a counterpart only on Linux.
 func sharePorts(syscall.RawConn) {}
+
+// limitSegments does nothing: Windows lacks the option.
+func limitSegments(syscall.RawConn, int) {}
