@@ -43,6 +43,13 @@
 //   - flood: hosts have a 25th of --link, and other operators offer five times what those links can take. Their
 //     stores may be refused as busy.
 //
+// Six more store one file of --big bytes on a new swarm, and read it back. They give MB/s, and the bytes that the operator
+// sent and that hosts sent each other. For 1 Gbit/s add --operator-link 1gbit --mtu 9000 --hosts 120 --big 4GiB.
+//
+//   - big, big-pipe, big-gateway, big-package: by put, from a file and from stdin, through a gateway, and by the Go package.
+//   - aws-cli: by aws s3 cp with its defaults, through holdfast-s3, which must lie beside holdfast.
+//   - bad-relay: by put, to 24 hosts of which one is cut off from the other 23.
+//
 // # The crowd
 //
 // One file in parts is stored, and the swarm starts again on capped links. Readers, each a process with an address

@@ -84,13 +84,9 @@ func (s *stage) store(ctx context.Context) error {
 	if err := load.Each(ctx, files, 16, func(ctx context.Context, _ int, f load.File) error { return gateway.Fetch(ctx, f) }); err != nil {
 		return err
 	}
-	cost, err := s.diskCost()
-	if err != nil {
-		return err
-	}
-	slots := int64(float64(load.TotalSize(files)) * cost)
-	s.report("store", "%.1f%% of the link in slot bytes; %.2f bytes sent for each; %d files in %.1f s; client peak %d MiB",
-		s.percent(slots, took), float64(sent)/float64(slots), len(files), took.Seconds(), usage.PeakMemory>>20)
+	size := load.TotalSize(files)
+	s.report("store", "%.2f MB/s, %.1f%% of the link in file bytes; %.2f bytes sent for each; %d files in %.1f s; client peak %d MiB",
+		float64(size)/1e6/took.Seconds(), s.percent(size, took), float64(sent)/float64(size), len(files), took.Seconds(), usage.PeakMemory>>20)
 	return nil
 }
 

@@ -3,6 +3,7 @@
 package links
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ type Params struct {
 	RoundTrip time.Duration
 	Seed      uint64
 	Cases     []string
+
+	OperatorLink unit.Rate // in place of Swarm.Link, unless it is zero
+	Big          unit.Size // of the file in the cases that store one
 
 	Bulk    unit.Size // of files in a bulk store; a restore has three times as much
 	Samples int       // files behind each p99
@@ -57,6 +61,12 @@ var trials = []trial{
 	{"paused-keeper", (*stage).pausedKeeper, threeKeepers},
 	{"unreachable", (*stage).unreachableHost, threeKeepers},
 	{"flood", (*stage).flood, slowHostLinks},
+	{"big", (*stage).big, asGiven},
+	{"big-pipe", (*stage).bigByPipe, asGiven},
+	{"big-gateway", (*stage).bigByGateway, asGiven},
+	{"big-package", (*stage).bigByPackage, asGiven},
+	{"aws-cli", (*stage).awsCLI, asGiven},
+	{"bad-relay", (*stage).badRelay, oneGroup},
 }
 
 // Cases returns the names of all cases, in the order in which they run.
@@ -85,6 +95,7 @@ var commandsIP, longPutIP = swarm.OperatorIP(0), swarm.OperatorIP(1)
 
 // Run runs the cases, and writes a line to out for each figure.
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
+	p.OperatorLink = cmp.Or(p.OperatorLink, p.Swarm.Link)
 	s := &stage{Params: p, network: network, out: out, operators: 1}
 	defer func() { err = errors.Join(err, s.closeSwarm()) }()
 	for i, t := range trials {
@@ -123,7 +134,7 @@ func (s *stage) startSwarm(ctx context.Context, t trial) (err error) {
 		links = append(links, netns.Link{Addr: h.IP(), Up: options.Link, Down: options.Link})
 	}
 	for i := range maxOperators {
-		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: s.Swarm.Link, Down: s.Swarm.Link})
+		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: s.OperatorLink, Down: s.OperatorLink})
 	}
 	if !first {
 		return s.network.CapInstead(links)

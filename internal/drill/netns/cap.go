@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -18,15 +19,17 @@ type Link struct {
 }
 
 const (
-	// mtu is Ethernet's. One of loopback's own 64 KiB packets would fill a slow
+	// usualMTU is Ethernet's. One of loopback's own 64 KiB packets would fill a slow
 	// link for a third of a second, and hide the cost of headers.
-	mtu = 1500
+	usualMTU = 1500
 	// minQueue leaves room for three connections' first windows of ten packets.
-	minQueue = 32 * mtu
+	minQueue = 32 * usualMTU
 	// tick is the longest that the kernel's timer may be late. A link may catch
 	// up by this much in one burst.
 	tick = 4 * time.Millisecond
 )
+
+func (n *Network) mtu() int { return cmp.Or(n.MTU, usualMTU) }
 
 // Cap limits links. A packet waits for its sender's upload and then for its
 // receiver's download, and is dropped if either has more than queue's worth
@@ -36,7 +39,7 @@ func (n *Network) Cap(links []Link, queue time.Duration) error {
 	// A device shapes only what it sends, so downloads take a turn through a second one.
 	if err := ip(fmt.Sprintf(`link set lo mtu %d gso_max_segs 1 txqueuelen 10000
 		link add name downlinks mtu %[1]d txqueuelen 10000 type ifb
-		link set downlinks up`, mtu)); err != nil {
+		link set downlinks up`, n.mtu())); err != nil {
 		return err
 	}
 	n.queue = queue
@@ -51,8 +54,8 @@ func (n *Network) CapInstead(links []Link) error {
 
 // shapers returns the tc script that limits links both ways.
 func (n *Network) shapers(links []Link) string {
-	up := shaper{device: "lo", field: "src", fieldAt: 12, queue: n.queue}
-	down := shaper{device: "downlinks", field: "dst", fieldAt: 16, queue: n.queue}
+	up := shaper{device: "lo", field: "src", fieldAt: 12, network: n}
+	down := shaper{device: "downlinks", field: "dst", fieldAt: 16, network: n}
 	for _, l := range links {
 		up.add(l.Addr, l.Up)
 		down.add(l.Addr, l.Down)
@@ -68,7 +71,7 @@ func (n *Network) Recap(l Link) error {
 	if i < 0 {
 		return fmt.Errorf("%s has no cap", l.Addr)
 	}
-	return tc(shape("change", "lo", i, l.Up, n.queue) + shape("change", "downlinks", i, l.Down, n.queue))
+	return tc(n.shape("change", "lo", i, l.Up) + n.shape("change", "downlinks", i, l.Down))
 }
 
 // Overruns counts the packets that the kernel has lost, not for a cap or a
@@ -94,7 +97,7 @@ type shaper struct {
 	device  string
 	field   string // of the IP header
 	fieldAt int    // its offset
-	queue   time.Duration
+	network *Network
 	classes []string
 }
 
@@ -103,13 +106,14 @@ func (s *shaper) add(addr netip.Addr, rate unit.Rate) {
 		return
 	}
 	i := len(s.classes)
-	s.classes = append(s.classes, shape("add", s.device, i, rate, s.queue)+
+	s.classes = append(s.classes, s.network.shape("add", s.device, i, rate)+
 		fmt.Sprintf("filter add dev %s parent 1: prio 1 protocol ip u32 ht 2:%x: match ip %s %s/32 flowid 1:%x\n",
 			s.device, addr.As4()[3], s.field, addr, i+1))
 }
 
 // shape returns the lines that add or change the rate and queue of a device's i-th class.
-func shape(verb, device string, i int, rate unit.Rate, queue time.Duration) string {
+func (n *Network) shape(verb, device string, i int, rate unit.Rate) string {
+	mtu, queue := unit.Size(n.mtu()), n.queue
 	burst, limit := rate.In(tick)+2*mtu, max(rate.In(queue), minQueue)
 	return fmt.Sprintf("class %s dev %s parent 1: classid 1:%x htb rate %dbit burst %d cburst %[5]d quantum %d\n", verb, device, i+1, rate, burst, mtu) +
 		fmt.Sprintf("qdisc %s dev %s parent 1:%x bfifo limit %d\n", verb, device, i+1, limit)

@@ -36,7 +36,7 @@ func (n *Network) Delay(roundTrip time.Duration) error {
 			return err
 		}
 	}
-	if err := ip(fmt.Sprintf("link set far mtu %d txqueuelen 10000 up", mtu)); err != nil {
+	if err := ip(fmt.Sprintf("link set far mtu %d txqueuelen 10000 up", n.mtu())); err != nil {
 		return err
 	}
 	return tc(`qdisc replace dev far root pfifo limit 10000
@@ -66,7 +66,7 @@ func (n *Network) delay(device io.ReadWriter, by time.Duration) {
 	line, lateLine := newLine(device), newLine(device)
 	defer close(line)
 	defer close(lateLine)
-	for buf := make([]byte, mtu); ; {
+	for buf := make([]byte, n.mtu()); ; {
 		size, err := device.Read(buf)
 		if err != nil {
 			return

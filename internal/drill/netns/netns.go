@@ -21,6 +21,9 @@ var ErrUnsupported = errors.New("no private network (it takes Linux with ip, tc 
 // [Enter] makes one, so the machine's own network is never touched. Its
 // methods are safe for concurrent use.
 type Network struct {
+	// MTU is the largest packet on capped links, or zero for Ethernet's. Set it before [Network.Cap].
+	MTU int
+
 	mu       sync.Mutex
 	cuts     []*Cut
 	counters int

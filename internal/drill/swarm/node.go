@@ -121,6 +121,9 @@ func (n *Node) CPU() time.Duration {
 // but on Linux.
 func (n *Node) Memory() int64 { return n.current().memory() }
 
+// PeakMemory returns the most memory that the node has had since it started. It is zero but on Linux.
+func (n *Node) PeakMemory() int64 { return n.current().peakMemory() }
+
 func (n *Node) current() *process {
 	n.mu.Lock()
 	defer n.mu.Unlock()
