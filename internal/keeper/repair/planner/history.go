@@ -24,6 +24,8 @@ type history struct {
 	falseHoles   bool            // a host left a hole that the keeper could have filled
 	retryAt      time.Time       // no host is asked before this
 	retryTriedAt time.Time       // none of triedHosts is asked before this
+
+	retryStandbyAt time.Time // nor any standby before this
 }
 
 // maxTried is how many of the hosts that have failed a shelf are remembered.

@@ -5,7 +5,7 @@
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
 // shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
 // repeating honest work. speed.go measures rebuilds. lastsources.go shares out the links of a group that is down to k slots.
-// standin.go says when a repair may break the rules on invitations and on addresses.
+// standin.go says when a repair may break the rules on invitations and on addresses. standby.go gives a seat back to an old holder.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -52,6 +52,8 @@ type Move struct {
 	// Resumed means that the host was not drawn now. It had already begun, under an earlier order that is
 	// still valid.
 	Resumed bool
+	// Standby means that the host was not drawn, and has the shelf already.
+	Standby bool
 	// MayBeDone means that the host answers late and has been asked before, so its proof is worth asking for with the order.
 	MayBeDone bool
 	// Stray is another shelf of the group, which the host must hand over first.
@@ -281,6 +283,9 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	case how == Cancelled || !mv.Meets(h.need) && mv.To != h.need.Holder: // Another host has taken the seat since.
 		return h.failures
 	case how == Refused:
+		if mv.Standby {
+			h.retryStandbyAt = now.Add(p.deadline.Beat())
+		}
 		if mv.Extra && !h.tried(mv.To) {
 			h.owed++
 		}

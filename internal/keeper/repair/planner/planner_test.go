@@ -19,14 +19,15 @@ import (
 // world has groups on hosts 1 to 24, of which host 1 is gone, and some more hosts.
 type world struct {
 	*Planner
-	now    time.Time
-	hosts  []Host
-	number int // of the planner, among so many
-	among  int
-	groups map[group.ID]*group.Record
-	spares []group.HostNum // have an old shelf for every seat
-	storm  bool
-	looks  int // at a record, by the planner
+	now      time.Time
+	hosts    []Host
+	number   int // of the planner, among so many
+	among    int
+	groups   map[group.ID]*group.Record
+	spares   []group.HostNum // have an old shelf for every seat
+	standbys []group.HostNum // for every seat
+	storm    bool
+	looks    int // at a record, by the planner
 }
 
 func newWorld(hosts, groups int) *world {
@@ -53,6 +54,7 @@ func (w *world) swarm() Swarm {
 		return w.groups[id], w.groups[id] != nil
 	}
 	s.Spares = func(group.ShelfID) []group.HostNum { return w.spares }
+	s.Standbys = func(group.ShelfID) []group.HostNum { return w.standbys }
 	s.SaveTried = func(need seats.Need, hosts []group.HostNum) { seats.AddTried(w.groups[need.Shelf.Group], need, hosts) }
 	var answering []placement.Host
 	for _, h := range w.hosts {

@@ -32,6 +32,9 @@ func (mv *Move) keepOnCourse(until time.Time) { mv.onCourseUntil = later(mv.onCo
 // allowUnchecked gives a move the time in which it can have nothing to show yet, or that other rebuilds have needed.
 // That puts off steps only for the first host to be asked, or each of many liars would have it in turn.
 func (p *Planner) allowUnchecked(mv *Move) {
+	if mv.Standby { // It has nothing to download.
+		return
+	}
 	until := mv.began.Add(max(mv.showTime, mv.turns(uncheckedTimes*p.speeds.median())))
 	if mv.due = later(mv.due, until); mv.askedFirst {
 		mv.keepOnCourse(until)
@@ -72,7 +75,7 @@ func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) (check bool)
 		rivalsAt = mv.nextStep
 	}
 	rivalsAt = later(rivalsAt, mv.onCourseUntil)
-	return mv.Bytes >= minCheckedBytes && !mv.lagged && rivalsAt.Sub(now) < p.deadline.ProgressLead() &&
+	return mv.Bytes >= minCheckedBytes && !mv.lagged && !mv.Standby && rivalsAt.Sub(now) < p.deadline.ProgressLead() &&
 		p.earnedBy(now, mv, part).After(later(rivalsAt, now))
 }
 

@@ -88,7 +88,7 @@ func (s *search) drawIdle(limits placement.Limits, ok func(placement.Host) bool)
 	return h, found
 }
 
-// assign counts a move against its host. A rebuild that the host has already begun takes no more of its
+// assign counts a move against its host. A standby, or a rebuild that the host has already begun, takes no more of its
 // spare capacity.
 func (r *round) assign(mv *Move, begun bool) {
 	b := &r.rebuilders[mv.To]
@@ -158,7 +158,7 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 		mv.MayBeDone = mv.Resumed || h.tried(mv.To)
 		r.saveTried(h, rec, mv.To) // It may outlast this keeper.
 	}
-	r.assign(mv, mv.To == begun)
+	r.assign(mv, mv.To == begun || mv.Standby)
 	r.start(h, mv)
 	r.started = append(r.started, mv)
 	return true
@@ -188,7 +188,9 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)
 	mv.fixedLimit = need.Reason == seats.Misplaced // It has no steps, so a liar would keep it.
-	if lastSources && beside {
+	if mv.Standby {
+		mv.due, mv.timed = r.now.Add(r.deadline.Move()), false
+	} else if lastSources && beside {
 		mv.Limit, mv.fixedLimit = turn, true
 	} else if lastSources && r.maxReaders(need, rec) == 1 {
 		mv.bottleneck = r.bottleneckOf(need, rec).host

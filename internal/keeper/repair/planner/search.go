@@ -159,7 +159,7 @@ func (s *search) preferred(h placement.Host) bool {
 }
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes the host that has begun,
-// then a preferred host, then any that fits, then one that may have some of the shelf, then one that must first
+// then a standby, then a preferred host, then any that fits, then one that may have some of the shelf, then one that must first
 // hand a stray over, and loosens the placement limits until it finds one. If the best kind of host exists but
 // is busy, a first move waits, so that load alone does not worsen a group's placement. An extra move takes a
 // worse kind of host, in any region.
@@ -174,6 +174,8 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	for range n + 1 {
 		if resumable && limits.Admits(s.seated, s.host(s.begun).Host) {
 			return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
+		} else if mv, wait := s.standby(limits); mv != nil || wait {
+			return mv, wait
 		}
 		for _, kind := range []func(placement.Host) bool{best, fits} {
 			if h, ok := s.drawIdle(limits, kind); ok {

@@ -36,6 +36,8 @@ type Swarm struct {
 	OtherSource func(rec *group.Record, index int) bool
 	// Spares, if not nil, returns the hosts that have a shelf without its seat, or in their trash.
 	Spares func(group.ShelfID) []group.HostNum
+	// Standbys, if not nil, returns those of them that may have the seat back, the best first; see standby.go.
+	Standbys func(group.ShelfID) []group.HostNum
 	// SaveTried, if not nil, is to call [seats.AddTried] on the group's record. It must not block.
 	SaveTried func(seats.Need, []group.HostNum)
 }
