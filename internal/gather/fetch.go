@@ -108,7 +108,7 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 		}()
 	}
 	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
-	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.width, f.readBatch) {
+	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), upTo[[]stripe](f.width), f.readBatch) {
 		for _, data := range batch.stripes {
 			skip := (from + written) % erasure.StripeSize
 			n, err := w.Write((*data)[skip:min(int64(len(*data)), skip+to-from-written)])

@@ -50,6 +50,8 @@ type Options struct {
 	// requests then waits for AwaitTurn, which is given the size of the reply. That wait is not held against the host.
 	Rate      int64
 	AwaitTurn func(ctx context.Context, reply int64) error
+	// Lender, if not nil, lets rebuilds read further ahead than [RebuildMemory] allows.
+	Lender Lender
 }
 
 // Gatherer reads from hosts, and remembers how they did. It is safe for
@@ -62,6 +64,8 @@ type Gatherer struct {
 	inflow  *inflow
 
 	readAheads chan struct{} // has an element for each fetch that counts against MaxReadAhead
+
+	windows atomic.Int64 // that are open
 
 	fastFetch atomic.Pointer[fetch] // the fetch that may read further ahead; see fastLookahead
 

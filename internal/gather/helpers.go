@@ -19,8 +19,10 @@ const costOfStandIn = 1.6
 // standInSeeks is how many times a helper's seeks a stand-in needs: seven for a tile, where a lane takes two.
 const standInSeeks = 3.5
 
-// forLanes reports whether a race is for shares under the lane code.
-func (c *race) forLanes() bool { return c.form == api.Shares && c.code.SharesAreSymbols() }
+// byLanes reports whether a query is for shares under the lane code.
+func (r *run) byLanes(q query) bool { return q.form == api.Shares && r.code.SharesAreSymbols() }
+
+func (c *race) forLanes() bool { return c.byLanes(c.query) }
 
 // reachedHelper reports whether a request for such shares has been answered. A host does that before it goes to its disk.
 func (c *race) reachedHelper(q *request) bool {
@@ -36,7 +38,7 @@ func (c *race) apartFromDisk(q *request, p progress, peers []progress, link link
 	}
 	wait := max(max(time.Duration(q.pause.Load()), p.quiet)-link.startUp(), 0)
 	// Our link limits this due too. But a disk is no quicker for a short batch, or once our other requests have ended.
-	byLink := 2 * batchBytes / float64(c.need) * float64(max(q.crowd, 1)) / max(c.inflow.rate(), minLinkRate)
+	byLink := 1.5 * float64(max(c.laneBatch.Load(), minLaneBatch)) / float64(c.need) * float64(max(q.crowd, 1)) / max(c.inflow.rate(), minLinkRate)
 	waited = wait.Seconds() / min(p.dueByPeers(peers), math.Ldexp(byLink, p.wave))
 	if _, hasLane := c.code.Lane(q.candidate.Index, c.target); !hasLane {
 		waited /= standInSeeks
@@ -75,7 +77,6 @@ func (c *race) favourLanes() {
 		if _, ok := c.code.Lane(candidate.Index, c.target); ok {
 			lanes = append(lanes, candidate.cost)
 		} else if candidate.Index != c.target {
-			candidate.cost = c.steadyCost(candidate)
 			standIns, best = append(standIns, candidate), min(best, candidate.cost)
 		}
 	}
@@ -88,51 +89,27 @@ func (c *race) favourLanes() {
 	}
 }
 
-// standInCosts is what the stand-ins cost when a run began its latest file.
-type standInCosts struct {
-	file   *file
-	byHost map[identity.ID]float64
-}
-
-// steadyCost returns a stand-in's cost as it was at the start of the race's file, unless the host has failed or been late since.
-// A stand-in reads a whole tile for a batch that is half of one, so a change of stand-in has that tile read twice.
-func (c *race) steadyCost(standIn *candidate) float64 {
-	host := standIn.Peer.ID
-	sound := standIn.cost < costDoubtful && c.peers.Slowness(host) < costOfStandIn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if f := c.rows[0].file; c.standIns.file != f {
-		c.standIns = standInCosts{f, map[identity.ID]float64{}}
-	}
-	if _, known := c.standIns.byHost[host]; !known || !sound {
-		c.standIns.byHost[host] = standIn.cost
-	}
-	return c.standIns.byHost[host]
-}
-
-// maxRunBytes bounds the blocks of one run of stripes. It allows half a tile under the default code.
-const maxRunBytes = batchBytes * 4 / 3
-
 // laneBatches is [run.batches] for shares under the lane code, of files from their first stripes on. Each cut in a file costs
-// every helper a seek, a leaf that it reads twice, and a proof. So it cuts files only into aligned runs, which never span two tiles.
-func (r *run) laneBatches(stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
-	perRun := int64(1)
-	for 2*perRun*int64(r.code.Block()) <= maxRunBytes {
-		perRun *= 2
-	}
+// every helper a seek, a leaf that it reads twice, and a proof. So it cuts files only into aligned runs, which span no two tiles
+// unless they have both whole. A batch has up to size bytes.
+func laneBatches(stripes iter.Seq[stripe], size func() int64) iter.Seq[[]stripe] {
 	return func(yield func([]stripe) bool) {
 		var batch []stripe
-		var bytes, runs int64
+		var bytes, runs, runEnd, most int64
 		for s := range stripes {
-			if s.number%perRun == 0 {
-				start, end := s.file.layout.BodyRange(s.number, s.number+perRun)
-				if runs == api.MaxSpans || runs > 0 && bytes+end-start > batchBytes {
+			if s.number == 0 || s.number == runEnd {
+				if runs == 0 {
+					most = size()
+				}
+				end, length := s.run(most)
+				if runs == api.MaxSpans || runs > 0 && bytes+length > most {
 					if !yield(batch) {
 						return
 					}
-					batch, bytes, runs = nil, 0, 0
+					batch, bytes, runs, most = nil, 0, 0, size()
+					end, length = s.run(most)
 				}
-				bytes, runs = bytes+end-start, runs+1
+				bytes, runs, runEnd = bytes+length, runs+1, end
 			}
 			batch = append(batch, s)
 		}
@@ -140,4 +117,14 @@ func (r *run) laneBatches(stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 			yield(batch)
 		}
 	}
+}
+
+// run returns the end and the bytes of the longest aligned run that begins at s, and whose full blocks fit in some bytes.
+func (s stripe) run(most int64) (end, bytes int64) {
+	stripes := int64(1)
+	for s.number%(2*stripes) == 0 && 2*stripes*int64(s.file.Entry.Code.Block()) <= most {
+		stripes *= 2
+	}
+	from, to := s.file.layout.BodyRange(s.number, s.number+stripes)
+	return s.number + stripes, to - from
 }

@@ -8,15 +8,21 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 )
 
-// standIns returns how many hosts were asked for a share that is not one of their lanes.
-func (s *swarm) standIns() int {
-	var asked indexes
+// standIns returns the most hosts that were asked, for any one stripe, for a share that is not one of their lanes.
+func (s *swarm) standIns() (most int) {
+	asked := map[[2]int64]int{}
 	for _, req := range s.requests {
-		if _, hasLane := s.code.Lane(req.Shelf.Index, req.Target); req.Form == api.Shares && !hasLane {
-			asked.add(req.Shelf.Index)
+		if _, hasLane := s.code.Lane(req.Shelf.Index, req.Target); req.Form != api.Shares || hasLane {
+			continue
+		}
+		for _, span := range req.Spans {
+			for n := span.From; n < span.To; n++ {
+				asked[[2]int64{span.Offset, n}]++
+				most = max(most, asked[[2]int64{span.Offset, n}])
+			}
 		}
 	}
-	return asked.count()
+	return most
 }
 
 func TestAnIdleHostStandsInOnlyForAHelperThatIsFarBusierThanTheRest(t *testing.T) {
@@ -31,18 +37,6 @@ func TestAnIdleHostStandsInOnlyForAHelperThatIsFarBusierThanTheRest(t *testing.T
 		s.hosts[12].load = 120
 		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
 			t.Errorf("%d hosts stood in for one crowded helper", s.standIns())
-		}
-	})
-}
-
-func TestOneHostStandsInForAWholeFile(t *testing.T) {
-	simulateUnder(t, laneShapes, []int{49 * mib}, func(t *testing.T, s *swarm) {
-		for _, h := range s.hosts {
-			h.load = 10
-		}
-		s.hosts[12].Silent = true
-		if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 1 {
-			t.Errorf("%d hosts stood in for one silent helper", s.standIns())
 		}
 	})
 }

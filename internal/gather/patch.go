@@ -18,23 +18,28 @@ func patchShares(c erasure.Code, target, missing int) query {
 // patch makes the blocks whose rows have too few shares, but at least q.least. At 8 of 24 each share
 // that is missing adds 0.44 bytes for each byte made, where k whole blocks would take 8.
 func (m *rebuild) patch(ctx context.Context, q query, rows []*row, blocks []*made) {
-	var short []int
-	var stripes []stripe
+	var short []*made
 	missing := 0
 	for i, w := range rows {
 		if q.least > 0 && !q.satisfies(w) && w.has.count() >= q.least {
-			short, stripes, missing = append(short, i), append(stripes, w.stripe), max(missing, q.need-w.has.count())
+			blocks[i].row = w
+			short, missing = append(short, blocks[i]), max(missing, q.need-w.has.count())
 		}
 	}
 	if len(short) == 0 {
 		return
 	}
 	patches := patchShares(m.code, q.target, missing)
-	for j, patch := range m.race(ctx, patches, stripes) {
-		if w := rows[short[j]]; patches.satisfies(patch) {
-			b := made{block: make([]byte, w.blockLen()), row: w, patch: patch, query: q}
-			b.err = m.coder.(erasure.Patcher).Patch(b.block, w.pieces, patch.pieces, q.target)
-			*blocks[short[j]] = b
+	for part, stripes := range m.parts(patches, short) {
+		rows := m.race(ctx, patches, stripes)
+		room := roomFor(rows, patches.satisfies)
+		for i, patch := range rows {
+			b := part[i]
+			if patches.satisfies(patch) {
+				b.block, b.claims = room[i], append(claimsIn(b.row), claimsIn(patch)...)
+				b.err = m.coder.(erasure.Patcher).Patch(b.block, b.row.pieces, patch.pieces, q.target)
+			}
+			b.row.pieces = nil
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -119,6 +120,8 @@ type rebuild struct {
 	made    int           // slots
 	spoiled []spoiled     // put off until the other files are made
 	wasted  time.Duration // spent on spot checks that caught no liar
+
+	lacksShares atomic.Bool // the latest race for shares left blocks to be made in other ways
 }
 
 // spoiled is a file whose slot failed its root, with what went into each stripe.
@@ -151,11 +154,7 @@ func (m *rebuild) pass(ctx context.Context, files []*file) (left []*file, err er
 	blocks.fill() // The first heads come with the first batch.
 	for i, f := range files {
 		claims := make([][]claim, f.layout.Stripes())
-		err := m.write(ctx, f, blocks, func(w *row, q query) {
-			if !q.checked() {
-				claims[w.number] = append(claims[w.number], claimsIn(w)...)
-			}
-		})
+		err := m.write(ctx, f, blocks, func(b made) { claims[b.row.number] = append(claims[b.row.number], b.claims...) })
 		damaged := errors.Is(err, slot.ErrDamaged)
 		switch {
 		case damaged && m.spotCheck(ctx, f, claims), errors.Is(err, ErrTooFew) && liars == 0 && m.liarsCaught() > 0:
@@ -254,14 +253,14 @@ func (m *rebuild) redo(ctx context.Context, f *file, claims [][]claim) error {
 	// A copy comes second here, as only k blocks show what the helpers owed.
 	blocks := m.stream(ctx, []*file{f}, proved(m.code, noTarget), proved(m.code, m.ID.Index))
 	defer blocks.stop()
-	err := m.write(ctx, f, blocks, func(w *row, _ query) { m.compare(claims[w.number], w, found) })
+	err := m.write(ctx, f, blocks, func(b made) { m.compare(claims[b.row.number], b.row, found) })
 	if !errors.Is(err, slot.ErrDamaged) {
 		return err
 	}
 
 	data := m.stream(ctx, []*file{f}, provedData(m.code, m.ID.Index))
 	defer data.stop()
-	if err = m.write(ctx, f, data, func(*row, query) {}); errors.Is(err, slot.ErrDamaged) || errors.Is(err, ErrTooFew) {
+	if err = m.write(ctx, f, data, func(made) {}); errors.Is(err, slot.ErrDamaged) || errors.Is(err, ErrTooFew) {
 		return errMiscoded
 	}
 	return err
@@ -286,8 +285,8 @@ func (m *rebuild) settle(ctx context.Context, f *file, err error) error {
 	return nil
 }
 
-// write restores one slot from a stream, and shows each row to seen.
-func (m *rebuild) write(ctx context.Context, f *file, blocks *stream, seen func(*row, query)) error {
+// write restores one slot from a stream, and shows each block to seen.
+func (m *rebuild) write(ctx context.Context, f *file, blocks *stream, seen func(made)) error {
 	defer blocks.leave(f)
 	head := f.head()
 	if head == nil {
@@ -304,9 +303,7 @@ func (m *rebuild) write(ctx context.Context, f *file, blocks *stream, seen func(
 			if next.err != nil {
 				return next.err
 			}
-			if seen(next.row, next.query); next.patch != nil {
-				seen(next.patch, next.query)
-			}
+			seen(next)
 			if m.Made != nil {
 				m.Made(f.Offset, next.row.number, next.block)
 			}

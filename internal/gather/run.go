@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -37,7 +38,8 @@ type run struct {
 	mu       sync.Mutex
 	liars    map[identity.ID]bool // may serve only what can be checked
 	timedOut map[identity.ID]bool // not asked again in this run
-	standIns standInCosts
+
+	laneBatch atomic.Int64 // the latest [window.batchSize]
 
 	strict bool // see [api.ReadRequest.Strict]
 }
@@ -110,14 +112,23 @@ const lookahead = 2
 // check and decode on several cores to keep up.
 const fastLookahead, fastRate = 4, 50e6
 
-// MaxMemory is about the most that the batches of one fetch or rebuild take:
+// MaxMemory is about the most that the batches of one fetch take:
 // those under way, and the one being written out.
 const MaxMemory = (lookahead + 1) * batchBytes
 
-// readAhead yields read's result for each batch, in order, while it reads the
-// next few: up to width at once. It returns only once
+// upTo admits as many batches at once as width has ever returned.
+func upTo[B any](width func() int) func(B, int) bool {
+	most := 0
+	return func(_ B, underWay int) bool {
+		most = max(most, width())
+		return underWay < most
+	}
+}
+
+// readAhead yields read's result for each batch, in order, while it reads the next few. A batch starts once admit, which
+// is told how many are under way, says yes. It must when all earlier ones have been yielded. readAhead returns only once
 // no call of read is left.
-func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width func() int, read func(context.Context, B) T) iter.Seq[T] {
+func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], admit func(next B, underWay int) bool, read func(context.Context, B) T) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		var reading guard.Group
@@ -135,8 +146,14 @@ func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width func() 
 		}
 		for batch := range batches {
 			var ready []T
-			if len(queue) >= width() {
-				ready, queue = []T{await(queue[0])}, queue[1:]
+			for !admit(batch, len(queue)) {
+				if ready == nil {
+					ready, queue = []T{await(queue[0])}, queue[1:]
+				} else if yield(ready[0]) {
+					ready = nil
+				} else {
+					return
+				}
 			}
 			result := make(chan T, 1)
 			reading.Go(func() {

@@ -226,7 +226,7 @@ func (c stormCase) play(t *testing.T, files *swarm) stormFigures {
 	raging, end := context.WithCancel(t.Context())
 	started, heap := time.Now(), watchHeap(raging)
 	for id, p := range s.peers {
-		g := over(p, new(latency.Tracker), Options{})
+		g := over(p, new(latency.Tracker), Options{Lender: &lender{free: MaxBorrowed}})
 		go p.disk.doOtherWork(raging, c.busy)
 		for range max(int(float64(c.atOnce)*p.down.rate/(c.mbit*mbit)), 1) {
 			work.Go(func() {

@@ -13,9 +13,9 @@ import (
 type made struct {
 	block []byte
 	err   error
-	row   *row
-	patch *row // the patch shares, if it took any
-	query query
+	row   *row // without its pieces, unless the stream began with proved blocks
+	// claims are those of the unproved pieces that it was made from.
+	claims []claim
 }
 
 // stream hands out the blocks of some files, in order.
@@ -30,10 +30,47 @@ type stream struct {
 // stream starts to make blocks, each by the first of the ways that can.
 func (m *rebuild) stream(ctx context.Context, files []*file, ways ...query) *stream {
 	s := &stream{ways: ways, left: map[*file]bool{}}
-	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], stripesOf(files, s.left)), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
-		return m.makeBatch(ctx, batch, ways)
-	}))
+	read := func(ctx context.Context, batch []stripe) []made { return m.makeBatch(ctx, batch, ways) }
+	if stripes := stripesOf(files, s.left); m.byLanes(ways[0]) {
+		s.pull, s.stop = iter.Pull(m.readInWindow(ctx, stripes, read))
+	} else {
+		s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], stripes), upTo[[]stripe](func() int { return lookahead }), read))
+	}
 	return s
+}
+
+// readInWindow is [readAhead] for shares under the lane code. Those of a stripe are as long as the block that takes their place.
+func (m *rebuild) readInWindow(ctx context.Context, stripes iter.Seq[stripe], read func(context.Context, []stripe) []made) iter.Seq[[]made] {
+	return func(yield func([]made) bool) {
+		w := m.openWindow()
+		defer w.close()
+		batches := laneBatches(stripes, func() int64 {
+			m.laneBatch.Store(w.batchSize())
+			return m.laneBatch.Load()
+		})
+		var sizes []int64 // of the batches that it holds, in order
+		admit := func(batch []stripe, underWay int) bool {
+			var bytes int64
+			for _, s := range batch {
+				bytes += int64(s.blockLen()) + stripeMemory
+			}
+			if m.lacksShares.Load() {
+				bytes += maxLaneBatch // for a part
+			}
+			ok := w.admit(bytes, underWay)
+			if ok {
+				sizes = append(sizes, bytes)
+			}
+			return ok
+		}
+		for blocks := range readAhead(ctx, batches, admit, read) {
+			if !yield(blocks) {
+				return
+			}
+			w.release(sizes[0])
+			sizes = sizes[1:]
+		}
+	}
 }
 
 func (s *stream) leave(f *file) { s.left[f] = true }
@@ -64,22 +101,52 @@ func (m *rebuild) makeBatch(ctx context.Context, batch []stripe, ways []query) [
 	blocks := m.reuseGoodBlocks(batch)
 	for _, q := range ways {
 		var lacking []*made
-		var stripes []stripe
 		for i, s := range batch {
 			if blocks[i].err != nil && (!q.checked() || s.file.head() != nil) {
-				lacking, stripes = append(lacking, &blocks[i]), append(stripes, s)
+				lacking = append(lacking, &blocks[i])
 			}
 		}
-		rows, refuted := m.raceChecked(ctx, q, stripes)
-		defer m.complainOfRefuted(refuted, blocks)
-		for i, w := range rows {
-			if q.satisfies(w) {
-				*lacking[i] = m.makeBlock(q, w)
+		for part, stripes := range m.parts(q, lacking) {
+			rows, refuted := m.raceChecked(ctx, q, stripes)
+			defer m.complainOfRefuted(refuted, blocks)
+			room := roomFor(rows, q.satisfies)
+			for i, w := range rows {
+				if q.satisfies(w) {
+					*part[i] = m.makeBlock(room[i], q, w)
+					if !ways[0].checked() {
+						w.pieces = nil
+					}
+				}
 			}
+			if q.form == api.Shares {
+				m.lacksShares.Store(slices.ContainsFunc(part, func(b *made) bool { return b.err != nil }))
+			}
+			m.patch(ctx, q, rows, part)
 		}
-		m.patch(ctx, q, rows, lacking)
 	}
 	return blocks
+}
+
+// parts cuts some blocks of a batch into those that one race may ask for. Whole blocks and patch shares take several times the
+// memory of the shares that the batch was cut for.
+func (m *rebuild) parts(q query, blocks []*made) iter.Seq2[[]*made, []stripe] {
+	return func(yield func([]*made, []stripe) bool) {
+		var stripes []stripe
+		first, bytes := 0, 0
+		for i, b := range blocks {
+			size := q.need * m.partSize(q, b.row.stripe)
+			if bytes += size; bytes > maxLaneBatch && i > first {
+				if !yield(blocks[first:i], stripes) {
+					return
+				}
+				stripes, first, bytes = nil, i, size
+			}
+			stripes = append(stripes, b.row.stripe)
+		}
+		if len(stripes) > 0 {
+			yield(blocks[first:], stripes)
+		}
+	}
 }
 
 // reuseGoodBlocks returns a batch's blocks, with those filled in that are still good on the shelf.
@@ -104,13 +171,34 @@ func (m *rebuild) reuseGoodBlocks(batch []stripe) []made {
 	return blocks
 }
 
-func (m *rebuild) makeBlock(q query, w *row) made {
-	b := made{row: w, query: q}
+// roomFor returns room for the block of each row that is wanted. It is one allocation, as each block's own would be rounded up by a sixth.
+func roomFor(rows []*row, wanted func(*row) bool) [][]byte {
+	size := 0
+	for _, w := range rows {
+		if wanted(w) {
+			size += w.blockLen()
+		}
+	}
+	rest, room := make([]byte, size), make([][]byte, len(rows))
+	for i, w := range rows {
+		if wanted(w) {
+			room[i], rest = rest[:w.blockLen():w.blockLen()], rest[w.blockLen():]
+		}
+	}
+	return room
+}
+
+func (m *rebuild) makeBlock(room []byte, q query, w *row) made {
+	b := made{block: room, row: w}
+	if !q.checked() {
+		b.claims = claimsIn(w)
+	}
 	if q.form == api.Shares && !w.has.has(q.target) {
-		b.block = make([]byte, w.blockLen())
-		b.err = m.coder.Regenerate(b.block, w.pieces, q.target)
+		b.err = m.coder.Regenerate(room, w.pieces, q.target)
 	} else {
-		b.block, b.err = m.restore(w, m.ID.Index)
+		var block []byte
+		block, b.err = m.restore(w, m.ID.Index)
+		b.block = append(room[:0], block...)
 	}
 	return b
 }

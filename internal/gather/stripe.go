@@ -76,9 +76,6 @@ func (r *run) batchSize() int {
 
 // batches cuts a run of stripes into batches, for a query.
 func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
-	if q.form == api.Shares && r.code.SharesAreSymbols() {
-		return r.laneBatches(stripes)
-	}
 	return func(yield func([]stripe) bool) {
 		var batch []stripe
 		var bytes int

@@ -95,23 +95,27 @@ var (
 func simulateUnder(t *testing.T, shapes []erasure.Code, sizes []int, test func(*testing.T, *swarm)) {
 	t.Parallel()
 	for _, shape := range shapes {
-		t.Run(fmt.Sprint(shape.Kind, shape.D), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				code, err := erasure.Code{Kind: shape.Kind, K: cmp.Or(shape.K, 8), N: cmp.Or(shape.N, 24)}.WithHelpers(shape.D)
-				must(t, err)
-				s := newSwarm(t, code)
-				s.forget()
-				for _, size := range sizes {
-					s.store(size, nil)
-				}
-				test(t, s)
-				s.settle()
-				if n := s.inflow.requests.Load(); n != 0 {
-					t.Errorf("%d requests were left running", n)
-				}
-			})
-		})
+		simulateAlone(t, shape, sizes, test)
 	}
+}
+
+func simulateAlone(t *testing.T, shape erasure.Code, sizes []int, test func(*testing.T, *swarm)) {
+	t.Run(fmt.Sprint(shape.Kind, shape.D), func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			code, err := erasure.Code{Kind: shape.Kind, K: cmp.Or(shape.K, 8), N: cmp.Or(shape.N, 24)}.WithHelpers(shape.D)
+			must(t, err)
+			s := newSwarm(t, code)
+			s.forget()
+			for _, size := range sizes {
+				s.store(size, nil)
+			}
+			test(t, s)
+			s.settle()
+			if n := s.inflow.requests.Load(); n != 0 {
+				t.Errorf("%d requests were left running", n)
+			}
+		})
+	})
 }
 
 func newSwarm(t testing.TB, code erasure.Code) *swarm {
@@ -138,7 +142,7 @@ func (s *swarm) number(id identity.ID) int {
 // forget gives the swarm a gatherer that knows nothing, and clears the counts.
 func (s *swarm) forget() {
 	s.recount()
-	s.Gatherer = over(s, new(latency.Tracker), Options{Complain: func(c api.Complaint) {
+	s.Gatherer = over(s, new(latency.Tracker), Options{Lender: &lender{free: MaxBorrowed}, Complain: func(c api.Complaint) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.complaints = append(s.complaints, c)

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -25,8 +26,8 @@ import (
 
 var (
 	hardDiskShelves = flag.Int("harddisk.shelves", 12, "of 256 MiB each, which take twice that in memory")
-	hardDiskRun     = flag.Int64("harddisk.run", 64, "stripes that a rebuilder asks for in one span")
-	hardDiskBatch   = flag.Int64("harddisk.batch", 2<<20, "bytes of shelf that it asks for in one request")
+	hardDiskRun     = flag.Int64("harddisk.run", 128, "stripes that a rebuilder asks for in one span")
+	hardDiskBatch   = flag.Int64("harddisk.batch", 2*gather.RebuildMemory/3, "bytes of shelf that it asks for in one request")
 	hardDiskFolder  = flag.String("harddisk.folder", "", "set by the benchmark, when it starts itself again on the disk")
 )
 

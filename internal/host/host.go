@@ -190,7 +190,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	})
 	h.keepers = api.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.state.get().Keepers)
-	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
+	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain, Lender: h.uploads})
 	h.rebuilder = rebuild.New(rebuild.Config{Spend: h.spend, Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log, Sealed: h.wantCommitNotes})
 	h.checker = newChecker(h.diskInUse)
 	h.route()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
@@ -59,10 +60,10 @@ func TestALoweredLimitWaitsForTheOnlyMemberAndNoOtherKeeper(t *testing.T) {
 }
 
 func TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory(t *testing.T) {
-	const fixedMiB = 30 + 24 + 8 // see limits.go
+	const fixedMiB = 30 + 3*gather.RebuildMemory>>20 + 8 // see limits.go
 	turns := func(class rpc.Class, short bool) int { return readTurns[rpc.Queue{Class: class, Short: short}] }
 	readsKiB := 560*turns(rpc.Read, false) + 260*turns(rpc.Read, true) + 430*(turns(rpc.Repair, false)+turns(rpc.ExtraRepair, false))
-	sum := fixedMiB + largeBudget>>20 + (readsKiB+60*maxConns+100*maxIdle+20*maxProving+1130*maxUploads/3)>>10
+	sum := fixedMiB + largeBudget>>20 + (readsKiB+60*maxConns+100*maxIdle+20*maxProving+turnMemory*maxUploads>>10)>>10
 	if sum > 256 {
 		t.Errorf("they add up to %d MiB", sum)
 	}

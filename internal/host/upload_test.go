@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -13,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -200,4 +202,30 @@ func TestUploadsOfTilesStayWithinTheMemoryOfTheirTurns(t *testing.T) {
 	if turns.end(identity.ID{}, turnsFor(large)); !turns.take(t.Context(), identity.ID{}, turnsFor(large), 0) {
 		t.Error("turns that have ended are not given again")
 	}
+}
+
+func TestRebuildsBorrowOnlyWhatUploadsDoNotWant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := newUploadLimiter()
+		lent := turns.Borrow(1 << 30)
+		if lent != gather.MaxBorrowed || turns.Borrow(1) != 0 {
+			t.Errorf("an idle host lent %d bytes", turns.lent)
+		}
+		taken := 0
+		for turns.take(t.Context(), identity.ID{}, 1, time.Second) {
+			taken++
+		}
+		if taken < maxUploads/4 || int64(taken)*turnMemory+lent > maxUploads*turnMemory {
+			t.Errorf("uploads got %d turns beside the loan", taken)
+		}
+		admitted := make(chan bool)
+		go func() { admitted <- turns.take(t.Context(), identity.ID{}, 3, time.Second) }()
+		synctest.Wait()
+		if turns.Repay(turnMemory); turns.Borrow(1) != 0 {
+			t.Error("memory was lent while an upload waited for it")
+		}
+		if turns.Repay(2 * turnMemory); !<-admitted {
+			t.Error("what was repaid did not go to the upload")
+		}
+	})
 }

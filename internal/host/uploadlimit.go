@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/gather"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// operatorUploads is how many of them one operator may have, so that it cannot
 	// shut out the others with uploads that it never finishes.
 	operatorUploads = 64
+	// turnMemory is a third of the 1.1 MiB that a large upload takes.
+	turnMemory = 1130 << 10 / 3
 )
 
 // turnsFor returns how many turns an upload takes. Under the lane code a large slot takes three, for the leaves that it fills side by side.
@@ -29,11 +32,13 @@ func turnsFor(places group.List) int {
 	return 1 + int(most/turnBytes)
 }
 
-// uploadLimiter bounds the uploads under way.
+// uploadLimiter bounds the uploads under way. It is a [gather.Lender] too: rebuilds may use the memory of free turns, until
+// an upload has to wait.
 type uploadLimiter struct {
 	mu         sync.Mutex
-	running    int // uploads
-	taken      int // turns
+	running    int   // uploads
+	taken      int   // turns
+	lent       int64 // bytes
 	byOperator map[identity.ID]int
 	waiting    []*uploadWaiter
 }
@@ -81,7 +86,7 @@ func (t *uploadLimiter) end(operator identity.ID, turns int) {
 // admit gives the free turns to those who have waited longest. It needs t.mu held.
 func (t *uploadLimiter) admit() {
 	t.waiting = slices.DeleteFunc(t.waiting, func(w *uploadWaiter) bool {
-		if t.taken+w.turns > maxUploads || t.byOperator[w.operator]+w.turns > operatorUploads {
+		if int64(w.turns)*turnMemory > t.free() || t.byOperator[w.operator]+w.turns > operatorUploads {
 			return false
 		}
 		t.running, t.taken = t.running+1, t.taken+w.turns
@@ -89,6 +94,29 @@ func (t *uploadLimiter) admit() {
 		close(w.admitted)
 		return true
 	})
+}
+
+// free returns the bytes that neither uploads nor rebuilds have. It needs t.mu held.
+func (t *uploadLimiter) free() int64 { return int64(maxUploads-t.taken)*turnMemory - t.lent }
+
+// Borrow implements [gather.Lender].
+func (t *uploadLimiter) Borrow(want int64) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.waiting) > 0 {
+		return 0
+	}
+	granted := min(want, t.free(), gather.MaxBorrowed-t.lent)
+	t.lent += granted
+	return granted
+}
+
+// Repay implements [gather.Lender].
+func (t *uploadLimiter) Repay(bytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lent -= bytes
+	t.admit()
 }
 
 func (t *uploadLimiter) count() int {

@@ -20,10 +20,10 @@ const maxFront = 1000 << 10
 
 // FrontForShares returns how much of the start of a slot under the lane code is best read together, for the shares of the
 // stripes in [from, to). That reaches the shares if they are near. It guesses the file's size, since rebuilders ask for a
-// short file whole, and for a longer one by halves of a tile. No argument but the code need be valid.
+// short file whole, and for a longer one by tiles, or on a slow link by their halves. No argument but the code need be valid.
 func FrontForShares(code erasure.Code, index, target int, from, to int64) merkle.Range {
 	l := Layout{code: code, size: DefaultPartSize}
-	if from == 0 && to > 0 && to < tileStripes/2 {
+	if from == 0 && to > 0 && to < tileStripes && to != tileStripes/2 {
 		l.size = to * erasure.StripeSize
 	}
 	lane, ok := code.Lane(index, target)
@@ -52,7 +52,7 @@ func (s *Stored) BlockExtents(from, to int64) []merkle.Range {
 }
 
 // ShareExtents is [Stored.BlockExtents] for [Stored.Shares]. A tile's lane is read whole,
-// since the rebuilder asks the same helper for both of its halves, and either may come first.
+// since a rebuilder on a slow link asks the same helper for each of its halves.
 func (s *Stored) ShareExtents(target int, from, to int64) []merkle.Range {
 	l := s.Entry.Layout()
 	lane, ok := l.code.Lane(s.Index, target)

@@ -51,7 +51,7 @@ func startJob(cfg Config, o *order) *job {
 		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{}, made: newBlockSums(o.places),
 	}
 	j.permit.Store(o.Permit)
-	j.memory = min(j.traffic(j.span), gather.MaxMemory)
+	j.memory = min(j.traffic(j.span), gather.RebuildMemory)
 	go func() {
 		defer close(j.done)
 		defer cancel()

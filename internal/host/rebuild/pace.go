@@ -26,8 +26,8 @@ const (
 	// rateDecay is what the fastest rate is multiplied by at each measurement.
 	rateDecay = 0.99
 
-	// maxMemory is for the batches of all rebuilds. The collector may double it.
-	maxMemory = usualAtOnce * gather.MaxMemory
+	// maxMemory is for the batches of all rebuilds, apart from what they borrow.
+	maxMemory = usualAtOnce * gather.RebuildMemory
 	// maxUncollected keeps a heartbeat short, if keepers order and never return.
 	maxUncollected = 64
 )
@@ -58,7 +58,7 @@ func (p *pace) room(l load) int {
 	if l.uncollected >= maxUncollected {
 		return 0
 	}
-	byMemory := int((maxMemory - l.memory) / gather.MaxMemory)
+	byMemory := int((maxMemory - l.memory) / gather.RebuildMemory)
 	return max(min(usualAtOnce+p.extra-l.running, byMemory), 0)
 }
 

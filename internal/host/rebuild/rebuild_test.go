@@ -217,7 +217,7 @@ func TestPace(t *testing.T) {
 	}{
 		{"a full link", down, 1, usualAtOnce},
 		{"an idle link", down / 4, 1, maxAtOnce},
-		{"an idle link, but large shelves", down / 4, gather.MaxMemory, usualAtOnce},
+		{"an idle link, but large shelves", down / 4, gather.RebuildMemory, usualAtOnce},
 		{"a full link again", down, 1, usualAtOnce},
 	} {
 		if got := run(c.rate, c.memory).running; got != c.want {
