@@ -34,11 +34,11 @@ type stormCase struct {
 }
 
 var (
-	quickStorm = stormCase{k: 8, n: 24, d: 16, hosts: 40, mbit: 1.5, files: 3, mib: 1, shelves: 9, told: true, atOnce: 3, piece: burst, long: disk.LongRead}
+	quickStorm = stormCase{k: 8, n: 24, d: 16, hosts: 40, mbit: 1.5, files: 3, mib: 1, shelves: 9, told: true, atOnce: 3, piece: burst, long: disk.Sweep}
 	// targetStorm has the target's rates and sizes. Its links are what repair gets of 100 Mbit/s.
 	targetStorm = stormCase{
 		k: 8, n: 24, d: 16, hosts: 40, mbit: 84, files: 3, mib: 160, shelves: 8, gone: 0.05, atOnce: 2, piece: 64 << 10,
-		seeks: harddisk.Usual.Seeks, busy: 0.27, long: disk.LongRead, grace: 5 * time.Minute,
+		seeks: harddisk.Usual.Seeks, busy: 0.27, long: disk.Sweep, grace: 5 * time.Minute,
 	}
 	flaggedStorm = quickStorm.bind()
 )

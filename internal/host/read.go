@@ -35,7 +35,9 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	if sh, err := open(req.Shelf); err == nil {
 		defer sh.Close()
 		sh.CountReads(&meter.read)
-		sh.Schedule(turns)
+		if sh.Schedule(turns); isRepair(from.Class) {
+			sh.AllowSweeps(h.disk.sweeps)
+		}
 		h.planFronts(sh, req)
 		reply.Plan = sh.Plan
 		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {

@@ -23,6 +23,13 @@ func (s *Shelf) Schedule(turns disk.Turns) {
 	s.Plan(logAt, logAt+shortLog)
 }
 
+// AllowSweeps is [disk.Planned.AllowSweeps]. It does nothing without [Shelf.Schedule].
+func (s *Shelf) AllowSweeps(turns disk.Turns) {
+	if f, ok := s.file.(*disk.Planned); ok {
+		f.AllowSweeps(turns)
+	}
+}
+
 // PlanSlots plans to read, in few seeks, the fronts of the slots at some offsets, and short slots whole.
 // The offsets need not be trusted. The ranges that more gives for the ith of them, from that slot's start, are read too.
 func (s *Shelf) PlanSlots(offsets []int64, more func(i int) []merkle.Range) {

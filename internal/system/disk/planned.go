@@ -6,10 +6,13 @@ import (
 	"sync"
 )
 
-// LongRead is the most bytes that are asked of the disk at once. A hard disk reads them in about the time of a
-// seek, so longer reads would gain little, and hold up more urgent ones. It is a little under 256 pages,
-// which some disks would be sent as two requests.
+// LongRead is the most bytes that one request asks of the disk. A hard disk reads them in about the time of a
+// seek. It is a little under 256 pages, which some disks would be sent as two requests.
 const LongRead = 1000 << 10
+
+// Sweep is the most bytes that are asked for at once, as requests that follow each other with no seek between. It holds
+// a tile of the default code, and a hard disk takes 40 ms for it.
+const Sweep = 6 * LongRead
 
 // Extent is the bytes of a file in [From, To).
 type Extent struct{ From, To int64 }
@@ -45,7 +48,7 @@ type Turns chan struct{}
 // one seek, and none of our memory. It is safe for concurrent use.
 type Planned struct {
 	File
-	turns Turns
+	turns, sweeps Turns
 
 	mu      sync.Mutex
 	extents []Extent
@@ -58,6 +61,10 @@ func NewPlanned(f File, turns Turns) *Planned {
 	return &Planned{File: f, turns: turns, fetched: map[Extent]bool{}}
 }
 
+// AllowSweeps has long extents read a [Sweep] at a time. Each holds up the disk's other callers, so it waits for one of
+// these turns as well. Call it before any read.
+func (f *Planned) AllowSweeps(turns Turns) { f.sweeps = turns }
+
 // Plan notes that an extent is best read together. It reads nothing. Where extents overlap, the earlier one counts.
 func (f *Planned) Plan(e Extent) {
 	f.mu.Lock()
@@ -68,6 +75,11 @@ func (f *Planned) Plan(e Extent) {
 // ReadAt implements [io.ReaderAt].
 func (f *Planned) ReadAt(p []byte, off int64) (int, error) {
 	pieces, planned := f.claimPieces(Extent{off, off + int64(len(p))})
+	sweep := f.sweeps != nil && len(pieces) > 1
+	if sweep {
+		f.sweeps <- struct{}{}
+		defer func() { <-f.sweeps }()
+	}
 	if !planned || len(pieces) > 0 {
 		f.turns <- struct{}{}
 		defer func() { <-f.turns }()
@@ -75,10 +87,13 @@ func (f *Planned) ReadAt(p []byte, off int64) (int, error) {
 	for _, piece := range pieces {
 		f.Prefetch(piece.From, piece.To-piece.From)
 	}
+	if sweep { // Keep the turns until the disk is done. An error there is for the read that wants those bytes.
+		_, _ = f.File.ReadAt(make([]byte, 1), pieces[len(pieces)-1].To-1)
+	}
 	return f.File.ReadAt(p, off)
 }
 
-// claimPieces returns the pieces that a read is the first to touch, if it lies in a planned extent.
+// claimPieces returns the pieces that a read, or its sweep, is the first to touch, if it lies in a planned extent.
 func (f *Planned) claimPieces(read Extent) (pieces []Extent, planned bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -87,7 +102,12 @@ func (f *Planned) claimPieces(read Extent) (pieces []Extent, planned bool) {
 		return nil, false
 	}
 	e := f.extents[i]
-	for at := read.From - (read.From-e.From)%LongRead; at < read.To; at += LongRead {
+	step := int64(LongRead)
+	if f.sweeps != nil {
+		step = Sweep
+	}
+	from, to := read.From-(read.From-e.From)%step, min(read.To+(step-(read.To-e.From)%step)%step, e.To)
+	for at := from; at < to; at += LongRead {
 		if piece := (Extent{at, min(at+LongRead, e.To)}); !f.fetched[piece] {
 			f.fetched[piece], pieces = true, append(pieces, piece)
 		}
