@@ -10,7 +10,7 @@
   A lane takes two seeks, and twenty small files one. A reader or a stand-in reads a tile through in 6, where a reader made 256 reads. The buffer is the system's cache.
   Batches of whole tiles would have doubled a rebuild's memory, and a cache in the host would let it prove bytes that its disk has lost.
 - **Each kind of caller has a few turns** at the disk: 16 for proofs, 6 for readers and 3 for rebuilders. That gives priority and a floor with no scheduler. The routine scrub slows to 512 KiB/s while others wait.
-- **A rebuilder keeps one stand-in for a file.** The one that it had just asked always seemed the busiest, so each half of a tile would have had the whole tile read.
+- **A rebuilder keeps one stand-in for a file.** The one that it had just asked always seemed the busiest, so each half of a tile would have had the whole tile read. [Whole tiles](whole-tiles.md) have since replaced that.
   In the model of [what helpers read](what-helpers-read.md), with files of 64 MiB, that moved the time from 1.60 to 1.55 of the floor, which is within its noise.
 
 These were not timed apart on real machines. The advice to fetch costs 13 µs for each MiB that is cached already. To ask first with `cachestat` costs 2.5, but the systemd units' filter kills a process for a call that it does not list.

@@ -15,7 +15,7 @@ All take their disk from package `harddisk`: one arm, 150 seeks and 150 MB a sec
 | what readers pay | `drill storm --readers` |
 
 ## The real `gather`, on fake time
-Forty hosts rebuild eight shelves each, of three files of 160 MiB. A disk charges a seek for each `disk.LongRead`, and for bytes and writes. Other work takes 27% of it, in bursts of half a second.
+Forty hosts rebuild eight shelves each, of three files of 160 MiB. A disk charges a seek for each `-storm.long` bytes, then 1,000 KiB, and for bytes and writes. Other work takes 27% of it, in bursts of half a second.
 The heal time is the run's multiple of its links' floor, times 0.55.
 
 | | heal time | memory a host | read for each byte sent | disks busy |

@@ -17,9 +17,8 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	the index of files         see package shelf          8
 //	operators' large messages  largeBudget               32
 //
-// All of them at once come to 255 MiB. Rebuilds may also borrow 22 of the uploads' 30, while no upload waits.
-// A stranger who stalls a request can make its connection cost
-// about three times as much, which fits only without the other floods (B1704). See journal/a-hosts-memory.md.
+// All of them at once come to 255 MiB. Rebuilds may borrow 22 of the uploads' 30, while no upload waits. A stranger who stalls a
+// request can make its connection cost about three times as much, which fits only without the other floods (B1704). See journal/a-hosts-memory.md.
 const (
 	// MemoryLimit is for the collector, in bytes. It would otherwise let garbage double the heap, and do far
 	// worse while it is short of processor. The program's own pages come on top of it.
