@@ -1,9 +1,5 @@
 # Whole tiles
 
-**This is not merged.** It is [a patch](unmerged/whole-tiles.patch), which was taken back since it fails a fault test now and then.
-With 15 helpers that withhold, `TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut` allows 17 times a calm rebuild. The patch halves the calm one, to 2.1 s, and the other takes 34.1 s as before.
-But under the race detector it took 37 s once, and 39 s in one further run of 27. Without the patch all of 28 runs took 34.1 s. The cause was not traced; the parts into which whole blocks are cut are the first suspect.
-
 ## The problem
 On hard disks 2 PB healed in 1.08 of the deadline, where the links need 0.55. The disks were only 65% busy. A rebuild had two half tiles under way, and each waited for the slowest of 16 disks.
 And a stand-in asked for its tile a megabyte at a time, so other reads came between, and each cost a seek.
@@ -68,7 +64,13 @@ The second run before had too few calm fetches to count. No fetch failed, and no
 
 `TestOneHostStandsInForAWholeFile` went with the rule that it tested, and two other tests now count stand-ins for each stripe. A second model read that, and found that they give up nothing else.
 
+## Why it was taken back once
+With 15 helpers that withhold, `TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut` allows 17 times a calm rebuild. Whole tiles halved the calm one, and so the limit, to 35.9 s.
+The other took 34.1 s, but now and then 37 s or more. A count of requests showed why: the slow runs were those that asked seven hosts or more for the files' heads, one after the other, each with a longer wait. With eleven it took 75 s.
+Now each late spare for a head brings in another, as for a reader, so five rounds pass any 15 hosts.
+
 ## Wrong guesses
+- That the parts of whole blocks caused those slow runs, or the race detector. They came in one run in twelve without it.
 - That writes needed work. The slot's writer already starts the sync of each finished tile in one piece: 0.2 seeks a MB is one a tile.
 - That whole blocks could come eight stripes at a time, as for a reader. With 15 helpers that withhold, a rebuild took 40 s where it had taken 34, since each part waits for the disks again. Parts of 16 stripes pass that test.
 - That a batch takes what its blocks do. Go rounds a block of 41 KiB up to 48, so three rebuilds held 27.7 MiB of their 24. A batch's blocks are now one allocation.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
 // standIns returns the most hosts that were asked, for any one stripe, for a share that is not one of their lanes.
@@ -72,6 +73,22 @@ func TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut(t *testing.T) {
 			if s.wantGaps(r, nil, nil); r.took > time.Duration(2+bad)*usual {
 				t.Errorf("%d helpers that withhold made a rebuild of %v take %v", bad, usual, r.took)
 			}
+		}
+	})
+}
+
+func TestHeadsAreSoonFoundThoughTheFirstHostsAllWithhold(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{64 * kib, 64 * kib}, func(t *testing.T, s *swarm) {
+		for i, h := range s.hosts {
+			if h.Doubtful = i <= s.code.K; !h.Doubtful { // The honest ones are asked last.
+				h.diskWait = time.Hour
+			}
+		}
+		r, err := s.newRun(group.ID{}, s.code, s.job(new(memShelf)).Sources)
+		must(t, err)
+		began := time.Now()
+		if head := r.files(t.Context(), s.places)[0].head(); head == nil || time.Since(began) > silenceTimeout {
+			t.Errorf("after %v, a head was found: %v", time.Since(began), head != nil)
 		}
 	})
 }

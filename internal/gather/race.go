@@ -178,9 +178,9 @@ func (c *race) earlySpares() int {
 }
 
 // lateSpares returns how many of a reader's spare requests are late too. The race asks that many more
-// sources, so it gets past n-k bad hosts in a few rounds and not in n-k.
+// sources, so it gets past n-k bad hosts in a few rounds and not in n-k. A rebuild does so for heads, which are short.
 func (c *race) lateSpares() (spares int) {
-	if !c.forReader() {
+	if !c.forReader() && c.form != api.Heads {
 		return 0
 	}
 	for _, q := range c.requests[min(c.need, len(c.requests)):] {

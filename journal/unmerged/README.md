@@ -7,4 +7,3 @@ Those at B825, B1425, B1621, B2221 and B2784 are plain diffs, for `git apply`.
 Those at B490, B731 and B1715 did more harm than their bugs: see the entries.
 So did those at B840, B1705 and B2286, of which all but the first are plain diffs.
 That at B1984 awaits a run on Windows.
-`whole-tiles.patch` makes repair on hard disks a third quicker, but fails a fault test now and then: see [its entry](../whole-tiles.md).
