@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime"
@@ -90,6 +91,40 @@ type storm struct {
 	*swarm
 	shape stormCase
 	peers map[identity.ID]*peer
+
+	replies   sync.Map     // by request, each a func() (stormReply, error)
+	readBytes atomic.Int64 // of helpers' shelves
+}
+
+// stormReply is what the real [Reply] makes of a request, without the load and the signature, which are each helper's own.
+type stormReply struct {
+	body    []byte
+	flushed bool // the load goes ahead, before the disk is read
+	receipt api.Receipt
+	extents []disk.Extent
+	read    int64
+}
+
+// reply makes each reply once, since hashing is most of what a storm costs to run.
+func (s *storm) reply(req api.ReadRequest) (stormReply, error) {
+	made, _ := s.replies.LoadOrStore(fmt.Sprint(req.Shelf.Index, req.Form, req.Target, req.Spans), sync.OnceValues(func() (r stormReply, _ error) {
+		shelf := &memShelf{bytes: s.hosts[req.Shelf.Index].shelf.bytes}
+		for _, span := range req.Spans {
+			r.extents = append(r.extents, disk.Extent{From: span.Offset, To: span.Offset + frontBytes})
+		}
+		reply := Reply{Self: s.hosts[0].self, Slot: shelf.Slot, Permitted: true}
+		reply.Plan = func(from, to int64) { r.extents = append(r.extents, disk.Extent{From: from, To: to}) }
+		var out flushed
+		if err := reply.Send(&out, req); err != nil {
+			return r, err
+		}
+		if r.body = out.Bytes()[len(api.Load{}):]; req.Form == api.Shares {
+			r.body = r.body[:len(r.body)-api.SignatureSize]
+		}
+		r.flushed, r.receipt, r.read = out.at > 0, reply.receipt, shelf.read.Load()
+		return r, nil
+	}))
+	return made.(func() (stormReply, error))()
 }
 
 // overhead is what a request's HTTP heads and their packets cost.
@@ -115,28 +150,29 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	}
 	helper := p.storm.peers[to.ID]
 	helper.sent.Add(overhead)
-	var out flushed
-	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad(), Permitted: true}
-	var extents []disk.Extent
-	for _, span := range req.Spans {
-		extents = append(extents, disk.Extent{From: span.Offset, To: span.Offset + frontBytes})
-	}
-	reply.Plan = func(from, to int64) { extents = append(extents, disk.Extent{From: from, To: to}) }
-	if err := reply.Send(&out, req); err != nil {
+	reply, err := p.storm.reply(req)
+	if err != nil {
 		return nil, err
 	}
+	load, chunks := helper.ownLoad(), slices.Collect(slices.Chunk(reply.body, p.storm.shape.piece))
+	if req.Form == api.Shares {
+		last := &chunks[len(chunks)-1]
+		*last = slices.Concat(*last, identity.Signature(helper.self, reply.receipt))
+	}
+	if reply.flushed {
+		chunks = slices.Insert(chunks, 0, load[:])
+	} else {
+		chunks[0] = slices.Concat(load[:], chunks[0])
+	}
+	p.storm.readBytes.Add(reply.read)
 	helper.reads.Add(1)
 	done := sync.OnceFunc(func() { helper.reads.Add(-1) })
-	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], p.storm.shape.piece))
-	if out.at > 0 {
-		chunks = slices.Insert(chunks, 0, out.Bytes()[:out.at])
-	}
 	sent := make(chan []byte, len(chunks)) // the sockets' buffers
 	go func() {
 		defer close(sent)
 		defer done()
 		for i, chunk := range chunks {
-			if i == min(out.at, 1) && helper.disk.read(ctx, req.Shelf.Group, extents) != nil {
+			if (i == 1 && reply.flushed || i == 0 && !reply.flushed) && helper.disk.read(ctx, req.Shelf.Group, reply.extents) != nil {
 				return
 			} else if helper.up.carry(ctx, len(chunk)) != nil {
 				return
@@ -248,14 +284,11 @@ func (c stormCase) play(t *testing.T, files *swarm) stormFigures {
 	f := stormFigures{took: time.Since(started)}
 	s.settle()
 
-	lost, sent, read := float64(shelves*c.files)*float64(s.places[0].Entry.Layout().Body()), 0.0, 0.0
+	lost, sent, read := float64(shelves*c.files)*float64(s.places[0].Entry.Layout().Body()), 0.0, float64(s.readBytes.Load())
 	for _, p := range s.peers {
 		if sent += float64(p.sent.Load()); p.disk != nil {
 			f.diskTime += time.Duration(p.disk.busy.Load()) / time.Duration(c.hosts)
 		}
-	}
-	for _, h := range s.hosts {
-		read += float64(h.shelf.read.Swap(0))
 	}
 	floor := lost * s.floor() / links
 	f.sent = sent / lost
