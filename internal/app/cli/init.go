@@ -47,6 +47,9 @@ ports after their own, which only other keepers need to reach.`, config.KeeperPo
 		if *open {
 			fmt.Fprint(cmd.ErrOrStderr(), openLimits)
 		}
+		if chosen, err := settings.Network(); err == nil && !wantsJSON(cmd) {
+			explainDeadline(cmd.OutOrStdout(), chosen)
+		}
 		return printNetwork(cmd, *dir, network)
 	}
 	return cmd

@@ -15,6 +15,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
+// designedFor is the network that Holdfast is designed for, but for its settings.
+var designedFor = plan.Network{
+	Hosts: 40_000, Link: (100 * unit.Mbit).BytesPerSecond(), Spread: 1, Disk: 150e6, Bytes: 2e15, FileSize: 33_333_333, Churn: 0.1, Storms: 12,
+}
+
 func newPlan() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan",
@@ -28,18 +33,18 @@ replaced. A young one admits more, and may then heal late once it has aged.`,
 		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB`,
 		Args:    cobra.NoArgs,
 	}
-	n, settings := plan.Network{}, config.DefaultSettings
-	link, disk, bytes, fileSize := 100*unit.Mbit, unit.Size(150e6), unit.Size(2e15), unit.Size(33_333_333)
+	n, settings := designedFor, config.DefaultSettings
+	link, disk, bytes, fileSize := unit.Rate(8*n.Link), unit.Size(n.Disk), unit.Size(n.Bytes), unit.Size(n.FileSize)
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.IntVar(&n.Hosts, "hosts", 40_000, "number of hosts")
+	flags.IntVar(&n.Hosts, "hosts", n.Hosts, "number of hosts")
 	flags.Var(&link, "link", "of the average host, up or down, whichever is slower")
-	flags.Float64Var(&n.Spread, "spread", 1, "links lie within so many `doublings` of their middle; 0 if all are alike")
+	flags.Float64Var(&n.Spread, "spread", n.Spread, "links lie within so many `doublings` of their middle; 0 if all are alike")
 	flags.Var(&disk, "disk-speed", "what a host's disk reads in a second")
 	flags.Var(&bytes, "bytes", "of all files, before redundancy")
 	flags.Var(&fileSize, "file-size", "of the average file")
-	flags.Float64Var(&n.Churn, "churn", 0.1, "`share` of the hosts that leave each day")
-	flags.Float64Var(&n.Storms, "storms", 12, "`times` a year that 5% of the hosts go at once")
+	flags.Float64Var(&n.Churn, "churn", n.Churn, "`share` of the hosts that leave each day")
+	flags.Float64Var(&n.Storms, "storms", n.Storms, "`times` a year that 5% of the hosts go at once")
 	addSettingsFlags(flags, &settings)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
