@@ -8,7 +8,7 @@ import (
 )
 
 // ListFailedJoins returns the hosts that one keeper has turned away within a day, and that have not got in since.
-var ListFailedJoins = rpc.Call[rpc.None, []FailedJoin]{Path: "/v1/joins/failed", From: identity.Admin, Class: rpc.Control, Limit: 4 << 20}
+var ListFailedJoins = rpc.Call[rpc.None, []FailedJoin]{Path: "/v1/joins/failed", From: identity.Observer, Class: rpc.Control, Limit: 4 << 20}
 
 // FailedJoin is a host's last try to join.
 type FailedJoin struct {

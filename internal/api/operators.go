@@ -7,7 +7,7 @@ import (
 
 var (
 	// ListOperators returns every operator that has been charged, or whose quota has been set.
-	ListOperators = rpc.Call[rpc.None, []OperatorUsage]{Path: "/v1/operators", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
+	ListOperators = rpc.Call[rpc.None, []OperatorUsage]{Path: "/v1/operators", From: identity.Observer, Class: rpc.Control, Limit: 16 << 20}
 	// SetQuota overrules the quota in an operator's key. A lost catalog forgets that, as it does the operator's usage.
 	SetQuota = rpc.Call[Quota, rpc.None]{Path: "/v1/operators/quota", From: identity.Admin, Class: rpc.Control}
 )

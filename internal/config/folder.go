@@ -15,14 +15,17 @@ func DataDir(dir string) string { return filepath.Join(dir, "data") }
 func KeyFile(dir string) string { return filepath.Join(dir, "key.pem") }
 
 // LoadKey reads a folder's key.
-func LoadKey(dir string) (*identity.Self, error) {
-	text, err := readFile(KeyFile(dir))
+func LoadKey(dir string) (*identity.Self, error) { return LoadKeyFile(KeyFile(dir)) }
+
+// LoadKeyFile reads a key.
+func LoadKeyFile(path string) (*identity.Self, error) {
+	text, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
 	self, err := identity.DecodePEM(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", KeyFile(dir), err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return self, nil
 }
@@ -36,6 +39,9 @@ func SaveKey(dir string, self *identity.Self) error {
 }
 
 // WriteKey writes a folder's key. It never replaces a file.
-func WriteKey(dir string, self *identity.Self) error {
-	return writeFile(KeyFile(dir), self.EncodePEM(), disk.RenameNew)
+func WriteKey(dir string, self *identity.Self) error { return WriteKeyFile(KeyFile(dir), self) }
+
+// WriteKeyFile writes a key. It never replaces a file.
+func WriteKeyFile(path string, self *identity.Self) error {
+	return writeFile(path, self.EncodePEM(), disk.RenameNew)
 }

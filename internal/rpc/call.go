@@ -12,7 +12,7 @@ import (
 // Call is a request with a reply.
 type Call[Req, Reply any] struct {
 	Path  string
-	From  identity.Role // the one role that may call; all may if it is Anyone
+	From  identity.Role // a caller's role must include it
 	Class Class
 	Limit int64 // bytes in either message; 64 KiB if zero
 	// ReplyLimit, if set, is all that a caller reads of a reply.

@@ -176,7 +176,7 @@ func (s *Server) dispatch(x *exchange) error {
 	} else if !known {
 		return Errorf(Failed, "this node does not answer %.80q", x.request.URL.Path)
 	}
-	if h.from != identity.Anyone && h.from != caller.Role {
+	if !caller.Role.Includes(h.from) {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
 	}
 	caller.Class = h.class

@@ -114,8 +114,8 @@ func (n *Network) publish(keepers ...int) error {
 
 // FinishWrites writes the files that a command did not get to, if any. The caller must have locked the folder.
 func (n *Network) FinishWrites() error {
-	if !n.record.Unwritten {
-		return nil
+	if err := n.writeObserver(); err != nil || !n.record.Unwritten {
+		return err
 	}
 	n.resumed = true
 	return n.rewrite(n.record)

@@ -62,7 +62,7 @@ func (n *Network) draftFile() string { return filepath.Join(n.dir, "network.draf
 
 // firstFiles are those that [Init] writes, but for the record and the keepers' folders.
 func (n *Network) firstFiles() []string {
-	return []string{config.KeyFile(n.dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile(), n.GuestInvitationFile()}
+	return []string{config.KeyFile(n.dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile(), n.GuestInvitationFile(), observerFile(n.dir)}
 }
 
 func (n *Network) checkReplacesNothing() error {

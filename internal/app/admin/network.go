@@ -13,11 +13,14 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // firstOperator names the operator that a network starts with.
 const firstOperator = "operator"
+
+var keyNames = map[identity.Role]string{identity.Admin: "key", identity.Observer: "key for observing"}
 
 // Network is an open network folder.
 type Network struct {
@@ -76,7 +79,9 @@ func exists(path string) bool {
 }
 
 // Open opens the folder that [Init] made.
-func Open(dir string) (n *Network, err error) {
+func Open(dir string) (*Network, error) { return open(dir, config.KeyFile(dir), identity.Admin) }
+
+func open(dir, keyFile string, role identity.Role) (n *Network, err error) {
 	n = &Network{dir: dir}
 	if err := config.CheckFormat(dir); err != nil {
 		return nil, usagef("%v", err)
@@ -89,13 +94,15 @@ func Open(dir string) (n *Network, err error) {
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%s: %v", recordFile(dir), err)
 	}
-	if n.self, err = config.LoadKey(dir); err != nil {
+	if n.self, err = config.LoadKeyFile(keyFile); err != nil {
 		return nil, usagef("%v", err)
-	} else if n.self.Role() != identity.Admin {
-		return nil, usagef("%s is not the network's key", config.KeyFile(dir))
+	} else if n.self.Role() != role {
+		return nil, usagef("%s is not the network's %s", keyFile, keyNames[role])
 	}
-	if _, err := n.signedSet().Open(n.self.Network()); err != nil {
+	if set, err := n.signedSet().Open(n.self.Network()); err != nil {
 		return nil, usagef("%s: %v", recordFile(dir), err)
+	} else if signed := unit.Duration(set.Deadline); signed != n.record.Settings.Deadline {
+		return nil, usagef("%s has the deadline %v, but a network's deadline cannot be changed: put back %v", recordFile(dir), n.record.Settings.Deadline, signed)
 	}
 	return n, nil
 }

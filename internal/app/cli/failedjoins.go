@@ -21,7 +21,7 @@ Each keeper remembers its last thousand, until it restarts.`,
 		Args:    cobra.NoArgs,
 	}
 	withTimeout := addTimeoutFlag(cmd, 10*time.Second, "how long to wait for the keepers")
-	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+	return listNetwork(cmd, func(network *admin.Network, _ []string) error {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		joins, missing := network.FailedJoins(ctx)

@@ -89,7 +89,7 @@ count as guests. If no keeper answers, the list has no counts, and the command f
 		Args:    cobra.NoArgs,
 	}
 	withTimeout := addTimeoutFlag(cmd, 10*time.Second, "how long to wait for a keeper")
-	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+	return listNetwork(cmd, func(network *admin.Network, _ []string) error {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		hosts, unknown := network.Hosts(ctx)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"strings"
@@ -16,9 +17,18 @@ import (
 
 // runOnNetwork has cmd open the network's folder, named by --dir, for run, which must not change it.
 func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
+	return openNetwork(cmd, admin.Open, run)
+}
+
+// listNetwork is [runOnNetwork] for a command that does not need the network's key.
+func listNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
+	return openNetwork(cmd, admin.OpenToList, run)
+}
+
+func openNetwork(cmd *cobra.Command, open func(dir string) (*admin.Network, error), run func(*admin.Network, []string) error) *cobra.Command {
 	dir := addDirFlag(cmd, "the network's `folder`, as init made it")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		network, err := admin.Open(*dir)
+		network, err := open(*dir)
 		if err != nil {
 			return err
 		}
@@ -105,7 +115,7 @@ func newOperator() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newOperatorAdd(), newOperatorList(), newOperatorQuota(), newRevoke())
+	cmd.AddCommand(newOperatorAdd(), newOperatorNewKey(), newOperatorAccept(), newOperatorList(), newOperatorQuota(), newRevoke())
 	return cmd
 }
 
@@ -118,7 +128,10 @@ func newOperatorAdd() *cobra.Command {
 With --names-of the new key writes to an earlier one's names, which stay as they are for
 their readers. Use it when a key is lost or stolen. The earlier key can go on writing to
 them too, until it is revoked. Without --quota, the new key gets the quota that this
-folder made the earlier one with.`,
+folder made the earlier one with.
+
+With --public-key no key is made, and the file is a grant, which holds no secret. See
+` + "`holdfast operator new-key`.",
 		Example: "  holdfast operator add --dir network --quota 2TB explorer",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -126,13 +139,11 @@ folder made the earlier one with.`,
 	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; each file is rounded up, to a multiple of 25KiB with the default code (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
 	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name, ID or config file, or the OWNER in LABEL~OWNER")
+	publicKey := cmd.Flags().String("public-key", "", "admit the key with this `ID`, which its operator has made; the default file is then NAME.grant")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]
 		if name != filepath.Base(name) {
 			return usagef("%q is a path: give a name, and the path after -o", name)
-		}
-		if *path == "" {
-			*path = network.ConfigOf(name)
 		}
 		var owner *identity.ID
 		if cmd.Flags().Changed("names-of") {
@@ -145,11 +156,16 @@ folder made the earlier one with.`,
 				quota = unit.Size(network.QuotaOf(key))
 			}
 		}
-		id, err := network.AddSuccessor(identity.Grant{Name: name, Quota: int64(quota)}, *path, owner)
+		grant := identity.Grant{Name: name, Quota: int64(quota)}
+		if cmd.Flags().Changed("public-key") {
+			return admitKey(cmd, network, *publicKey, grant, cmp.Or(*path, network.GrantOf(name)), owner)
+		}
+		file := cmp.Or(*path, network.ConfigOf(name))
+		id, err := network.AddSuccessor(grant, file, owner)
 		if err != nil {
 			return err
 		}
-		return printResult(cmd, map[string]any{"id": id, "config": *path}, "%v  %s\n", id, *path)
+		return printResult(cmd, map[string]any{"id": id, "config": file}, "%v  %s\n", id, file)
 	})
 }
 

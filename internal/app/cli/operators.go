@@ -24,7 +24,7 @@ network's folder issued has no name here, and the quota in it is not known.`,
 		Args:    cobra.NoArgs,
 	}
 	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
-	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+	return listNetwork(cmd, func(network *admin.Network, _ []string) error {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		operators, err := network.Operators(ctx)

@@ -54,9 +54,16 @@ const (
 	Keeper
 	// Admin is the holder of the network's key itself.
 	Admin
+	// Observer may read the admin's lists, and change nothing.
+	Observer
 )
 
-var roleNames = [...]string{Anyone: "anyone", Operator: "operator", Keeper: "keeper", Admin: "admin"}
+// Includes reports whether r may do all that another role may.
+func (r Role) Includes(other Role) bool {
+	return other == Anyone || r == other || r == Admin && other == Observer
+}
+
+var roleNames = [...]string{Anyone: "anyone", Operator: "operator", Keeper: "keeper", Admin: "admin", Observer: "observer"}
 
 // String returns the role's name, as certificates have it.
 func (r Role) String() string {

@@ -78,3 +78,13 @@ func decodePEM(text []byte, kind string) (der, rest []byte) {
 	}
 	return block.Bytes, rest
 }
+
+// CertifyPEM is [Self.Issue] for a key that was made elsewhere. What it returns is no secret, and is for [Self.WithCertPEM].
+func (s *Self) CertifyPEM(holder Holder) []byte {
+	return slices.Concat(encodePEM(pemCert, s.certify(holder)), s.CertPEM())
+}
+
+// WithCertPEM returns the same key, in the role that the network has certified it for.
+func (s *Self) WithCertPEM(text []byte) (*Self, error) {
+	return DecodePEM(slices.Concat(encodePEM(pemNetwork, s.Network().bytes()), s.KeyPEM(), text))
+}

@@ -48,16 +48,20 @@ func NewAnyone(network Network) *Self {
 	return s
 }
 
-// Issue makes and certifies a key for a [Keeper] or an [Operator]. It panics
+// Issue makes and certifies a key for a [Keeper], an [Operator] or an [Observer]. It panics
 // unless s is the [Admin].
 func (s *Self) Issue(role Role, grant Grant) *Self {
-	if s.Role() != Admin || role == Admin {
-		panic("identity: " + s.Role().String() + " cannot certify " + role.String())
-	}
 	issued := newSelf(role, grant)
-	issued.cert = certify(issued.holder, Admin, s.key)
+	issued.cert = s.certify(issued.holder)
 	issued.networkCert, issued.trust = s.cert, NewTrust(s.Network())
 	return issued
+}
+
+func (s *Self) certify(holder Holder) []byte {
+	if s.Role() != Admin || holder.Role == Admin {
+		panic("identity: " + s.Role().String() + " cannot certify " + holder.Role.String())
+	}
+	return certify(holder, Admin, s.key)
 }
 
 func newSelf(role Role, grant Grant) *Self {
