@@ -55,6 +55,9 @@ type SwarmReport struct {
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // some of those had their seats, so a key may be stolen
 
+	// NamesAtRisk says which loss of hosts would stop names and S3, though not files. It is no fault, and so no warning.
+	NamesAtRisk string `json:"names_at_risk,omitempty" cbor:"390,keyasint,omitempty"`
+
 	NamesSkipping int `json:"names_with_skipped_versions" cbor:"160,keyasint,omitempty"` // see [NameState.Skipped]
 
 	KeeperVersions []KeeperVersion `json:"keeper_versions" cbor:"110,keyasint"` // of those that have a session

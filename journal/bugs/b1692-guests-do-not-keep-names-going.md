@@ -38,4 +38,4 @@ Only new keepers that refuse names for good without a majority, whatever the adm
 
 ## Known issue
 If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.
-To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24.
+To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24. `status` warns until then.

@@ -95,6 +95,9 @@ func describeSwarm(r client.SwarmReport) string {
 	if r.Open {
 		fmt.Fprintln(&text, "Warning: the network is open, so a stranger with many hosts could destroy files. The admin can close it with `holdfast invitation hosts --close`.")
 	}
+	if r.NamesAtRisk != "" {
+		fmt.Fprintf(&text, "Warning: %s.\n", r.NamesAtRisk)
+	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(&text, "Warning:", warning)
 	}

@@ -96,6 +96,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.countWriteOffs(&r)
 	s.reportTrash(v, &r)
 	s.names.Report(&r)
+	r.NamesAtRisk = namesAtRisk(v, v.Generation.Witnesses(), s.CodeForNewFiles())
 	s.reportRoom(v, &r)
 	s.reportWithheld(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), forecast.HealTime(s.Settings, v.Holdings).Seconds()
