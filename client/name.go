@@ -23,7 +23,8 @@ type Name struct {
 var ErrVersionInDoubt = names.ErrVersionInDoubt
 
 // OpenName returns the name that text gives: LABEL~OWNER, or just the LABEL of one of this config's own.
-// With @N after either, it is version N for ever, and can only be read. OpenName makes no call.
+// With @N after either, it is version N for ever, and can only be read. With @2027-01-02 it is the last version that
+// was made by the end of that day in UTC, which needs a keeper, and is refused if the dates are missing or out of order. OpenName makes no call.
 func (c *Client) OpenName(text string) (*Name, error) {
 	name, err := c.parts().Names.Open(text)
 	if err != nil {

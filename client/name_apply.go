@@ -34,7 +34,7 @@ func (e *UnsureError) Unwrap() error { return e.Err }
 // Change writes or deletes one key.
 type Change struct {
 	Object
-	// Delete takes the key out of later versions, if it is there. It frees no space.
+	// Delete takes the key out of later versions, if it is there. It frees no space. A call that only deletes works beyond the quota too.
 	Delete bool
 	// If, unless it is nil, is given what the key has just before the change, or nil. Its error stops
 	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
@@ -71,17 +71,27 @@ func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint64, _ 
 	if err := n.CheckWritable(); err != nil {
 		return 0, err
 	}
-	changes = slices.Clone(changes)
-	var w names.Write
-	for i := range changes {
-		if err := n.prepare(ctx, &w, &changes[i]); err != nil {
-			return 0, err
-		}
-	}
-	if err := n.client.proveBorrowed(ctx, changes); err != nil {
+	w := names.Write{OnlyRemoves: onlyRemove(changes)}
+	changes, err := n.prepareAll(ctx, &w, changes)
+	if err != nil {
 		return 0, err
 	}
 	return n.submit(ctx, w, changes)
+}
+
+func onlyRemove(changes []Change) bool {
+	return len(changes) > 0 && !slices.ContainsFunc(changes, func(c Change) bool { return !c.Delete })
+}
+
+// prepareAll returns a write's own copies of some changes, once it has checked them.
+func (n *Name) prepareAll(ctx context.Context, w *names.Write, changes []Change) ([]Change, error) {
+	changes = slices.Clone(changes)
+	for i := range changes {
+		if err := n.prepare(ctx, w, &changes[i]); err != nil {
+			return nil, err
+		}
+	}
+	return changes, n.client.proveBorrowed(ctx, changes)
 }
 
 // Create gives a new name an empty first version, or else returns [ErrNameExists].
@@ -98,14 +108,19 @@ func (n *Name) CheckWritable() error { return n.name.CheckWritable() }
 
 // submit has some changes written, which share no memory that the caller may change.
 func (n *Name) submit(ctx context.Context, w names.Write, changes []Change) (uint64, error) {
-	w.Decide = func(ctx context.Context, base *names.Version, nodes listing.Source) (map[string]names.Edit, error) {
-		return overlay{&Snapshot{n.client, base}, nodes, map[string]*Change{}}.decide(ctx, changes)
-	}
+	w.Decide = n.decider(changes)
 	version, err := n.name.Submit(ctx, w)
 	if err = n.writeFailure(err); err != nil && version > 0 {
 		return 0, &UnsureError{version, err}
 	}
 	return version, err
+}
+
+// decider returns [names.Write.Decide] for some changes.
+func (n *Name) decider(changes []Change) func(context.Context, *names.Version, listing.Source) (map[string]names.Edit, error) {
+	return func(ctx context.Context, base *names.Version, nodes listing.Source) (map[string]names.Edit, error) {
+		return overlay{&Snapshot{n.client, base}, nodes, map[string]*Change{}}.decide(ctx, changes)
+	}
 }
 
 // prepare makes a change a write's own, fills in its defaults, and checks it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
@@ -18,6 +19,27 @@ type Snapshot struct {
 
 // Version returns the version's number. Numbers count up from 1, and leap when a name is resumed.
 func (s *Snapshot) Version() uint64 { return s.version.Ref.Number }
+
+// Time returns when the version was made, to the second, by its writer's clock. It is zero if an earlier release made it.
+func (s *Snapshot) Time() time.Time {
+	if s.version.Record.WrittenS == 0 {
+		return time.Time{}
+	}
+	return time.Unix(s.version.Record.WrittenS, 0).UTC()
+}
+
+// History yields this version, and then each that it follows from, down to the first. They are all there are only if it yields no error.
+func (s *Snapshot) History(ctx context.Context) iter.Seq2[*Snapshot, error] {
+	return func(yield func(*Snapshot, error) bool) {
+		for v, err := range s.version.Ancestry(ctx) {
+			if err != nil {
+				yield(nil, err)
+			} else if !yield(&Snapshot{s.client, v}, nil) {
+				return
+			}
+		}
+	}
+}
 
 // String returns NAME@N.ROOT, by which [Client.OpenName] opens this version and no other.
 func (s *Snapshot) String() string { return s.version.String() }

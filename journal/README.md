@@ -80,6 +80,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Files of any size, in parts](files-in-parts.md) | Parts are subtrees of the file's BLAKE3, so its content ID stays the same. |
 | [A crowd on one file](a-crowd-on-one-file.md) | Readers take parts in a random order, and ask hosts for their queues. |
 | [Names: the listing](names.md) | How paths are listed, and small files packed. |
+| [Removing, dating and mirroring](removing-and-mirroring.md) | How paths are removed beyond the quota, versions dated, and a folder mirrored in one version. |
 | [Each interface, timed](each-interface-timed.md) | The pieces of a multipart object are begun early. Wider pipes showed no gain. |
 | [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
 | [Stamping folders, and one migration](formats-of-folders.md) | An older program refuses newer data, and the catalog is converted once, at opening. |

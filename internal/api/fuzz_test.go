@@ -36,7 +36,7 @@ var calls = []any{
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
-	ListOperators, SetQuota, ListFailedJoins,
+	ListOperators, ShowUsage, SetQuota, ListFailedJoins,
 }
 
 func TestNoCallIsLeftOut(t *testing.T) {

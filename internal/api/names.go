@@ -95,6 +95,8 @@ type Advance struct {
 	Abandons slot.VersionRef `cbor:"10,keyasint,omitzero"`
 	// Fences, unless it is nil, must still be [NameState.Fences].
 	Fences *uint64 `cbor:"11,keyasint,omitempty"`
+	// Removes has the version charged to the small allowance that an operator has for removals beyond its quota.
+	Removes bool `cbor:"12,keyasint,omitempty"`
 }
 
 var (

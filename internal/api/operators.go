@@ -8,6 +8,8 @@ import (
 var (
 	// ListOperators returns every operator that has been charged, or whose quota has been set.
 	ListOperators = rpc.Call[rpc.None, []OperatorUsage]{Path: "/v1/operators", From: identity.Observer, Class: rpc.Control, Limit: 16 << 20}
+	// ShowUsage returns the caller's own usage, and the quota that holds for it.
+	ShowUsage = rpc.Call[rpc.None, OwnUsage]{Path: "/v1/operators/usage", From: identity.Operator, Class: rpc.Control, RequestLimit: rpc.SmallMessage}
 	// SetQuota overrules the quota in an operator's key. A lost catalog forgets that, as it does the operator's usage.
 	SetQuota = rpc.Call[Quota, rpc.None]{Path: "/v1/operators/quota", From: identity.Admin, Class: rpc.Control}
 )
@@ -17,6 +19,12 @@ type OperatorUsage struct {
 	ID    identity.ID `cbor:"1,keyasint"`
 	Used  int64       `cbor:"2,keyasint"`
 	Quota *int64      `cbor:"3,keyasint,omitempty"` // nil unless [SetQuota] has overruled the key's
+}
+
+// OwnUsage is the answer to [ShowUsage].
+type OwnUsage struct {
+	Bytes int64 `cbor:"1,keyasint"`
+	Quota int64 `cbor:"2,keyasint"` // zero for no limit
 }
 
 // Quota is the most bytes that an operator may store, or zero for no limit.

@@ -33,12 +33,18 @@ var (
 	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`, `\x09`, "\t")
 )
 
+// IDColumn returns a content ID as text, or as many characters that say that a file has none.
+func IDColumn(cid client.ContentID) string {
+	id := cid.String()
+	if cid == (client.ContentID{}) {
+		return fmt.Sprintf("%-*s", len(id), "(only in the name)")
+	}
+	return id
+}
+
 // Line returns a file's line in the plain form of a list.
 func (r Result) Line() string {
-	id := r.CID.String()
-	if r.CID == (client.ContentID{}) {
-		id = fmt.Sprintf("%-*s", len(id), "(only in the name)")
-	}
+	id := IDColumn(r.CID)
 	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) && !endsInBlank(r.Path) {
 		return id + "  " + r.Path
 	}

@@ -89,6 +89,15 @@ func (i Item) pieces() []client.Piece {
 	return i.named.Pieces()
 }
 
+// CopyContent writes a file of a name to w. If ctx has a deadline, it tries until then.
+func CopyContent(ctx context.Context, c *client.Client, content client.Content, w io.Writer, progress *Progress) error {
+	_, err := Copy(ctx, Patient{&namedFile{client: c, Content: content}}, content.Sum(), w, progress)
+	return err
+}
+
+// Find makes the file a [Source] of itself.
+func (f *namedFile) Find(ctx context.Context, _ client.Stored) (File, error) { return f.find(ctx) }
+
 // namedFile is a [File] of a name.
 type namedFile struct {
 	client *client.Client

@@ -156,7 +156,7 @@ func (r *Restore) try(ctx context.Context, root *os.Root, d *download) bool {
 		return false
 	}
 	if d.size, d.had = size, had; d.err == nil || !errors.Is(err, context.Canceled) { // An interruption hides no worse failure.
-		d.err = err
+		d.err = blameLink(root, d.name, err)
 	}
 	return true
 }

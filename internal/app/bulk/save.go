@@ -221,7 +221,15 @@ func (p part) syncFolders() (err error) {
 }
 
 // syncFolder is a variable, since a test has no other way to see it happen.
-var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
+// Some shares cannot sync a folder at all. That is no error, since nothing more can be done there.
+var syncFolder = func(path string) error { return unlessUnsupported(disk.Dir(path).Sync()) }
+
+func unlessUnsupported(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
 
 // worthKeeping reports whether a fetch that failed should leave its start for
 // the next run: it was interrupted, or the part is long and the swarm, the time or the disk's room gave out.

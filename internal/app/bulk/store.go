@@ -161,6 +161,9 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 	}
 }
 
+// IsNamed reports whether the files have gone into a name.
+func (s *Store) IsNamed() bool { return s.publisher != nil }
+
 func (s *Store) removes(u upload) bool { return s.Remove && u.path != Stdin }
 
 func (s *Store) excepts(info fs.FileInfo) bool {

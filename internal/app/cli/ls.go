@@ -9,6 +9,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -20,12 +21,13 @@ import (
 
 func newLs() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "ls [NAME[/PREFIX]]",
+		Use:   "ls [-l] [NAME[/PREFIX]]",
 		Short: "List a name's files, or this operator's names",
 		Long: `List the sizes and paths of a name's files, or with no argument this operator's names.
 
 A NAME is LABEL~OWNER, as "holdfast put --name" prints it. For one of your own the LABEL
 is enough. NAME@N is version N, which never changes and can be read with no keeper.
+NAME@2027-01-02 is the last version that was made by the end of that day, in UTC.
 
 If no keeper answers, the highest committed version that hosts have is listed, with a warning.
 If a part of the listing cannot be read, the rest is listed, its range is reported, and the exit is 4.`,
@@ -34,12 +36,13 @@ If a part of the listing cannot be read, the rest is listed, its range is report
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, hosts := addClientFlags(cmd), addHostFlag(cmd)
+	long := cmd.Flags().BoolP("long", "l", false, "also show when each file was read for its store, and its content ID")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if len(args) == 0 {
 				return listNames(ctx, cmd, c)
 			}
-			return listFiles(ctx, cmd, c, args[0])
+			return listFiles(ctx, cmd, c, args[0], *long)
 		}, client.WithHosts(*hosts...))
 	}
 	return cmd
@@ -58,7 +61,7 @@ func listNames(ctx context.Context, cmd *cobra.Command, c *client.Client) error 
 	return err
 }
 
-func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg string) error {
+func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg string, long bool) error {
 	name, prefix, err := openName(c, arg)
 	if err != nil {
 		return err
@@ -74,7 +77,7 @@ func listFiles(ctx context.Context, cmd *cobra.Command, c *client.Client, arg st
 	var gaps client.Gaps
 	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
-			err = printObject(out, version, object, wantsJSON(cmd))
+			err = printObject(out, version, object, wantsJSON(cmd), long)
 		}
 		if err := gaps.Note(err); err != nil {
 			return afterGaps(cmd, gaps, cmp.Or(err, out.Flush()))
@@ -108,9 +111,15 @@ func latestOrHighest(ctx context.Context, cmd *cobra.Command, c *client.Client, 
 	return version, nil
 }
 
-func printObject(w io.Writer, version *client.Snapshot, object client.Object, asJSON bool) error {
+func printObject(w io.Writer, version *client.Snapshot, object client.Object, asJSON, long bool) error {
+	var modified time.Time
+	details := ""
+	if long {
+		modified = object.Modified.UTC().Truncate(time.Second)
+		details = modified.Format(time.RFC3339) + "  " + bulk.IDColumn(object.Content.Stored().CID) + "  "
+	}
 	if !asJSON {
-		_, err := fmt.Fprintf(w, "%14d  %s\n", object.Content.Size(), printable(object.Key))
+		_, err := fmt.Fprintf(w, "%14d  %s%s\n", object.Content.Size(), details, printable(object.Key))
 		return err
 	}
 	return writeJSON(w, struct {
@@ -119,7 +128,8 @@ func printObject(w io.Writer, version *client.Snapshot, object client.Object, as
 		Size    int64            `json:"size"`
 		CID     client.ContentID `json:"cid,omitzero"`
 		Version uint64           `json:"version"`
-	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version()})
+		Time    time.Time        `json:"time,omitzero"`
+	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version(), modified})
 }
 
 // printable quotes a key that could break a line or steer a terminal.

@@ -44,7 +44,7 @@ func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	if version == 0 {
 		return err
 	}
-	return cmp.Or(err, printResult(cmd, nameAndVersion{name.String(), version}, "%v is at version %d\n", name, version))
+	return cmp.Or(err, printVersion(cmd, name, version))
 }
 
 // checkFolder refuses what follows the label of `put --name`, if no restore could make it.
@@ -68,15 +68,22 @@ type nameAndVersion struct {
 	Version uint64 `json:"version"`
 }
 
-func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, arg, into string, quiet bool) error {
+// readName returns the version that NAME[/PREFIX] gives. It tries until ctx's deadline, if it has one.
+func readName(ctx context.Context, c *client.Client, arg string) (_ *client.Snapshot, prefix string, _ error) {
 	name, prefix, err := openName(c, arg)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
 	version, err := bulk.UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Snapshot(ctx) })
 	if errors.Is(err, client.ErrNoKeeper) && !name.IsPinned() {
-		return fmt.Errorf("%w. Only keepers know the latest version, but `holdfast ls NAME` finds the highest, which can be restored as NAME@N", err)
-	} else if err != nil {
+		err = fmt.Errorf("%w. Only keepers know the latest version, but `holdfast ls NAME` finds the highest, which can be restored as NAME@N", err)
+	}
+	return version, prefix, err
+}
+
+func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, arg, into string, quiet bool) error {
+	version, prefix, err := readName(ctx, c, arg)
+	if err != nil {
 		return err
 	}
 	return restoreVersion(ctx, cmd, c, job, version, prefix, into, quiet)

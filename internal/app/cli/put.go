@@ -151,6 +151,9 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 			return failed.stoppedBy(err)
 		}
 	}
+	if failed.count > 0 && !job.IsNamed() && job.Progress.Files.Load() > 1 && (list != nil || !wantsJSON(cmd)) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "holdfast: the list has no line for what was not stored, so a restore from it will not miss that")
+	}
 	return failed.err(job.Progress.Files.Load())
 }
 

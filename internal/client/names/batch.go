@@ -28,6 +28,8 @@ const (
 	packPadding = 20 << 10
 	// maxInlineRows is the bytes of rows that may have their files in the version itself. Those rows cannot enter the tree until the next one.
 	maxInlineRows = 64 << 10
+	// maxRemovalRows is the bytes of rows in a version that is stored beyond the quota. With 35 or more for each, they fit [listing.MaxSize] and [codec.MaxElements].
+	maxRemovalRows = 3 << 20
 	// maxOvertaken is how often a batch with no deadline is made again for other writers' versions.
 	maxOvertaken = 64
 	// smallFilesAtOnce is how many packs or nodes a batch stores together.
@@ -36,9 +38,11 @@ const (
 
 // versionBatch makes one version out of some writes.
 type versionBatch struct {
-	name   *Name
-	writer uint64
-	writes []*write
+	name     *Name
+	writer   uint64
+	writes   []*write
+	removes  bool // see [api.Advance]
+	packsAll bool // no small file is to lie in the version itself
 
 	turn    *turn // nil until it needs one
 	version uint64
@@ -56,6 +60,11 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 		fresh := base == nil
 		if fresh {
 			if base, err = n.readLatest(ctx, api.NameRequest{Name: n.ID, ToWrite: true}); err != nil {
+				return err
+			}
+		}
+		if staged := b.writes[0].Staged; staged != nil {
+			if base, err = staged.rebase(ctx, base); err != nil {
 				return err
 			}
 		}
@@ -93,7 +102,7 @@ func (b *versionBatch) storePacks(ctx context.Context, changes []Edit) error {
 			}
 		}
 	}
-	if size <= packBytes && rowBytes <= maxInlineRows {
+	if !b.packsAll && size <= packBytes && rowBytes <= maxInlineRows {
 		return nil
 	}
 	var packs [][]byte
@@ -169,13 +178,16 @@ func (b *versionBatch) decide(ctx context.Context, base *Version) (_ map[string]
 
 // draft makes the version that follows base, and stores its packs.
 func (b *versionBatch) draft(ctx context.Context, base *Version, changes map[string]Edit) (draft, error) {
-	next := draft{number: base.Ref.Number + 1, base: base, turn: b.turn, writer: b.writer}
+	next := draft{number: base.Ref.Number + 1, base: base, turn: b.turn, writer: b.writer, removes: b.removes}
 	sorted := slices.SortedFunc(maps.Values(changes), func(a, b Edit) int { return cmp.Compare(a.Row.Key, b.Row.Key) })
 	if err := b.storePacks(ctx, sorted); err != nil {
 		return next, err
 	}
 	for _, c := range sorted {
 		next.add(c)
+	}
+	if b.removes && !base.Record.With(next.rows).IsSettled(listing.Shape{RecordBytes: maxRemovalRows}) {
+		return next, rpc.Errorf(rpc.Denied, "over quota, and too many paths have been removed for one version to list; ask the network's admin for more")
 	}
 	return next, nil
 }
@@ -197,6 +209,7 @@ func (b *versionBatch) store(ctx context.Context, next draft) error {
 type draft struct {
 	abandons slot.VersionRef // see [api.Advance]
 	writer   uint64          // likewise
+	removes  bool            // likewise
 
 	number uint64
 	base   *Version
@@ -208,8 +221,10 @@ type draft struct {
 	deletedS int64 // see [listing.Record]
 }
 
-// hasNodes reports whether nodes of the tree must be stored before the version.
-func (d *draft) hasNodes() bool { return !d.base.Record.With(d.rows).IsSettled(listing.DefaultShape) }
+// hasNodes reports whether nodes of the tree must be stored before the version. Beyond the quota none can be, so the rows wait in the record.
+func (d *draft) hasNodes() bool {
+	return !d.removes && !d.base.Record.With(d.rows).IsSettled(listing.DefaultShape)
+}
 
 // add must be called in the order of the keys.
 func (d *draft) add(c Edit) {

@@ -11,10 +11,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Highest returns the highest committed version that can be found without keepers, by asking for one number after another.
 func (n *Name) Highest(ctx context.Context) (*Version, error) {
+	if !n.day.IsZero() {
+		return nil, rpc.Errorf(rpc.Unavailable, "only a keeper can show that no later version has that date: read the name by a version's number")
+	}
 	awaitRevocations, resumes := n.names.learnRevocations(ctx), n.longResumes(ctx)
 	awaitRevocations()
 	h := history{name: n}

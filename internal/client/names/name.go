@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -21,8 +22,10 @@ type Name struct {
 	names  *Names
 	ID     slot.Name
 	pinned pin
+	day    time.Time // zero unless it was opened as it was on a date
 	// A call with a deadline waits out a busy swarm, and one without does not. So they neither share versions nor queue together.
 	patient, impatient writeQueue
+	removals           writeQueue // that the quota has no room for
 
 	mu     sync.Mutex
 	latest *Version // the highest head that has been read or written here
@@ -36,19 +39,22 @@ type pin struct {
 
 var pinPattern = regexp.MustCompile(`^([1-9][0-9]*)(?:\.([0-9a-f]{8,64}))?$`)
 
-// Open returns the name that text gives, perhaps with @N. It makes no call.
+// Open returns the name that text gives, perhaps with @N or @DATE. It makes no call.
 func (ns *Names) Open(text string) (*Name, error) {
 	rest, version, isPinned := strings.Cut(text, "@")
 	label, owner, hasOwner := strings.Cut(rest, "~")
 	n := &Name{names: ns, ID: slot.Name{Owner: ns.Succession.Owner, Label: label}}
 	n.patient.writer, n.impatient.writer = rand.Uint64()|1, rand.Uint64()|1
+	n.removals.writer, n.removals.removes = rand.Uint64()|1, true
 	err := slot.CheckLabel(label)
 	if err == nil && hasOwner {
 		n.ID.Owner, err = identity.ParseID(owner)
 	} else if err == nil && !ns.core.IsOperator() {
 		err = fmt.Errorf("this config has no operator's key, so %q is not enough: give the whole name, as LABEL~OWNER", label)
 	}
-	if err == nil && isPinned {
+	if err == nil && strings.Index(version, "-") > 0 {
+		n.day, err = parseDay(version)
+	} else if err == nil && isPinned {
 		n.pinned, err = parsePin(version)
 	}
 	if err != nil {
@@ -72,12 +78,16 @@ func (n *Name) String() string { return n.ID.String() }
 // IsPinned reports whether the name was opened at one version.
 func (n *Name) IsPinned() bool { return n.pinned.number > 0 }
 
-// Read returns the latest version, or the one at which the name is pinned.
+// Read returns the latest version, or the one at which the name is pinned, or the last of its day.
 func (n *Name) Read(ctx context.Context) (*Version, error) {
 	if n.IsPinned() {
 		return n.pinnedVersion(ctx)
 	}
-	return n.readLatest(ctx, api.NameRequest{Name: n.ID})
+	head, err := n.readLatest(ctx, api.NameRequest{Name: n.ID})
+	if err != nil || n.day.IsZero() {
+		return head, err
+	}
+	return n.onDay(head.Ancestry(ctx))
 }
 
 // Base returns the version that a write would now build on.
@@ -154,6 +164,8 @@ func (n *Name) lossError(loss api.NameLoss) error {
 func (n *Name) CheckWritable() error {
 	if n.IsPinned() {
 		return rpc.Errorf(rpc.Usage, "a version never changes: leave out @%d to write to the name", n.pinned.number)
+	} else if !n.day.IsZero() {
+		return rpc.Errorf(rpc.Usage, "the past never changes: leave out @%s to write to the name", n.day.Format(time.DateOnly))
 	} else if n.names.core.IsOperator() && n.ID.Owner != n.names.Succession.Owner {
 		return rpc.Errorf(rpc.Denied, "%v is another operator's name", n)
 	}

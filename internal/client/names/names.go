@@ -70,6 +70,11 @@ func (ns *Names) States(ctx context.Context) ([]api.NameState, error) {
 	return askOfNames(ctx, ns, api.ListNames, ns.Succession.Owner)
 }
 
+// Usage returns what the client's key has been charged, and its quota.
+func (ns *Names) Usage(ctx context.Context) (api.OwnUsage, error) {
+	return askOfNames(ctx, ns, api.ShowUsage, rpc.None{})
+}
+
 // askOfNames is [core.Ask], until ctx's deadline if it has one.
 func askOfNames[Req, Reply any](ctx context.Context, ns *Names, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	for retry := core.UnlessHurried(ctx, ns.core.Timing().UntilDeadline(ctx)); ; {

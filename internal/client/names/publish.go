@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/errs"
@@ -32,18 +33,15 @@ func (e *GapError) Unwrap() error { return e.Gap.Err }
 // head, and is acknowledged. [api.ErrOvertaken] means that it surely was not, and never will be.
 func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ error) {
 	ns := n.names
-	record, err := ns.settle(ctx, d.base.Record.With(d.rows), d.turn)
-	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
-		return none, &GapError{d.base, gap}
-	} else if err != nil {
+	record, err := ns.settle(ctx, d)
+	if err != nil {
 		return none, err
 	}
-	record.DeletedS = max(d.base.Record.DeletedS, d.deletedS)
-	encoded := listing.EncodeVersion(record.With(d.inline), d.packed)
+	encoded := listing.EncodeVersion(record.With(d.inline).DatedAt(time.Now().Unix()), d.packed)
 	if _, err := listing.DecodeVersion(encoded, d.number, slot.Hash{1}); err != nil { // No later version could be built on it.
 		return none, err
 	}
-	v := &upload.Version{Statement: n.ID.Version(d.number), Writer: d.writer, Abandons: d.abandons, Fences: d.base.fences}
+	v := &upload.Version{Statement: n.ID.Version(d.number), Writer: d.writer, Abandons: d.abandons, Fences: d.base.fences, Removes: d.removes}
 	v.Statement.Parent, v.Statement.Nonce, v.Statement.Succession = d.base.Ref, rand.Uint64(), ns.Succession.Signature
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
 		return commitOutcome{v.Tried, v.Contended}, err
@@ -55,13 +53,20 @@ func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ erro
 	return commitOutcome{v.Tried, v.Contended}, nil
 }
 
-// settle is [listing.Record.Settle], and stores the new nodes.
-func (ns *Names) settle(ctx context.Context, record listing.Record, t *turn) (listing.Record, error) {
-	record, nodes, err := record.Settle(ns.Nodes(ctx), listing.DefaultShape)
-	if err != nil {
+// settle returns a draft's listing but for its inline rows, still with its parent's dates, and stores the new nodes.
+func (ns *Names) settle(ctx context.Context, d draft) (record listing.Record, err error) {
+	var nodes [][]byte
+	if record = d.base.Record.With(d.rows); d.hasNodes() {
+		record, nodes, err = record.Settle(ns.Nodes(ctx), listing.DefaultShape)
+	}
+	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
+		return record, &GapError{d.base, gap}
+	} else if err != nil {
 		return record, err
 	}
-	return record, ns.storeNodes(ctx, nodes, t)
+	before := d.base.Record
+	record.DeletedS, record.WrittenS, record.EarlierS = max(before.DeletedS, d.deletedS), before.WrittenS, before.EarlierS
+	return record, ns.storeNodes(ctx, nodes, d.turn)
 }
 
 func (ns *Names) storeNodes(ctx context.Context, nodes [][]byte, t *turn) error {
@@ -115,6 +120,7 @@ func (n *Name) PublishMended(ctx context.Context, base Version, record listing.R
 	if err := n.names.storeNodes(ctx, nodes, nil); err != nil {
 		return err
 	}
+	record.WrittenS, record.EarlierS = base.Record.WrittenS, base.Record.EarlierS
 	base.Record = record
 	_, err := n.publish(ctx, draft{number: base.Ref.Number + 1, base: &base, writer: n.patient.writer, deletedS: deletedS()})
 	return err

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,10 @@ type Write struct {
 	Changes []string // keys
 	Reads   []string // other keys, that it copies from
 	Bytes   int      // of its rows and its small files
+	// OnlyRemoves lets it be made beyond the quota.
+	OnlyRemoves bool
+	// Staged, unless it is nil, has its earlier changes. It then gets a version of its own.
+	Staged *Staged
 
 	// Decide returns the edit to each key if base were the version before, or why there is to be none. It may be called several times.
 	Decide func(ctx context.Context, base *Version, nodes listing.Source) (map[string]Edit, error)
@@ -63,7 +68,8 @@ const maxBatchBytes = 8 << 20
 
 // writeQueue holds the writes that wait for a version. It is as long as the callers are many.
 type writeQueue struct {
-	writer uint64 // see [api.Advance]
+	writer  uint64 // see [api.Advance]
+	removes bool   // likewise
 
 	mu      sync.Mutex
 	waiting []*write
@@ -73,10 +79,21 @@ type writeQueue struct {
 // Submit returns the number of the version that has a write, once that is acknowledged. With an error, a number other than
 // zero is that of the one version in which the write may yet take effect.
 func (n *Name) Submit(ctx context.Context, changes Write) (uint64, error) {
-	w := &write{Write: changes, ctx: ctx, done: make(chan struct{})}
 	queue := &n.impatient
-	if _, ok := w.ctx.Deadline(); ok {
+	if _, ok := ctx.Deadline(); ok {
 		queue = &n.patient
+	}
+	version, err := n.submitTo(ctx, queue, changes)
+	if changes.OnlyRemoves && version == 0 && errs.CodeOf(err) == rpc.Denied {
+		return n.submitTo(ctx, &n.removals, changes)
+	}
+	return version, err
+}
+
+func (n *Name) submitTo(ctx context.Context, queue *writeQueue, changes Write) (uint64, error) {
+	w := &write{Write: changes, ctx: ctx, done: make(chan struct{})}
+	if w.Staged != nil {
+		queue = &writeQueue{writer: rand.Uint64() | 1, removes: queue.removes}
 	}
 	if queue.add(w) {
 		go n.serveWrites(queue)
@@ -140,7 +157,7 @@ func (q *writeQueue) next() (batch []*write) {
 func (n *Name) serveWrites(q *writeQueue) {
 	for batch := q.next(); len(batch) > 0; batch = q.next() {
 		ctx, cancel := contextOfAll(n.names.core.Life, batch)
-		b := &versionBatch{name: n, writer: q.writer, writes: batch}
+		b := &versionBatch{name: n, writer: q.writer, removes: q.removes, writes: batch}
 		err := guard.Do(func() error { return b.commit(ctx) })
 		cancel()
 		for _, w := range batch {

@@ -20,6 +20,7 @@ type Version struct {
 	Writer    uint64          // see [api.Advance]; zero if the version is committed already, and only needs acknowledging
 	Abandons  slot.VersionRef // likewise
 	Fences    uint64          // likewise
+	Removes   bool            // likewise
 
 	// The store sets these.
 	Ref       slot.VersionRef // once it is encoded
@@ -54,7 +55,7 @@ func (s *store) encode(ctx context.Context, entry slot.Entry, file io.ReaderAt) 
 // advance returns what the store's offers say of a name, if anything.
 func (s *store) advance() *api.Advance {
 	if v := s.options.version; v != nil && v.Writer != 0 {
-		return &api.Advance{Head: s.files[0].head, Writer: v.Writer, Abandons: v.Abandons, Fences: &v.Fences}
+		return &api.Advance{Head: s.files[0].head, Writer: v.Writer, Abandons: v.Abandons, Fences: &v.Fences, Removes: v.Removes}
 	}
 	return nil
 }

@@ -23,6 +23,18 @@ type Record struct {
 	Changes []Row          `cbor:"2,keyasint,omitempty"` // all since that was written, sorted
 	// DeletedS is the latest date that any deleted key had, in Unix time. A tombstone cannot keep that, as the tree drops it.
 	DeletedS int64 `cbor:"3,keyasint,omitempty"`
+	// WrittenS is when the version was made, by its writer's clock, in Unix time. Those of earlier releases lack it.
+	WrittenS int64 `cbor:"4,keyasint,omitempty"`
+	// EarlierS is the latest WrittenS of the versions that this one follows from. It is left out unless that is later than its own.
+	EarlierS int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// DatedAt returns the record of a version that is made at some Unix time. It must have its parent's dates.
+func (r Record) DatedAt(unixS int64) Record {
+	if r.WrittenS, r.EarlierS = unixS, max(r.WrittenS, r.EarlierS); r.EarlierS <= unixS {
+		r.EarlierS = 0
+	}
+	return r
 }
 
 // EncodeVersion returns the bytes of a version. In the record's changes,

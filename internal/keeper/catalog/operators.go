@@ -76,8 +76,9 @@ func (s *state) charge(t *txn, operator, keeper identity.ID, bytes int64, alone 
 func (c *Catalog) Operators() []api.OperatorUsage {
 	return read(c, func(s *state) (all []api.OperatorUsage) {
 		for id := range s.operators {
-			line := s.chargeOf(id)
-			all = append(all, api.OperatorUsage{ID: id, Used: line.Used, Quota: line.Quota})
+			if line := s.chargeOf(id); !isRemovalAccount(id) {
+				all = append(all, api.OperatorUsage{ID: id, Used: line.Used, Quota: line.Quota})
+			}
 		}
 		return all
 	})

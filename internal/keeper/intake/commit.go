@@ -54,7 +54,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	defer cancel()
 	errs := make([]error, len(places))
 	task.Each(len(places), func(i int) {
-		if errs[i] = s.enter(ctx, from, proved, places[i], t.advance.swap); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
+		if errs[i] = s.enter(ctx, s.payerOf(t, from), proved, places[i], t.advance.swap); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
 			s.table.charged(t.group, places[i])
 		}
 		if errs[i] == nil {
@@ -70,7 +70,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 }
 
 // enter commits a place, if its group still has the hosts that proved it.
-func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Record, place group.Place, swap *catalog.HeadSwap) error {
+func (s *Service) enter(ctx context.Context, payer catalog.Operator, proved *group.Record, place group.Place, swap *catalog.HeadSwap) error {
 	if s.CheckSet() != nil { // The keeper is about to leave etcd, and this catalog may be a second one.
 		return s.Unavailable()
 	}
@@ -78,7 +78,7 @@ func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Reco
 		return errGroupChanged
 	}
 	for rec := proved; ; {
-		err := s.Catalog.CommitVersion(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota)}, swap)
+		err := s.Catalog.CommitVersion(ctx, rec, place, payer, swap)
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
 			return err
 		} else if !errors.Is(err, catalog.ErrConflict) {

@@ -126,6 +126,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease()), unreserve: unreserve}
+	t.advance = files[0].advance // A version is offered alone.
 	for _, f := range files {
 		if f.outcome != api.OfferAgain || f.refused || !s.mayShare(v, t, f.entry) {
 			continue
@@ -137,7 +138,6 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 			otherSender = finished // A store is committed before it leaves d.senders, so one of the two shows it.
 		} else if err = s.checkLimits(v, from, t, f.entry, following); err == nil {
 			d.addFile(t, f.entry)
-			t.advance = f.advance
 			f.outcome, t.yields = api.Ticketed, len(t.places) == 1 && len(f.copies) == 0
 		}
 	}
@@ -167,8 +167,11 @@ const maxSpare = 4 << 20
 // The caller holds the ticket table's lock.
 func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry, following int64) error {
 	d, cost := &s.table, catalog.Cost(e)
-	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), s.Catalog.QuotaOf(from.ID, from.Grant.Quota)
+	payer := s.payerOf(t, from)
+	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(payer.ID), payer.Quota
 	switch {
+	case t.advance.removes && used+cost > quota:
+		return errRemovalQuota
 	case quota > 0 && used+cost > quota:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
 	case quota > 0 && following > quota-used-cost:
@@ -176,8 +179,8 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost+min(max(following, 0), maxSpare) > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
-	case quota > 0 && used+underWay.bytes+d.unfinished[from.ID].heldAgainst(e)+cost > quota:
-		d.hastenBills(from.ID)
+	case quota > 0 && used+underWay.bytes+d.unfinished[payer.ID].heldAgainst(e)+cost > quota:
+		d.hastenBills(payer.ID)
 		return s.busy("the stores that this operator did not finish may have used up its quota")
 	case len(t.places) > 0:
 		return nil

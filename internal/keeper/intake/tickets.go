@@ -103,7 +103,7 @@ func (tt *ticketTable) addFile(t *ticket, entry slot.Entry) {
 	}
 	underWay.bytes += catalog.Cost(entry)
 	tt.loads[t.operator], t.places = underWay, append(t.places, group.Place{Entry: entry})
-	t.earlier = append(t.earlier, tt.setTries(t.operator, entry, failedTries{}))
+	t.earlier = append(t.earlier, tt.setTries(t.account(), entry, failedTries{}))
 	tt.senders.add(entry, t)
 }
 
@@ -133,7 +133,7 @@ func (tt *ticketTable) assignPlaces(t *ticket, g *openGroup, lease time.Duration
 		tt.latest = g.id
 	}
 	for _, p := range t.places {
-		g.uncommitted.operators[p] = t.operator
+		g.uncommitted.operators[p] = t.account()
 	}
 	tt.placed[t.id()] = t
 	return true

@@ -60,9 +60,9 @@ func (tt *ticketTable) setTries(operator identity.ID, e slot.Entry, tries failed
 func (tt *ticketTable) noteUnfinished(t *ticket) {
 	for i, p := range t.places {
 		if earlier := t.earlier[i]; t.group == nil && earlier.count > 0 && tt.awaitsBill(earlier.latest) {
-			tt.setTries(t.operator, p.Entry, earlier)
+			tt.setTries(t.account(), p.Entry, earlier)
 		} else if t.group != nil && t.group.uncommitted.has(p) {
-			tt.setTries(t.operator, p.Entry, failedTries{t.group.id, earlier.count + 1})
+			tt.setTries(t.account(), p.Entry, failedTries{t.group.id, earlier.count + 1})
 		}
 	}
 }

@@ -14,8 +14,9 @@ import (
 
 // advance is what the commit of a version does to its name. For any other store it is zero.
 type advance struct {
-	swap   *catalog.HeadSwap
-	writer uint64
+	swap    *catalog.HeadSwap
+	writer  uint64
+	removes bool // see [api.Advance]
 }
 
 // admitVersion checks an offer that has a version of a name. That must either follow the name's head, or be in the catalog already.
@@ -27,6 +28,7 @@ func (s *Service) admitVersion(ctx context.Context, operator identity.ID, req ap
 	case req.Advance != nil:
 		f.advance.writer = req.Advance.Writer
 		if f.advance.swap, err = s.names.CheckAdvance(ctx, operator, f.entry, *req.Advance); f.advance.swap != nil {
+			f.advance.removes = req.Advance.Removes && f.advance.swap.Old.Version.Number > 0
 			f.copies = nil // Hosts may have kept an earlier try, but only a commit swaps the head.
 		}
 	case !slices.ContainsFunc(s.Catalog.Find(f.entry.CID), func(c catalog.Found) bool { return c.Place.Entry == f.entry }):

@@ -24,3 +24,12 @@ func (s *Service) listOperators(ctx context.Context, _ rpc.Caller, _ rpc.None) (
 	}
 	return s.Catalog.Operators(), nil
 }
+
+func (s *Service) showUsage(ctx context.Context, from rpc.Caller, _ rpc.None) (api.OwnUsage, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	if s.Catalog.Sync(ctx) != nil {
+		return api.OwnUsage{}, node.ErrNoQuorum
+	}
+	return api.OwnUsage{Bytes: s.Catalog.Usage(from.ID), Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota)}, nil
+}

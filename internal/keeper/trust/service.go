@@ -25,6 +25,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Revoke.Handle(server, s.revoke)
 	api.Revoked.Handle(server, s.revoked)
 	api.ListOperators.Handle(server, s.listOperators)
+	api.ShowUsage.Handle(server, s.showUsage)
 }
 
 // HearSet adopts a set that came with some other message, if it is true and newer.
