@@ -98,6 +98,7 @@ type Catalog struct {
 	race       enrolmentRace
 	writes     chan *queuedWrite
 
+	helping  atomic.Bool
 	resting  atomic.Value              // a string; see [Catalog.SetResting]
 	provedMS atomic.Int64              // see [Catalog.SetProved]
 	caughtUp atomic.Pointer[time.Time] // see [Catalog.WasCurrentWithin]

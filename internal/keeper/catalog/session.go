@@ -28,6 +28,7 @@ type Keeper struct {
 	// Unsteady means that its last few sessions were short. Work that it took
 	// would be dropped again before anything came of it.
 	Unsteady bool        `cbor:"4,keyasint"`
+	Helping  bool        `cbor:"5,keyasint,omitempty"` // it is a member that takes a share, since the plain keepers fell behind
 	Version  api.Version `cbor:"50,keyasint"`
 }
 
@@ -119,6 +120,12 @@ func (c *Catalog) SetResting(ctx context.Context, why string) error {
 	return c.reannounce(ctx)
 }
 
+// SetHelping is [Catalog.SetResting] for [Keeper.Helping].
+func (c *Catalog) SetHelping(ctx context.Context, helping bool) error {
+	c.helping.Store(helping)
+	return c.reannounce(ctx)
+}
+
 func (c *Catalog) reannounce(ctx context.Context) error {
 	return c.transact(ctx, func(t *txn, session uint64) error {
 		if self := c.self(session); self != read(c, func(s *state) Keeper { return s.keepers[c.opts.Self.ID] }) {
@@ -131,7 +138,7 @@ func (c *Catalog) reannounce(ctx context.Context) error {
 // self returns what the other keepers should know of this one.
 func (c *Catalog) self(session uint64) Keeper {
 	why, _ := c.resting.Load().(string)
-	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: c.Unsteady(), Version: api.ThisVersion()}
+	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: c.Unsteady(), Helping: c.helping.Load(), Version: api.ThisVersion()}
 }
 
 func announce(self Keeper) clientv3.Op {

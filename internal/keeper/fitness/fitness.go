@@ -47,7 +47,7 @@ func (s *Service) problem(v *view.View) string {
 // othersHaveRoom reports whether the other keepers could bear this one's share. If all are
 // overloaded, each that gave up its work would only add to the load of the others.
 func (s *Service) othersHaveRoom(v *view.View) bool {
-	return len(v.Working) > 1 && len(v.Working) == len(v.Keepers) && !slices.ContainsFunc(v.Others(), func(p rpc.Peer) bool {
+	return len(v.Working) > 1 && v.AllCanWork() && !slices.ContainsFunc(v.Others(), func(p rpc.Peer) bool {
 		g, _ := s.members.LastGossip(p.ID)
 		return s.load.Behind(g.ProofLag)
 	})

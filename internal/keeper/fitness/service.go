@@ -21,6 +21,7 @@ type Service struct {
 	member  *quorum.Node // this keeper's part of etcd, if it has one
 
 	absences absences
+	lag      lagHistory
 	recalled sync.Once
 }
 
@@ -39,5 +40,6 @@ func (s *Service) Register(server *rpc.Server) {
 func (s *Service) Tick(v *view.View) {
 	s.Health.NoteVote(!s.LacksVote())
 	s.review(v)
+	s.help(v)
 	s.followAbsences(v)
 }

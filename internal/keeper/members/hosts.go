@@ -26,6 +26,7 @@ type hostTable struct {
 	last     group.HostNum // the highest that there has been
 	monitors []*Monitor    // by the numbers of their hosts
 	working  []identity.ID // the keepers among whom the hosts were last shared out
+	reserve  []identity.ID // and those that were in reserve then
 	changed  bool          // some host's record has changed since the last view
 	blind    bool          // see [Service.Blind]
 	outageAt time.Duration // fair time of the last break in which another keeper may have had shelves copied
@@ -130,14 +131,15 @@ func (s *Service) Look() *view.View {
 	if v.Session != 0 && !s.complaints.taken {
 		s.resumeComplaints()
 	}
-	v.Working, v.ProofLag = working(v.Keepers), s.ProofLag(&v)
+	v.Working, v.Reserve = shareWork(v.Keepers, s.Members)
+	v.ProofLag = s.ProofLag(&v)
 	if s.load.Behind(v.ProofLag) && !s.load.Behind(last.ProofLag) {
 		s.Log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", s.load.Lag())
 	}
 
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
 	stale := now.Real-last.Counted >= s.countInterval(len(last.Hosts))
-	keepersChanged := v.Session != last.Session || !slices.Equal(v.Working, last.Working)
+	keepersChanged := v.Session != last.Session || !slices.Equal(v.Working, last.Working) || !slices.Equal(v.Reserve, last.Reserve)
 	generationChanged := v.Generation.Number != last.Generation.Number || !slices.Equal(v.Generation.Witnesses(), last.Generation.Witnesses())
 	if stale || keepersChanged || generationChanged || s.Self.Trust().Set().Number != last.SetNumber {
 		began := time.Now()
@@ -235,8 +237,8 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	roll := s.Catalog.Roll() // Under our lock, so that it has every host that the table has been told of.
 	v.Recount(len(roll))
 	sparesDue := t.clock.Now().Fair-t.outageAt < view.MaxScanGraces*s.Deadline.Grace() // or a host could keep the answer open for good
-	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
-	changed, t.changed, t.working, t.monitors = t.changed, false, v.Working, nil
+	reshare, wall := !slices.Equal(t.working, v.Working) || !slices.Equal(t.reserve, v.Reserve), time.Now()
+	changed, t.changed, t.working, t.reserve, t.monitors = t.changed, false, v.Working, v.Reserve, nil
 	for num := range t.last + 1 {
 		h := t.hosts[num]
 		if h == nil {
@@ -331,25 +333,4 @@ func (s *Service) countUnfilled(v *view.View) {
 			}
 		}
 	}
-}
-
-// working returns the keepers that take a share of the work. If most keep losing their sessions,
-// it is their quorum that has been failing, and the few others could not bear all the work.
-// Otherwise those are left out, like the keepers that have given their work up. If that leaves
-// none then all work, since nobody is better and some may do.
-func working(keepers []catalog.Keeper) []identity.ID {
-	steady := slices.DeleteFunc(slices.Clone(keepers), func(k catalog.Keeper) bool { return k.Unsteady })
-	if 2*len(steady) < len(keepers) {
-		steady = slices.Clone(keepers)
-	}
-	awake := slices.DeleteFunc(steady, func(k catalog.Keeper) bool { return k.Resting != "" })
-	if len(awake) == 0 {
-		awake = keepers
-	}
-	var ids []identity.ID
-	for _, keeper := range awake {
-		ids = append(ids, keeper.Peer.ID)
-	}
-	slices.SortFunc(ids, func(a, b identity.ID) int { return slices.Compare(a[:], b[:]) })
-	return ids
 }

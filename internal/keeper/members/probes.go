@@ -93,7 +93,7 @@ var restingProbeTask = &task.Kind{Name: "ping probes by resting keepers", Limit:
 
 // startRestingProbes passes the hosts that no working keeper reaches to a resting keeper that does.
 func (s *Service) startRestingProbes(v *view.View, unreached []catalog.Host) {
-	if len(unreached) == 0 || len(v.Working) == len(v.Keepers) {
+	if len(unreached) == 0 || v.AllCanWork() {
 		return
 	}
 	s.Tasks.Start(restingProbeTask, nil, func(ctx context.Context) error {

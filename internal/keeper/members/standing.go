@@ -34,7 +34,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
 			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), w.history)
-		} else if v := s.View(); record.KeeperRested && !slices.Contains(v.Working, v.Self) && w.leavesUnproved(now) {
+		} else if v := s.View(); record.KeeperRested && !v.CanWork(v.Self) && w.leavesUnproved(now) {
 			// This keeper rests, and may be unable to challenge it. With so long a doubt it is not passed here again.
 			w.history.SetDoubt(max(w.history.DoubtAge(), s.Deadline.LongDoubt()))
 			s.passToKeeper(record, identity.First(record.Peer.ID[:], v.Working), w.history)
@@ -155,7 +155,7 @@ func (s *Service) mayPassOn(w *Monitor, h catalog.Host) bool {
 
 // passToKeeper gives a host to another keeper, with its downtime.
 func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
-	saveTimers, rests := s.timersOf(history), !slices.Contains(s.View().Working, to)
+	saveTimers, rests := s.timersOf(history), !s.View().CanWork(to)
 	change := func(h *catalog.Host) {
 		h.Keeper, h.KeeperRested, h.PassedMS = to, rests, time.Now().UnixMilli()
 		saveTimers(h)

@@ -62,14 +62,14 @@ func (k Kind[Request, Result]) Ask(ctx context.Context, n *node.Node, probers []
 	return slices.DeleteFunc(reports, func(r Report[Result]) bool { return r.Prober == identity.ID{} })
 }
 
-// Keepers draws up to count probers from the other keepers that are working.
+// Keepers draws up to count probers from the other keepers that can work.
 func Keepers(v *view.View, count int) []rpc.Peer {
-	return drawKeepers(v, count, func(k catalog.Keeper) bool { return slices.Contains(v.Working, k.Peer.ID) })
+	return drawKeepers(v, count, func(k catalog.Keeper) bool { return v.CanWork(k.Peer.ID) })
 }
 
 // RestingKeepers is [Keepers] for those that have given up their work. They may be cut off, so a miss of theirs says nothing.
 func RestingKeepers(v *view.View, count int) []rpc.Peer {
-	return drawKeepers(v, count, func(k catalog.Keeper) bool { return !k.Unsteady && !slices.Contains(v.Working, k.Peer.ID) })
+	return drawKeepers(v, count, func(k catalog.Keeper) bool { return !k.Unsteady && !v.CanWork(k.Peer.ID) })
 }
 
 func drawKeepers(v *view.View, count int, eligible func(catalog.Keeper) bool) (keepers []rpc.Peer) {

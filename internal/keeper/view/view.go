@@ -40,7 +40,8 @@ type View struct {
 	Refilling  bool          // see [Refill]
 	Trickling  bool          // likewise, of its last seats
 	Keepers    []catalog.Keeper
-	Working    []identity.ID
+	Working    []identity.ID // the keepers that share out the hosts, groups and stores
+	Reserve    []identity.ID // members that could, and leave their processors to etcd
 	ProofLag   time.Duration // of the slowest keeper
 	Holdings   forecast.Holdings
 
@@ -310,10 +311,18 @@ func (v *View) holdersThat(ok func(*Host) bool) (holders []*Host, seats int) {
 	return holders, seats
 }
 
+// CanWork reports whether a keeper is working or in reserve. It may then probe hosts, and be given those that only it reaches.
+func (v *View) CanWork(keeper identity.ID) bool {
+	return slices.Contains(v.Working, keeper) || slices.Contains(v.Reserve, keeper)
+}
+
+// AllCanWork reports whether no keeper with a session has given up its work.
+func (v *View) AllCanWork() bool { return len(v.Working)+len(v.Reserve) == len(v.Keepers) }
+
 // KeeperOfHost returns the keeper that is to look after a host.
 func (v *View) KeeperOfHost(h catalog.Host) identity.ID {
 	steady := func(k catalog.Keeper) bool { return k.Peer.ID == h.Keeper && !k.Unsteady }
-	if slices.Contains(v.Working, h.Keeper) || h.KeeperRested && slices.ContainsFunc(v.Keepers, steady) {
+	if v.CanWork(h.Keeper) || h.KeeperRested && slices.ContainsFunc(v.Keepers, steady) {
 		return h.Keeper
 	}
 	return identity.First(h.Peer.ID[:], v.Working)
