@@ -21,3 +21,4 @@ A network that needs its members thus loses a grace or so of stores each day, an
 
 ## Not measured
 What this gains in a storm. The simulator's keepers do not know which of them are members, so its seeds do not reach this rule.
+With a trial patch that told them, and six or seven keepers, 30 of 30 fresh seeds passed.
