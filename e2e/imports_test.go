@@ -20,7 +20,7 @@ var order = strings.Fields(`
 
 	host/link host/traffic host/nat host/shelf host/rebuild host
 
-	keeper/placement keeper/judge keeper/seats keeper/forecast keeper/repair/planner keeper/belief
+	keeper/placement keeper/judge keeper/seats keeper/shelves keeper/forecast keeper/repair/planner keeper/belief
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
 	keeper/task keeper/audit/challenge keeper/node
 	keeper/load keeper/probe keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
@@ -34,7 +34,7 @@ var order = strings.Fields(`
 // isPure reports whether a package must know no disk or socket.
 func isPure(name string) bool {
 	return strings.HasPrefix(name, "format/") ||
-		slices.Contains([]string{"secrets", "keeper/placement", "keeper/judge", "keeper/seats", "keeper/forecast", "keeper/repair/planner", "keeper/belief", "keeper/view", "app/plan"}, name)
+		slices.Contains([]string{"secrets", "keeper/placement", "keeper/judge", "keeper/seats", "keeper/shelves", "keeper/forecast", "keeper/repair/planner", "keeper/belief", "keeper/view", "app/plan"}, name)
 }
 
 // roleOf returns the kind of node that a package is part of, if any.

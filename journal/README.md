@@ -94,7 +94,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [One table of offences and one probe, but not one limiter](one-table-and-one-probe.md) | What was merged, and what had to stay apart. |
 | [Repair must not feed itself](repair-must-not-feed-itself.md) | One stall is one offence, dismissals pause, and test reads keep to a share of a link. |
 | [Trust in the catalog is one package](trust-in-one-package.md) | Private state, a table of transitions, and callbacks given at construction. The keeper grew by 1%. |
-| [One table of shelves](a-table-of-shelves.md) | A design, not yet built, to replace eight records of a shelf that has no seat. |
+| [One table of shelves](a-table-of-shelves.md) | One row and one state for a shelf, one key for a group's spares, and what was left apart. |
+| [Standbys](standbys.md) | A host that was only away gets its seat back with no transfer. Why that ends no bug of robbed hosts. |
 | [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
 | [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |
 | [Fingerprints: the keeper checks a file's encoding at the store](fingerprints.md) | A short sum from each host shows whether the slots belong together. |

@@ -1,59 +1,48 @@
-# One table of shelves: a design, not yet built
+# One table of shelves
 
-Nothing here has been run. It comes from reading the eight records of a shelf that has no seat.
+- **Problem.** A shelf with no seat was recorded in eight ways, and four functions each joined a different few for readers. A move also rewrote its old host's whole list of spares.
+- **Options.** A key for each row; one key for each group's spares; the spares inside the group's record.
+- **Choice.** One table to read, `keeper/shelves`, whose spares are stored under one key for each group.
+- **Figure.** With 350 spares a host, 1,975 moves a second became 15,900.
 
-## The problem
-Each record has its own writer, bound and lifetime, and `WithSpares`, `WithUnlisted`, `withRebuilds` and `HasOtherSource` each join a different few.
-One is slow too: a move rewrites its old host's whole list of spares. With lists of 350, moves fell from 1,800 a second to 816.
+## What was built
+A row is an index, a host and a state. `shelves.Of` joins the rows, and `groups.Sources` turns them into the sources of every read and rebuild. It replaced `WithSpares`, `WithUnlisted` and `withRebuilds`.
 
-## Rows
-A row is `{group, host, index, order, state, flags, sinceMS}`. `catalog.Shelves(group)` returns them all, by index and then host.
-The eight differ in who vouches for them, so there is one table to read, and three places to store.
-
-| state | stored in | replaces |
+| state | comes from | why there |
 |---|---|---|
-| seated | the group's record, as now: the fence is a conditional write of that one key | |
-| backing: has what the seat's holes lack | the group's record, since it changes in the same write as the seat | `Fault.ExtraSources`, whose bytes stay |
-| stray, trashed, and later standby | a key of its own: `y`, group, host, index | `catalog/spares.go`, `NoteSpare` |
-| building | memory, from pings and gossip: a move must stay one write, and the stopgap has no quorum | `View.Rebuilds`, `stopgap.Copies` |
+| seated, backing | the group's record, as before | the fence is a conditional write of that one key, and `ExtraSources` changes with the seat |
+| stray, standby, away | `y` and the group's ID | see below |
+| unlisted | the host's `f` key, as before | it has places, and allowances that go by host |
+| building | the view, and the stopgap's copies | a move must stay one write, and the stopgap has no quorum |
 
-| flag | stored in | replaces |
+- A swap writes the record and the group's spares in one transaction, which still travels in a batch.
+- An inventory writes only the rows that differ from those that its host had when it began, and leaves alone one that has changed since. Before, the last inventory to end won, and could undo a move's note.
+- The catalog does not record whether a spare is in the trash. Only its host needs to know, and that saves a write for each handover.
+- The migration turns each old list into strays. Unread trash and forgotten places stay where they were, so they survive exactly.
+
+## A key for each row, or for each group
+The target has about 14 million spares, in 1.2 million groups. We put 240,000 rows into one member of etcd, and weighed its heap.
+
+| | bytes a row | at the target, in each member |
 |---|---|---|
-| unread | the row | `Host.UnreadTrash`, `recordUnreadTrash` |
-| unlisted places, and forgotten | the row, with a mirror's sum by host for today's allowances | `catalog/unlisted.go` |
-| stuck, headless, a count of unlisted slots | the row; status sums the mirror, and gossip drops `StrayCounts` but for the repairs that wait | `handover/strays.go` |
-| blocks another seat; refused to keep both | the planner is given the rows, and a refusal adds one in memory | `strays.of` in `planner/handover.go`. `waiting` and `beside` are about needs, and stay |
+| a key for each row | 213 | 3.0 GB |
+| a key for each group of 12 | 27 | 0.4 GB |
 
-A seated shelf can be unread or have unlisted places. It then has a key too, with flags and no state.
+A key for each row would also have to be deleted, and the catalog's revision is that of its latest key. A mirror needs 20 bytes a row and about 100 a group, where the lists took 40 a row; that is from the types, and was not weighed.
+To put the rows in the group's record was not built. An inventory would then raise the version that fences labels, and a spare may be of a group that has no record.
 
-## One pure function
-`shelves.Decide(rec, rows, evidence) Plan`, grown from `recovery.Reconcile`. The evidence is today's, with each host's presence. The plan has:
-- **read:** the sources in order, each doubtful or not. It replaces the four joins, and `RepairSources`' rule of when spares are named.
-- **prove, seat, drop:** today's `Prove`, `Assign`, `AssignHolder` and `HandOver`, and the tests of `CheckWhole` and `nameSuccessor` that do no I/O.
-- **write:** the record and the rows as they should be. It replaces the decisions in `isSpare`.
+`BenchmarkMovesAmongSpares` has three members and a keeper in one process, 256 writers, and 400 hosts with 350 spares each. The old figure is of the same loop with the old two writes, and was 2,440 in another run. Both ran on seven cores of a busy machine.
 
-A drop is still only a request: the stray's host challenges the successor. `confirmWhole` stays as the last step, since it waits for fresh news.
+## What it costs
+After a lost catalog each spare is one small write, where a host's whole list was one. The benchmark writes 31,700 rows a second, so the target's would take about seven minutes of etcd's time, beside the claims of seats.
+No inventory waits for that longer than a call, and the next goes on. But until then look-ups name fewer spares. This was not run at scale.
 
-## No write grows with a host's spares
-- A swap puts the old holder's row in its own transaction: one more key of about 60 bytes, and no second write.
-- An inventory compares each page with the mirror's rows for that host, and writes only those that differ, at most 64 to a transaction.
-  It removes a row only after its last page, and only if the row is older than its first. Today the last inventory to end wins, and can undo a swap's note.
-- **The catalog's revision is that of its latest key,** which is why today's lists are emptied and never deleted. Rows must be deleted, so each
-  such transaction also rewrites one small key of the host's. That key has the bit "more than there was room for", for `Cut` and a full `UnreadTrash`.
-- `MaxSpares` is checked against the mirror's count, and a row still needs a keeper's label, or strangers could fill the catalog.
-  What is only a host's word, as `handover`'s notes are, stays in memory under `maxStrays`.
+## What was left apart
+The first design had one function decide what to read, prove, seat and drop, and was to leave the keeper smaller. **The keeper grew by about 330 lines,** standbys included.
+What to read and what a swap or an inventory does to a row are now pure. `recovery.Reconcile`, `isSpare` and the handover's checks are as they were.
 
-## Migration
-Raise the catalog's format, and convert in `migrate`, before any session. For each host, write rows from its `w` and `f` keys and `UnreadTrash`, in
-batches that require the old generation, and empty the old records last, so that a run that is cut off can be repeated. Old spares do not say
-which are in the trash, or their order, so they become strays of order zero until the next inventory. None becomes a standby.
-**Unread and forgotten must survive exactly:** they stop a host from emptying its trash. Spares could be rebuilt from inventories, and those two cannot.
-
-## Order of work
-1. `Shelves(group)` and the read half of `Decide`, over today's records. The simulator's checksums must not change.
-2. The keys for spares, with the migration. Measure moves a second with 350 spares a host.
-3. The flags, one at a time. With unlisted places in rows, a handover can write its successor's row itself, which ends the callback `RecordShelves`.
-4. The rest of `Decide`, and then standbys.
-
-The main risk is size: 40,000 hosts with 350 spares each would be 14 million keys, against 1.2 million groups. Measure a mirror with them before step 2.
-If that is too much, use one key for each group's seatless rows, capped at a few for each seat: a write then still does not grow with a host's spares.
+| record | why it is not a row |
+|---|---|
+| `Host.UnreadTrash` | A full list stands for all of a host's shelves, named or not. Rows would need that bit beside them |
+| `handover/strays.go` | It is only hosts' word, for `status`. A stored row needs a keeper's label, or strangers could fill the catalog |
+| `planner/handover.go` | It learns from refusals which strays are outside the trash, which the rows do not say |

@@ -22,6 +22,8 @@ type Account struct {
 	Standing Standing `json:"standing" cbor:"1,keyasint"`
 	Conduct  `cbor:"2,keyasint"`
 	Seats    int `json:"seats" cbor:"3,keyasint"` // shelves that the swarm counts on it for
+	// Standbys lost their seats while the host was away, and get them back when their new holders fail.
+	Standbys int `json:"standbys" cbor:"22,keyasint,omitempty"`
 	// Needed counts the shelves named whose seat is still the host's, or has
 	// passed to a host that lacks some of their slots.
 	Needed int `json:"shelves_needed" cbor:"4,keyasint"`

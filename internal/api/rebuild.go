@@ -21,6 +21,8 @@ type RebuildOrder struct {
 	Extra bool `cbor:"7,keyasint,omitempty"`
 	// Beside lets the host keep another shelf of the group. Until that has gone, nothing is handed over to the new one.
 	Beside bool `cbor:"8,keyasint,omitempty"`
+	// Standby means that the host should have the whole shelf already. If it does, it needs no spare link to take the order.
+	Standby bool `cbor:"9,keyasint,omitempty"`
 	// Permit is the host's for the sources' shares, if the code asks for one.
 	Permit *SignedPermit `cbor:"30,keyasint,omitempty"`
 }

@@ -26,7 +26,7 @@
 //	relay      calls a node through another keeper, when this one cannot reach it
 //
 // They share a node (settings, client, catalog, view and tasks). Their rules are in
-// packages that do no I/O: belief, seats, judge, placement, forecast and repair/planner.
+// packages that do no I/O: belief, seats, shelves, judge, placement, forecast and repair/planner.
 //
 // Keepers share the work by rendezvous hashing: each host, and each group, has
 // one keeper that looks after it. That is for economy alone. Every change is a

@@ -160,6 +160,9 @@ func (r Report) holdings() string {
 	if r.Running != nil && r.Running.Building > 0 {
 		text += fmt.Sprintf(", %d of them still being rebuilt", r.Running.Building)
 	}
+	if a := r.Account; a != nil && a.Standbys > 0 { // Most are in the trash, and so not among the shelves.
+		text += fmt.Sprintf("; it has %s, and %s for seats that it lost while away", count(a.Seats, "seat", "seats"), count(a.Standbys, "standby", "standbys"))
+	}
 	return text
 }
 

@@ -7,7 +7,7 @@
 //
 //   - The disks. The drill's ledger sweeps each one five times a second. A slot is there if it lies in a
 //     shelf's file, and matches the root that the drill worked out from the file. The trash is swept too, but
-//     a slot in it does not count as held.
+//     a slot in it does not count as held, even if it is a standby.
 //   - The drill's own actions: when each fault began and ended, and each lie that its lying hosts really
 //     told.
 //   - Never the product's reports of health. The answers of stat and status are used only against it: to show
@@ -141,6 +141,8 @@
 //     lost catalog having k slots of the file in reach again; or if its host has another seat of the group
 //     instead, and both it and the new holder have gone back to shelves that they had kept beside later ones,
 //     as when a ring is undone.
+//   - The same holds when a seat goes back to an earlier holder, which has stood by. A report that names one is taken
+//     for stale only within a grace of the change, or if a keeper has been at fault since.
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.
 //     A stand-in is a guest in an invited seat, or a host in another side's.

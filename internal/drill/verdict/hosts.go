@@ -57,33 +57,41 @@ func (h *history) firstBan(host string) (record.Report, bool) {
 func checkNotRobbed(h *history, f *Finding) {
 	for p, seats := range h.seatsOf() {
 		for i, holdings := range p.holdings {
-			holder := -1
+			holder, since := -1, record.Time(0) // since is the end of the first report that named it
+			newest := -1                        // of the holders so far. It is not the last, once a standby has had the seat back
 			for _, s := range seats {
-				// A report that names an older holder is from a keeper that is behind, unless
-				// a lost catalog had to choose between the two, a copy of the keepers had seated that one, or a ring was undone.
 				next := newestOn(holdings, s.Hosts[i], s.To)
-				if 0 <= next && next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1]) || h.exchanged(holdings[holder], s)) {
-					holder = next
+				if next < 0 || next == holder {
+					continue
 				}
+				// A lost catalog may have had to choose between the two, a copy of the keepers have seated the older, or a ring have been undone.
 				// A stand-in may also give way to a host that had begun its shelf first.
-				if 0 <= next && next < holder && h.gaveWay(i, holdings[holder], holdings[next:next+1]) {
-					holder = next
-				}
-				if next <= holder {
+				if next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1]) ||
+					h.exchanged(holdings[holder], s) || h.gaveWay(i, holdings[holder], holdings[next:next+1])) {
+					holder, newest, since = next, next, s.To
 					continue
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
-					f.Checked++
-					c, newer := holdings[holder], holdings[holder+1:next+1]
-					if !h.mayLose(p, c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) &&
-						!h.gaveWay(i, c, newer) {
+					c, newer := holdings[holder], holdings[min(holder+1, next):next+1]
+					lawful := h.mayLose(p, c, s.To) || h.holed(c, i, s.To) || h.twinned(c, holdings[next], s.To) && next > holder || h.movedByCopy(c, newer) ||
+						h.relisted(p, newer) || h.exchanged(c, s) || h.gaveWay(i, c, newer)
+					if next <= newest && h.mayBeBehind(s, since) && (!lawful || holdings[next].went.To < s.From) {
+						continue
+					} else if f.Checked++; !lawful {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
-				holder = next
+				holder, newest, since = next, max(newest, next), s.To
 			}
 		}
 	}
+}
+
+// mayBeBehind reports whether a report may be from a keeper that had yet to hear of what another had shown by some time.
+// If not, and it names an earlier holder, then that host has stood by and has the seat back.
+func (h *history) mayBeBehind(s record.Seats, shown record.Time) bool {
+	between := record.Span{From: min(shown, s.From), To: s.To}
+	return s.From.Sub(shown) < h.grace+h.skew || !h.undisturbed(between) || h.catalogLost(between.Widen(h.run.Deadline, 0))
 }
 
 // newestOn returns the position of a host's latest holding by t, or -1.

@@ -153,7 +153,11 @@ func (h *history) orderedDuring(d drop, s record.Span) bool {
 	}
 	return !slices.ContainsFunc(holdings, func(c *holding) bool {
 		return c.perhaps().Touches(s) && slices.ContainsFunc(h.faultsOf[c.host], func(f record.Fault) bool {
-			lostSeat := c == d.holding && f.Has(record.Down) && f.From < successor.came.From && d.came.To < f.From
+			if c != d.holding || !f.Has(record.Down) || d.came.To >= f.From {
+				return f.Touches(s)
+			}
+			// With no later holding, its successor is a standby that had kept its shelf.
+			lostSeat := f.From < successor.came.From || successor == c && h.wasSeated(d.group, d.index, c, f.From)
 			return f.Touches(s) && !lostSeat
 		})
 	})

@@ -340,3 +340,15 @@ func (s *story) invited(invitations string) *story {
 	}
 	return s
 }
+
+// stoodBy has d cover for a, which keeps its shelf, and has the seat again once d has been silent for some time.
+func (s *story) stoodBy(silence float64) {
+	s.seats(12, "a", "b", "c")
+	s.fault("a", 20, 28, down)
+	s.gain("d", 0, 26)
+	s.seats(27, "d", "b", "c")
+	if silence > 0 {
+		s.fault("d", 70, 70+silence, down)
+	}
+	s.seats(78, "a", "b", "c")
+}

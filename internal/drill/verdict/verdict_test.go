@@ -710,6 +710,13 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"a standby has its seat back from a silent host", "", func(s *story) { s.stoodBy(7) }},
+	{"but not from one that is there", "not-robbed", func(s *story) { s.stoodBy(0) }},
+	{"and it is then a holder like any other", "not-robbed", func(s *story) {
+		s.stoodBy(7)
+		s.gain("e", 0, 84)
+		s.seats(85, "e", "b", "c")
+	}},
 	{"a guest gives an invited seat back", "", func(s *story) { s.invited("111-1 111").stoodIn() }},
 	{"even to a host that had begun first", "", func(s *story) { s.invited("111-1 111").outrunByAGuest() }},
 	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("111-- -11").lateOn(140, "y", "z", "b").outrunByAGuest() }},

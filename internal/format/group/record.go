@@ -141,6 +141,8 @@ type Fault struct {
 	// Unanswered is for how long keepers have waited for the answer to Seed.
 	Unanswered time.Duration `cbor:"7,keyasint,omitempty"`
 	Overdue    Overdue       `cbor:"8,keyasint,omitempty"`
+	// Stalled means that a lost shelf has only left a challenge unanswered, and may be sound.
+	Stalled bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Clone returns a copy that shares nothing with r.

@@ -135,12 +135,15 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 	if r.stopped {
 		return rpc.Errorf(rpc.Unavailable, "the host is stopping")
 	}
-	if r.Spare() == 0 && !finished {
+	need := o.roomNeeded(r.cfg.Store)
+	if r.Spare() == 0 && !finished && !(o.Standby && need <= 0 && r.hasRoom()) {
 		return &rpc.Error{Code: rpc.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
-	need := o.roomNeeded(r.cfg.Store)
 	if free := r.cfg.Store.Free() - r.Owed(); need > 0 && need > free {
 		return rpc.Errorf(rpc.Busy, "the shelf needs %d bytes, and the host has room for %d", need, max(free, 0))
+	}
+	if o.Standby { // The budget of traffic does not count the trash.
+		need = spanOf(o.places)
 	}
 	if r.cfg.Spend == nil || need <= 0 || r.cfg.Store.Has(o.shelf) { // A host always mends what it holds.
 		return nil
@@ -150,6 +153,14 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 		done() // [Rebuilder.Owed] counts the bytes from here on.
 	}
 	return err
+}
+
+// hasRoom reports whether the host has the memory for another rebuild, however full its link is. That is
+// all that a standby needs. It may turn out to lack some slots.
+func (r *Rebuilder) hasRoom() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pace.room(r.load(0)) > 0
 }
 
 // Await returns when a rebuild has ended, or the wait is over. If it failed, the

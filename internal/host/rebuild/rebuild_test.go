@@ -88,6 +88,21 @@ func TestTheHostSetsItsOwnPace(t *testing.T) {
 	r.want("", r.Start(r.order(99, 1)))
 }
 
+func TestAHostWithNoLinkToSpareTakesAnOrderOnlyForAStandbyThatItHas(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.wantWhole(r.rebuild())
+	r.End(shelfOf(0))
+	r.gate = make(chan struct{})
+	r.down.Store(10)
+	r.want("", r.Start(r.order(1, 1)))
+	held, lacked := r.order(0, 2), r.order(9999, 1)
+	r.want(rpc.Busy, r.Start(held))
+	held.Standby, lacked.Standby = true, true
+	r.want(rpc.Busy, r.Start(lacked))
+	r.want("", r.Start(held))
+	r.wantWhole(r.await(0)) // while the helpers hold back
+}
+
 func TestASlowHostRefusesTheSecondKeeperThatTakesUpItsOffer(t *testing.T) {
 	r := newRig(t, sizes...)
 	r.down.Store(10)

@@ -164,7 +164,7 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	}
 	if outcome.Loss() {
 		s.members.MonitorOf(host.Num).NoteLoss()
-		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
+		if err := s.recordLoss(ctx, held, outcome, seats.Lose); err == nil && outcome != judge.Admitted {
 			failure := judge.ReadFailure{Wrong: outcome == judge.Lied, Sustained: open.Unserved >= s.Deadline.ReplaceAfter(), Loaded: found.loaded}
 			return s.recordFailedRead(ctx, host, failure, away && outcome == judge.Stalled)
 		} else if _, _, holds := s.latest(held); errors.Is(err, catalog.ErrConflict) && holds && outcome == judge.Stalled {

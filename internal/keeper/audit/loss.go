@@ -24,6 +24,14 @@ import (
 // host's absence if that is earlier. A loss that the catalog refuses is kept in memory, for status to count.
 func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge.Outcome) error {
 	if why == judge.Stalled {
+		return s.recordLoss(ctx, held, why, seats.Stall)
+	}
+	return s.recordLoss(ctx, held, why, seats.Lose)
+}
+
+// recordLoss has the record changed by lose. A failed read is never a [seats.Stall], however it failed.
+func (s *Service) recordLoss(ctx context.Context, held groups.Holding, why judge.Outcome, lose func(*group.Record, int, int64)) error {
+	if why == judge.Stalled {
 		if err := s.checkOwnLink(ctx); err != nil {
 			return err
 		}
@@ -49,7 +57,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && why == judge.Stalled && held.StandsIn(rec) {
 		_ = s.RecordOffence(ctx, holder, judge.Stall, held.Shelf.Group) // If this fails, the next stall will do.
 	}
-	if err := s.writeLoss(ctx, held, since); err != nil {
+	if err := s.writeLoss(ctx, held, since, lose); err != nil {
 		s.withAudit(held.Seat.Host, func(a *hostAudit) { set(&a.unrecorded, held, since.Milliseconds()) })
 		return err
 	}
@@ -70,14 +78,14 @@ func (s *Service) recordRefusedLosses(ctx context.Context, num group.HostNum) {
 	var refused map[groups.Holding]int64
 	s.withAudit(num, func(a *hostAudit) { refused = maps.Clone(a.unrecorded) })
 	for _, held := range slices.SortedFunc(maps.Keys(refused), func(a, b groups.Holding) int { return a.Shelf.Compare(b.Shelf) }) {
-		if err := s.writeLoss(ctx, held, time.Duration(refused[held])*time.Millisecond); err != nil && !errors.Is(err, catalog.ErrConflict) {
+		if err := s.writeLoss(ctx, held, time.Duration(refused[held])*time.Millisecond, seats.Lose); err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return
 		}
 	}
 }
 
-func (s *Service) writeLoss(ctx context.Context, held groups.Holding, since time.Duration) error {
-	return s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, s.DateMS(since)) })
+func (s *Service) writeLoss(ctx context.Context, held groups.Holding, since time.Duration, lose func(*group.Record, int, int64)) error {
+	return s.groups.Amend(ctx, held, func(rec *group.Record) { lose(rec, held.Shelf.Index, s.DateMS(since)) })
 }
 
 // lastSound returns the earliest steady time at which a shelf can have been lost.

@@ -121,7 +121,7 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		var t txn
 		t.require(stillAt(kindGeneration, old.revision))
 		t.do(c.putGeneration(next, 0))
-		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
+		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()), clientv3.OpDelete(kindOldSpares, clientv3.WithPrefix()))
 		if _, err := c.exchangeInTime(ctx, t); err != nil {
 			return err
 		}

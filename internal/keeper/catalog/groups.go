@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
 // Group returns a group's record, which the caller must not change.
@@ -142,6 +143,13 @@ func matches(list group.List, rec *group.Record) bool {
 //
 // Only [Catalog.Seal], [Catalog.Extend] and [Catalog.Strike] can end a group's open stage or set its contents.
 func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
+	return c.UpdateShelves(ctx, id, change, nil, unchanged...)
+}
+
+// UpdateShelves is [Catalog.UpdateGroup] and [Catalog.UpdateSpares] in one write. spares may be nil, and is called after change.
+func (c *Catalog) UpdateShelves(
+	ctx context.Context, id group.ID, change func(*group.Record) error, spares func(shelves.Table) shelves.Table, unchanged ...Host,
+) (*group.Record, error) {
 	return c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 		for _, h := range unchanged {
 			if now, _ := c.Host(h.Num); now.Peer.ID != h.Peer.ID || now.judged != h.judged {
@@ -154,6 +162,8 @@ func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*gro
 		}
 		if rec.Contents != old.Contents || rec.Stage < old.Stage || old.Stage == group.Open && rec.Stage != group.Open {
 			return fmt.Errorf("update group %v: only a seal sets its files", id)
+		} else if spares != nil {
+			c.planSpares(t, id, spares)
 		}
 		return nil
 	})

@@ -101,6 +101,11 @@ func (h Host) Dismissed() bool {
 	return h.Offences.Earned(judge.Dismissal, h.SinceMS) || h.Offences.Earned(judge.Suspension, h.SinceMS)
 }
 
+// Blameless reports whether nothing is held against a host but absence or slowness, and it has not asked to leave.
+func (h Host) Blameless(trust *identity.Trust) bool {
+	return (h.Standing == api.Good || h.Standing == api.Gone) && !h.Dismissed() && !h.BanWaits() && !trust.Revoked(h.Peer.ID)
+}
+
 // Complaint names a stripe that a host is said to serve badly.
 type Complaint struct {
 	Group  group.ID `cbor:"1,keyasint"`

@@ -32,12 +32,14 @@ const (
 	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
 	kindHead        = "v" // owner ID, label: a NameHead
-	kindSpares      = "w" // host's number: a sparesRecord
+	kindOldSpares   = "w" // only until the migration
 	kindUntrash     = "x" // an Untrash
+	kindSpares      = "y" // group ID: a sparesRecord
 )
 
 func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }
 func groupKey(id group.ID) string      { return kindGroup + string(id[:]) }
+func sparesKey(id group.ID) string     { return kindSpares + string(id[:]) }
 func keeperKey(id identity.ID) string  { return kindKeeper + string(id[:]) }
 func startsKey(id identity.ID) string  { return kindStarts + string(id[:]) }
 

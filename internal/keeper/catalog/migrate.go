@@ -1,10 +1,15 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
 // This file has all that the catalog knows of the records of earlier releases. The first keeper to open such a catalog
@@ -12,22 +17,22 @@ import (
 // so a backup that is put back is converted again.
 
 // thisFormat is that of the records which this program writes. The releases up to ba470c3f recorded none.
-const thisFormat = 1
+const thisFormat = 2
 
 // needsMigration reports whether the catalog is as an earlier release left it.
 func (s *state) needsMigration() bool {
 	return s.generation.value.Generation.Number != 0 && s.generation.value.Format < thisFormat
 }
 
-// migrate rewrites the heads that need it, and returns the generation as this format has it. The migration
+// migrate rewrites the spares and the heads that need it, and returns the generation as this format has it. The migration
 // is done once that has been written. Until then it may be cut off, or run by several keepers at once.
 // If ok is false, another keeper has written meanwhile, and the caller should look again.
 func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) (_ belief.Generation, ok bool, err error) {
-	g, found := old.value.Generation, oldRecords{}
+	g, found := old.value.Generation, oldRecords{spares: map[group.ID]shelves.Table{}}
 	if _, err := c.fetch(ctx, func(ch change) { found.take(g, ch) }); err != nil {
 		return g, false, err
 	}
-	for _, t := range found.headWrites {
+	for _, t := range append(found.headWrites, found.sparesWrites()...) {
 		t.require(stillAt(kindGeneration, old.revision))
 		if ok, err := c.exchangeInTime(ctx, t); !ok {
 			return g, false, err
@@ -48,6 +53,7 @@ func (c *Catalog) leastK(g belief.Generation) int {
 // oldRecords is what the migration needs of the fields that this format no longer has.
 type oldRecords struct {
 	headWrites []txn
+	spares     map[group.ID]shelves.Table // were listed by host
 	// Release 0f04413 marked what was away when the admin ended a wait.
 	hostsGivenUp int
 	groupGivenUp bool
@@ -63,6 +69,16 @@ func (o *oldRecords) take(g belief.Generation, ch change) {
 			t.require(stillAt(ch.key, ch.revision))
 			t.do(put(ch.key, head))
 			o.headWrites = append(o.headWrites, t)
+		}
+	case kind == kindOldSpares:
+		var old struct {
+			Host    group.HostNum   `cbor:"1,keyasint"`
+			Shelves []group.ShelfID `cbor:"2,keyasint"`
+		}
+		if codec.Unmarshal(ch.value, &old) == nil {
+			for _, shelf := range old.Shelves { // Nothing says why it lost its seat, so it is no standby.
+				o.spares[shelf.Group] = o.spares[shelf.Group].With(shelf.Index, old.Host, shelves.Stray)
+			}
 		}
 	case kind == kindHost && g.Unrecorded():
 		var host struct {
@@ -80,6 +96,19 @@ func (o *oldRecords) take(g belief.Generation, ch change) {
 			o.groupGivenUp, o.struck = o.groupGivenUp || rec.GivenUp, o.struck || rec.Struck
 		}
 	}
+}
+
+// sparesWrites can be made again, since the old keys go only with the write that ends the migration.
+func (o *oldRecords) sparesWrites() (writes []txn) {
+	ids := slices.SortedFunc(maps.Keys(o.spares), func(a, b group.ID) int { return bytes.Compare(a[:], b[:]) })
+	for some := range slices.Chunk(ids, maxBatch) {
+		var t txn
+		for _, id := range some {
+			t.do(put(sparesKey(id), sparesRecord{Rows: o.spares[id]}))
+		}
+		writes = append(writes, t)
+	}
+	return writes
 }
 
 // history works out that of a catalog of release 0f04413, from the traces that each kind of loss left there.

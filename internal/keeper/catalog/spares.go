@@ -1,91 +1,139 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
-// A spare is a shelf that a host has outside any seat: a stray, or one in its trash. Nothing proves
-// it, but it may have the last copies of its slots. It is in the catalog so that every keeper can name it as a source.
+// A spare is a shelf that a host has outside any seat: a stray, or one in its trash. Nothing proves it, but it may have
+// the last copies of its slots. It is in the catalog so that every keeper can name it as a source, or seat it as a standby.
 
-// Spare is one of a group's spares.
-type Spare struct {
-	Index int
-	Host  group.HostNum
-}
-
-// MaxSpares is the most that are recorded of one host, and 400 KB. A typical host has 600 shelves in all.
+// MaxSpares is the most that one inventory records. A typical host has 600 shelves in all.
 const MaxSpares = 1 << 14
 
-// sparesRecord is one host's spares, in order. It is emptied and never deleted, as an [unlistedRecord] is.
+// sparesRecord has the stored rows of one group's [shelves.Table]. The catalog need not know the group.
+// It is emptied and never deleted, as an [unlistedRecord] is.
 type sparesRecord struct {
-	Host    group.HostNum   `cbor:"1,keyasint"`
-	Shelves []group.ShelfID `cbor:"2,keyasint"`
+	Group group.ID      `cbor:"-"` // from its key
+	Rows  shelves.Table `cbor:"1,keyasint"`
+	// Untrash is the [Untrash.Name] at the time. A stolen key could have written any standby, so the admin's next order voids them all.
+	Untrash uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// SetSpares replaces what is recorded of a host's spares. The last inventory to end has the last word.
-func (c *Catalog) SetSpares(ctx context.Context, host group.HostNum, shelves []group.ShelfID) error {
-	shelves = slices.SortedFunc(slices.Values(shelves), group.ShelfID.Compare)
-	if slices.Equal(shelves, c.SparesOn(host)) {
-		return nil
+// Name returns the start of the order's signature, which no keeper can foresee, or zero if there has been no order.
+func (u Untrash) Name() uint64 {
+	if len(u.Signed.Sig) < 8 {
+		return 0
 	}
-	return c.changeSpares(ctx, host, func([]group.ShelfID) []group.ShelfID { return shelves })
+	return binary.BigEndian.Uint64(u.Signed.Sig)
 }
 
-// AddSpare adds one shelf to a host's spares, if there is room.
-func (c *Catalog) AddSpare(ctx context.Context, host group.HostNum, shelf group.ShelfID) error {
-	return c.changeSpares(ctx, host, func(old []group.ShelfID) []group.ShelfID {
-		at, recorded := slices.BinarySearchFunc(old, shelf, group.ShelfID.Compare)
-		if recorded || len(old) >= MaxSpares {
-			return old
+// SparesIn returns the stored rows of a group's table, which the caller must not change. A
+// shelf may have taken a seat since its host's last inventory.
+func (c *Catalog) SparesIn(id group.ID) shelves.Table {
+	return read(c, func(s *state) shelves.Table { return s.rowsOf(s.spares.of(id).value) })
+}
+
+func (s *state) rowsOf(r sparesRecord) shelves.Table {
+	if r.Untrash != s.untrash.value.Name() {
+		return r.Rows.AllDemoted()
+	}
+	return r.Rows
+}
+
+// SparesOn returns the stored rows of a host's shelves.
+func (c *Catalog) SparesOn(host group.HostNum) map[group.ShelfID]shelves.State {
+	return read(c, func(s *state) map[group.ShelfID]shelves.State {
+		states := make(map[group.ShelfID]shelves.State, len(s.spares.ofHost[host]))
+		for _, at := range s.spares.ofHost[host] {
+			r := s.spares.records[at].value
+			for _, row := range s.rowsOf(r) {
+				if row.Host == host {
+					states[group.ShelfID{Group: r.Group, Index: row.Index}] = row.State
+				}
+			}
 		}
-		return slices.Insert(slices.Clone(old), at, shelf)
+		return states
 	})
 }
 
-func (c *Catalog) changeSpares(ctx context.Context, host group.HostNum, change func(old []group.ShelfID) []group.ShelfID) error {
-	key := string(binary.BigEndian.AppendUint32([]byte(kindSpares), uint32(host)))
+// UpdateSpares applies change to the stored rows of a group's table, and does so again if it loses a race.
+func (c *Catalog) UpdateSpares(ctx context.Context, id group.ID, change func(shelves.Table) shelves.Table) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
-		old := read(c, func(s *state) versioned[sparesRecord] { return s.spares.byHost[host] })
-		t.require(stillAt(key, old.revision))
-		t.do(put(key, sparesRecord{host, change(old.value.Shelves)}))
+		t.about = id
+		c.planSpares(t, id, change)
 		return nil
 	})
 }
 
-// SparesOn returns a host's spares, in order. The caller must not change them.
-func (c *Catalog) SparesOn(host group.HostNum) []group.ShelfID {
-	return read(c, func(s *state) []group.ShelfID { return s.spares.byHost[host].value.Shelves })
+// planSpares adds a write to a transaction, unless change leaves the rows as they are.
+// That write also forgets the hosts that have been gone for a day, most of which never come back.
+func (c *Catalog) planSpares(t *txn, id group.ID, change func(shelves.Table) shelves.Table) {
+	key := sparesKey(id)
+	c.mu.RLock()
+	old, untrash, damaged := c.state.spares.of(id), c.state.untrash.value.Name(), c.state.damaged[key]
+	before := c.state.rowsOf(old.value)
+	c.mu.RUnlock()
+	rows := change(before)
+	if slices.Equal(rows, before) {
+		return
+	}
+	dayAgo := time.Now().Add(-c.opts.Deadline.Day()).UnixMilli()
+	rows = read(c, func(s *state) shelves.Table {
+		return rows.WithoutAway(func(num group.HostNum) bool { sinceMS, gone := s.goneMS[num]; return !gone || sinceMS > dayAgo })
+	})
+	t.require(stillAt(key, cmp.Or(damaged, old.revision)))
+	t.do(put(key, sparesRecord{Rows: rows, Untrash: untrash}))
 }
 
-// SparesIn returns a group's spares. One may have taken a seat since its host's last inventory.
-func (c *Catalog) SparesIn(id group.ID) []Spare {
-	return read(c, func(s *state) []Spare { return slices.Clone(s.spares.byGroup[id]) })
-}
-
-// spares is the hosts' records, cross-referenced.
+// spares is the groups' records, cross-referenced. A record is known by its position, so a host's row costs 4 bytes more.
 type spares struct {
-	byHost  map[group.HostNum]versioned[sparesRecord]
-	byGroup map[group.ID][]Spare
+	records  []versioned[sparesRecord]
+	position map[group.ID]uint32
+	ofHost   map[group.HostNum][]uint32
 }
 
 func newSpares() spares {
-	return spares{byHost: map[group.HostNum]versioned[sparesRecord]{}, byGroup: map[group.ID][]Spare{}}
+	return spares{position: map[group.ID]uint32{}, ofHost: map[group.HostNum][]uint32{}}
 }
 
-func (x *spares) set(v versioned[sparesRecord]) {
-	host := v.value.Host
-	for _, shelf := range x.byHost[host].value.Shelves {
-		id := shelf.Group
-		if x.byGroup[id] = slices.DeleteFunc(x.byGroup[id], func(s Spare) bool { return s.Host == host }); len(x.byGroup[id]) == 0 {
-			delete(x.byGroup, id)
+func (x *spares) of(id group.ID) versioned[sparesRecord] {
+	if at, ok := x.position[id]; ok {
+		return x.records[at]
+	}
+	return versioned[sparesRecord]{}
+}
+
+// take reads a value that cannot be decoded as no rows. Its key must still be known, or no swap in its group could ever be written.
+func (x *spares) take(id group.ID, ch change) error {
+	v := versioned[sparesRecord]{revision: ch.revision}
+	err := decode(ch, func(decoded versioned[sparesRecord]) { v = decoded })
+	v.value.Group = id
+	at, known := x.position[id]
+	if !known {
+		at = uint32(len(x.records))
+		x.position[id], x.records = at, append(x.records, versioned[sparesRecord]{})
+	}
+	old, rows := x.records[at].value.Rows, v.value.Rows
+	x.records[at] = v
+	firstOf := func(t shelves.Table, host group.HostNum) int {
+		return slices.IndexFunc(t, func(row shelves.Row) bool { return row.Host == host })
+	}
+	for _, row := range old {
+		if firstOf(rows, row.Host) < 0 {
+			x.ofHost[row.Host] = slices.DeleteFunc(x.ofHost[row.Host], func(other uint32) bool { return other == at })
 		}
 	}
-	for _, shelf := range v.value.Shelves {
-		x.byGroup[shelf.Group] = append(x.byGroup[shelf.Group], Spare{shelf.Index, host})
+	for i, row := range rows {
+		if firstOf(old, row.Host) < 0 && firstOf(rows, row.Host) == i {
+			x.ofHost[row.Host] = append(x.ofHost[row.Host], at)
+		}
 	}
-	x.byHost[host] = v
+	return err
 }

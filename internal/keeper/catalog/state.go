@@ -184,8 +184,10 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
 	case kind == kindUnlisted:
 		return decode(ch, s.unlisted.set)
-	case kind == kindSpares:
-		return decode(ch, s.spares.set)
+	case kind == kindSpares && len(name) == groupID:
+		return s.spares.take(group.ID([]byte(name)), ch)
+	case kind == kindOldSpares:
+		return nil
 	case kind == kindUntrash:
 		return decode(ch, func(v versioned[Untrash]) { s.untrash = v })
 	case kind == kindRoll:

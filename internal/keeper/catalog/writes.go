@@ -32,7 +32,7 @@ type queuedWrite struct {
 
 // send is [Catalog.exchange], by way of a batch if t may go in one.
 func (c *Catalog) send(ctx context.Context, t txn) (succeeded bool, err error) {
-	if t.about == (group.ID{}) || len(t.writes) != 1 || len(t.writes[0].ValueBytes()) > maxBatchedValue || len(t.conditions) > maxBatch {
+	if !t.fitsBatch() {
 		return c.exchange(ctx, t)
 	}
 	p := &queuedWrite{txn: t, done: make(chan error, 1)}
@@ -41,6 +41,17 @@ func (c *Catalog) send(ctx context.Context, t txn) (succeeded bool, err error) {
 		return false, err
 	}
 	return p.succeeded, nil
+}
+
+// fitsBatch allows two values: a group's record and its spares.
+func (t *txn) fitsBatch() bool {
+	size := 0
+	for _, write := range t.writes {
+		if size += len(write.ValueBytes()); !write.IsPut() {
+			return false
+		}
+	}
+	return t.about != (group.ID{}) && len(t.writes) <= 2 && size <= maxBatchedValue && len(t.conditions) <= maxBatch
 }
 
 func (c *Catalog) serveWrites(ctx context.Context) {

@@ -82,7 +82,7 @@ func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {
 		check(t, err)
 		rec := &group.Record{Seats: []group.Seat{{Host: moved.Num}, {Host: newcomer.Num}, {}}}
 		for fresh, first := range map[bool]rpc.Peer{false: k.Host.Peer, true: moved.Peer} {
-			if got := k.Sources(k.View(), rec, fresh); len(got) != 2 || got[0].Peer != first || got[1].Peer != newcomer.Peer {
+			if got := k.Sources(k.View(), rec, groups.Reach{Fresh: fresh}); len(got) != 2 || got[0].Peer != first || got[1].Peer != newcomer.Peer {
 				t.Errorf("fresh is %v, and the sources are %v", fresh, got)
 			}
 		}

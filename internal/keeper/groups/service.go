@@ -7,8 +7,8 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -29,7 +29,7 @@ type Rivals interface {
 
 // Copies names the spares that this keeper had made while it could not record them.
 type Copies interface {
-	SparesIn(*group.Record) []catalog.Spare
+	SparesIn(*group.Record) shelves.Table
 }
 
 // New returns the service. It starts nothing.

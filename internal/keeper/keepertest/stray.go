@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -94,7 +95,7 @@ func (c *Claim) Proves(s *rpc.Server, spoil func(proofs [][]byte) error) {
 func (c *Claim) Want(fault group.FaultKind, hosts ...catalog.Host) {
 	c.t.Helper()
 	rec, _ := c.Base.Catalog.Group(c.Rec.ID)
-	sources := c.Groups.Sources(c.Base.View(), rec, true)
+	sources := c.Groups.Sources(c.Base.View(), rec, groups.Reach{Fresh: true})
 	if !slices.EqualFunc(sources, hosts, func(s api.Source, h catalog.Host) bool { return s.Peer == h.Peer }) ||
 		seats.FaultOf(rec, shelftest.Index).Kind != fault || c.Dropped.Load() {
 		c.t.Errorf("the seat is host %d's, with faults %+v; a shelf was dropped: %v", rec.Seats[shelftest.Index].Host, rec.Faults, c.Dropped.Load())

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
 // fewRebuilds share a link without keeping each other waiting, whatever their code.
@@ -33,7 +33,7 @@ func (s *Service) RepairsFill(num group.HostNum) bool {
 }
 
 // underWay leaves out an order whose seat has changed hands since, which a host could go on showing for ever.
-func (s *Service) underWay(rec *group.Record, shelf catalog.Spare) bool {
+func (s *Service) underWay(rec *group.Record, shelf shelves.Row) bool {
 	h := s.View().Host(shelf.Host)
 	at := slices.IndexFunc(h.Status.Orders, func(o planner.Order) bool { return o.Shelf == group.ShelfID{Group: rec.ID, Index: shelf.Index} })
 	return h.Reachable() && at >= 0 && h.Status.Orders[at].StandsIn(rec)

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -102,7 +101,15 @@ func withSlot(places []api.Location, id group.ID, place group.Place, source api.
 		at, places = len(places), append(places, api.Location{Group: id, Place: place})
 	}
 	if sources := &places[at].Sources; len(*sources) < 3*place.Entry.Code.N {
-		*sources = groups.AddSource(*sources, source)
+		*sources = addSource(*sources, source)
 	}
 	return places
+}
+
+// addSource adds a source, unless its shelf is named already.
+func addSource(sources []api.Source, source api.Source) []api.Source {
+	if slices.ContainsFunc(sources, func(other api.Source) bool { return other.Index == source.Index && other.Peer == source.Peer }) {
+		return sources
+	}
+	return append(sources, source)
 }

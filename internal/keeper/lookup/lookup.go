@@ -68,10 +68,8 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	for i := range reply {
 		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
 		for _, c := range s.healthiestFirst(v, found[i]) {
-			sources := s.sourcesOf(v, c, req.Fresh)
-			if req.Fresh {
-				sources = s.withRebuilds(v, c, s.groups.WithSpares(v, c.record, sources))
-			}
+			reach := groups.Reach{Fresh: req.Fresh, Unlisted: c.isKeptBy, Spares: req.Fresh, Building: req.Fresh && c.count(v, view.Held) < c.record.Code.N}
+			sources := s.groups.Sources(v, c.record, reach)
 			// A reader who needs more than these asks about that one file.
 			sources = sources[:min(len(sources), maxSources/locations)]
 			reply[i].Locations = append(reply[i].Locations, api.Location{Group: c.record.ID, Place: c.place, Sources: sources})
@@ -155,24 +153,5 @@ func (s *Service) healthiestFirst(v *view.View, found []catalog.Found) []copyOf 
 	return copies
 }
 
-// sourcesOf adds to a group's sources the shelves without a seat that keep one of its
-// files beyond the list.
-func (s *Service) sourcesOf(v *view.View, c copyOf, fresh bool) []api.Source {
-	keeps := func(u catalog.Unlisted) bool { return u.Places.Has(c.place) }
-	return s.groups.WithUnlisted(v, c.record.ID, s.groups.Sources(v, c.record, fresh), fresh, keeps)
-}
-
-// withRebuilds adds to the sources of a copy that is short of slots the shelves that are being rebuilt for it.
-// One that is finished may have to wait out the grace before it has its seat.
-func (s *Service) withRebuilds(v *view.View, c copyOf, sources []api.Source) []api.Source {
-	if c.count(v, view.Held) == c.record.Code.N {
-		return sources
-	}
-	for _, shelf := range v.Rebuilds[c.record.ID] {
-		if source, ok := s.groups.Source(v, shelf.Host, true); ok {
-			source.Index, source.Doubtful = shelf.Index, true
-			sources = groups.AddSource(sources, source)
-		}
-	}
-	return sources
-}
+// isKeptBy reports whether a shelf keeps the copy beyond its group's list.
+func (c copyOf) isKeptBy(u catalog.Unlisted) bool { return u.Places.Has(c.place) }

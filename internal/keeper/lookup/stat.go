@@ -149,11 +149,10 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 
 // spareMayHave reports whether a shelf with no seat passes a challenge for one of a copy's slots, or its host is silent and within its grace.
 func (s *Service) spareMayHave(ctx context.Context, v *view.View, c copyOf, index int) bool {
-	return slices.ContainsFunc(s.groups.WithSpares(v, c.record, nil), func(spare api.Source) bool {
-		if spare.Index != index {
-			return false
-		} else if h, _ := s.Catalog.HostByID(spare.Peer.ID); spare.Silent && view.HolderOf(h).Presence != seats.Gone {
-			return true
+	return slices.ContainsFunc(s.groups.SparesFor(c.record, index), func(num group.HostNum) bool {
+		spare, known := s.groups.Source(v, num, true)
+		if h, _ := s.Catalog.Host(num); !known || spare.Silent && view.HolderOf(h).Presence != seats.Gone {
+			return known
 		}
 		a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(spare.Peer, group.ShelfID{Group: c.record.ID, Index: index}, group.List{c.place}))
 		return err == nil && a.Slots == judge.Passed

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/system/recent"
 )
@@ -105,12 +107,12 @@ func (s *Service) readStatement(ctx context.Context, f catalog.Found) (slot.Vers
 	return s.gatherer.Statement(ctx, api.Location{Group: f.Group, Place: f.Place, Sources: s.sourcesOf(f)}, s.Self.Network())
 }
 
-func (s *Service) sourcesOf(f catalog.Found) (sources []api.Source) {
-	v := s.View()
-	if rec, ok := s.Catalog.Group(f.Group); ok {
-		sources = s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true))
+func (s *Service) sourcesOf(f catalog.Found) []api.Source {
+	rec, known := s.Catalog.Group(f.Group)
+	if !known {
+		rec = &group.Record{ID: f.Group}
 	}
-	return s.groups.WithUnlisted(v, f.Group, sources, true, func(u catalog.Unlisted) bool { return u.Places.Has(f.Place) })
+	return s.groups.Sources(s.View(), rec, groups.Reach{Fresh: true, Spares: known, Unlisted: func(u catalog.Unlisted) bool { return u.Places.Has(f.Place) }})
 }
 
 // maxStatements are remembered, in about 16 MiB.

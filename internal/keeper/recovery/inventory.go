@@ -170,6 +170,7 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) ([]finding,
 func (s *Service) takePages(ctx context.Context, h catalog.Host, pages iter.Seq2[[]api.Holding, error]) (findings []finding, compared *comparison, err error) {
 	compared, strays := newComparison(), handover.StrayNotes{}
 	var spares []group.ShelfID
+	before := s.Catalog.SparesOn(h.Num)
 	for page, pageErr := range pages {
 		if pageErr != nil {
 			return findings, nil, pageErr
@@ -189,7 +190,7 @@ func (s *Service) takePages(ctx context.Context, h catalog.Host, pages iter.Seq2
 		}
 	}
 	s.handover.SetStrays(h, strays)
-	s.recordSpares(ctx, h, spares)
+	s.recordSpares(ctx, h, before, spares)
 	if err != nil {
 		return findings, nil, errors.Join(err, s.recordUnreadTrash(ctx, h, compared))
 	}

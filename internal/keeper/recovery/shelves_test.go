@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -67,7 +68,7 @@ func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
 			t.Error("the stray is settled while its seat has a hole")
 		}
 		rec, _ = k.Catalog.Group(rec.ID)
-		if sources := k.groups.Sources(&v, rec, true); !slices.ContainsFunc(sources, func(s api.Source) bool { return s.Index == 1 && s.Peer == k.Host.Peer }) {
+		if sources := k.groups.Sources(&v, rec, groups.Reach{Fresh: true}); !slices.ContainsFunc(sources, func(s api.Source) bool { return s.Index == 1 && s.Peer == k.Host.Peer }) {
 			t.Errorf("the sources are %v", sources)
 		}
 	})

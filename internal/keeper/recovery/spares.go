@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -50,7 +52,7 @@ func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Hol
 func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding) (bool, error) {
 	id, describe := held.Shelf.Group, s.groups.Describe
 	rec, known := s.Catalog.Group(id)
-	_, recorded := slices.BinarySearchFunc(s.Catalog.SparesOn(h.Num), held.Shelf, group.ShelfID.Compare)
+	recorded := s.Catalog.SparesIn(id).StateOf(held.Shelf.Index, h.Num).IsSpare()
 	asked := recorded && !s.isUnread(h, held.Shelf) // to come back, if it had to
 	switch {
 	case held.Trashed && asked && known && !s.Catalog.Lacks(id):
@@ -113,14 +115,36 @@ func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.She
 	return cmp.Or(err, node.ErrTooSoon)
 }
 
-// recordSpares does not fail the inventory, on which the scan waits. The next one tries again.
-func (s *Service) recordSpares(ctx context.Context, h catalog.Host, spares []group.ShelfID) {
+// recordSpares writes the rows that differ between those that a host had before its inventory, and the spares that
+// it has shown. A row that has changed meanwhile is a move's, and is newer.
+// It does not fail the inventory, on which the scan waits. The next one goes on.
+func (s *Service) recordSpares(ctx context.Context, h catalog.Host, before map[group.ShelfID]shelves.State, spares []group.ShelfID) {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
-	if err := s.Catalog.SetSpares(ctx, h.Num, spares); err != nil {
+	h, _ = s.Catalog.Host(h.Num)
+	blameless, after := h.Blameless(s.Self.Trust()), map[group.ShelfID]shelves.State{}
+	for shelf := range before {
+		after[shelf] = 0
+	}
+	for _, shelf := range spares {
+		after[shelf] = before[shelf].WhenShown(blameless)
+	}
+	maps.DeleteFunc(after, func(shelf group.ShelfID, state shelves.State) bool { return state == before[shelf] })
+	err := task.EachOf(slices.SortedFunc(maps.Keys(after), group.ShelfID.Compare), rowsAtOnce, func(shelf group.ShelfID) error {
+		return s.Catalog.UpdateSpares(ctx, shelf.Group, func(t shelves.Table) shelves.Table {
+			if t.StateOf(shelf.Index, h.Num) != before[shelf] {
+				return t
+			}
+			return t.With(shelf.Index, h.Num, after[shelf])
+		})
+	})
+	if err != nil {
 		s.Log.Debug("cannot record a host's spare shelves", "host", h.Peer.ID.Short(), "error", err)
 	}
 }
+
+// rowsAtOnce fills a batch of the catalog's writes.
+const rowsAtOnce = 64
 
 var revokedTask = &task.Kind{Name: "record the shelves of a revoked host", Limit: 8}
 
@@ -140,12 +164,13 @@ func (s *Service) startRevoked(v *view.View) {
 			ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 			defer cancel()
 			var spares []group.ShelfID
+			before := s.Catalog.SparesOn(record.Num)
 			for page, err := range s.pagesOf(ctx, record) {
 				if err != nil || s.findSpares(ctx, record, page, &spares, newComparison()) != nil {
 					return nil // Most such hosts have been switched off.
 				}
 			}
-			s.recordSpares(ctx, record, spares)
+			s.recordSpares(ctx, record, before, spares)
 			return task.EachOf(spares, ShelvesAtOnce, func(shelf group.ShelfID) error { return s.relist(ctx, record, shelf) })
 		})
 	}

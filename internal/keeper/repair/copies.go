@@ -82,7 +82,7 @@ func (s *Service) otherCopies(v *view.View, rec *group.Record, lost group.List) 
 			}
 			seen[c.Group] = true
 			if _, named := at[c.Group]; !named {
-				theirs := s.groups.WithUnlisted(v, other.ID, s.groups.RepairSources(v, other), true, func(catalog.Unlisted) bool { return true })
+				theirs := s.groups.RepairSourcesAnd(v, other, func(catalog.Unlisted) bool { return true })
 				if sources+len(theirs) > maxCopySources {
 					continue
 				}

@@ -14,7 +14,7 @@
 //     the backlog is large.
 //  2. Plan. Endangered groups go first, and then the oldest losses ([seats.Sort]). Package planner draws for
 //     each need a host that has room, is idle, and keeps the group spread over machines and regions. That
-//     pair is a move.
+//     pair is a move. If the seat has a standby (package shelves), that host is taken first, and has nothing to download.
 //  3. Order. The keeper seals the group if it was open, and sends the new host a signed label, the packing
 //     list and the addresses of the helpers ([Service.order], in rebuild.go).
 //  4. Wait. The keeper polls the host until it has finished. A move that is slow gets a rival on another

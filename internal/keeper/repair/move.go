@@ -14,6 +14,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -148,12 +150,25 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	}
 }
 
-// noteSeatless records as a spare the shelf that a move has left without the seat. A host that has yet to
-// show its shelves may have this one in its trash, and its inventory would pass over a recorded spare.
+// noteSeatless records as a spare the shelf that a move has left without the seat.
 func (s *Service) noteSeatless(ctx context.Context, mv *move, host group.HostNum) {
-	if v := s.View(); !mv.inPlace() && v.Host(host).Reachable() && v.HasShown(host) {
+	if !mv.inPlace() && isListable(s.View(), host) {
 		s.groups.NoteSpare(ctx, host, mv.Shelf)
 	}
+}
+
+// isListable reports whether a host's shelf can be recorded as a spare with no inventory. A host that has yet to
+// show its shelves may have this one in its trash, and its inventory would pass over a recorded spare.
+func isListable(v *view.View, host group.HostNum) bool {
+	return v.Host(host).Reachable() && v.HasShown(host)
+}
+
+// demote takes its claim to the seat from a standby that has failed. It is then drawn like any other host.
+func (s *Service) demote(ctx context.Context, mv *move) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	// If this fails, the standby costs its seat's next repair another try.
+	_ = s.Catalog.UpdateSpares(ctx, mv.Shelf.Group, func(t shelves.Table) shelves.Table { return t.Demoted(mv.Shelf.Index, mv.To) })
 }
 
 // currentNeed returns the group's record and the seat's need as they are now, or an error if the move

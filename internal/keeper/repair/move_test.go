@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -232,7 +233,7 @@ func TestAShelfThatHasJustLostItsSeatStaysASource(t *testing.T) {
 		to, _ := k.AddHost()
 		need := seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}, Holder: old.Num}
 		k.endRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: to.Num}, to: to, seated: k.Rec})
-		if sources := k.groups.WithSpares(k.View(), k.Rec, nil); len(sources) != 1 || sources[0].Peer != old.Peer || sources[0].Index != 1 {
+		if sources := k.groups.Sources(k.View(), k.Rec, groups.Reach{Fresh: true, Spares: true}); len(sources) != 2 || sources[1].Peer != old.Peer || sources[1].Index != 1 {
 			t.Errorf("the spares are %v", sources)
 		}
 	})

@@ -62,7 +62,7 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
-		Extra: mv.Yields, Beside: mv.Stray != nil, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
+		Extra: mv.Yields, Beside: mv.Stray != nil, Standby: mv.Standby, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)
@@ -153,7 +153,7 @@ func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
 			// This wait can last for graces, and the group must outlive further losses in it.
 			if v.Holder(mv.To).Presence == seats.Gone {
 				return fmt.Errorf("%w: it was lost while its shelf waited for the recovery scan", errAbandoned)
-			} else if need.Endangered && !slices.Contains(s.Catalog.SparesOn(mv.To), mv.Shelf) {
+			} else if need.Endangered {
 				s.groups.NoteSpare(ctx, mv.To, mv.Shelf) // so that other rebuilds read from it
 			}
 		}

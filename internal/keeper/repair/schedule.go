@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -108,13 +109,11 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		// A rescue does not wait for the keeper to read a sample, since most of its files may be junk that is withheld.
 		return rec.Rescue || s.groups.HasOtherSource(v, rec, index) || s.readsFromCopies(rec.ID)
 	}
-	swarm.Spares = func(shelf group.ShelfID) (hosts []group.HostNum) {
-		for _, spare := range s.Catalog.SparesIn(shelf.Group) {
-			if spare.Index == shelf.Index {
-				hosts = append(hosts, spare.Host)
-			}
-		}
-		return hosts
+	swarm.Spares = func(shelf group.ShelfID) []group.HostNum {
+		return s.Catalog.SparesIn(shelf.Group).Hosts(shelf.Index, shelves.Stray, shelves.Standby)
+	}
+	swarm.Standbys = func(shelf group.ShelfID) []group.HostNum {
+		return s.Catalog.SparesIn(shelf.Group).Hosts(shelf.Index, shelves.Standby)
 	}
 	swarm.SaveTried = s.saveTried
 	s.scheduler.mu.Lock()
@@ -197,6 +196,9 @@ func (s *Service) endMove(mv *move, err error) {
 	how := endingOf(err)
 	if how == planner.LeftHoles || how.BlamesHost() && mv.Reason == seats.Holed && mv.inPlace() {
 		s.noteUnmet(mv.Shelf)
+	}
+	if mv.Standby && how.BlamesHost() {
+		s.Tasks.Go(func(ctx context.Context) { s.demote(ctx, mv) })
 	}
 	tries := s.scheduler.end(mv, how, err)
 	s.RepairDue.Raise()

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -124,7 +125,16 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	}
 	v, swapped, holder := s.View(), false, view.HolderOf(old)
 	holder.Shed = v.Holder(from.Host).Shed // only the holder's request to move shelves, so a stale value is harmless
-	rec, err := s.Catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
+	standsBy := false
+	unseat := func(t shelves.Table) shelves.Table {
+		if !swapped || built.Host == from.Host {
+			return t
+		} else if t = t.Swapped(built.Index, from.Host, built.Host, standsBy); isListable(v, from.Host) {
+			return t.Shown(built.Index, from.Host, standsBy)
+		}
+		return t
+	}
+	rec, err := s.Catalog.UpdateShelves(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
 		if s.RepairsWait(v) || v.Phase == view.Scanning && !mv.inPlace() || v.Generation.Number != s.Catalog.Generation().Number {
 			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
 		}
@@ -143,12 +153,14 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			}
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
+		complained := slices.ContainsFunc(old.Complaints, func(c catalog.Complaint) bool { return c.Group == rec.ID })
+		standsBy = shelves.StandsBy(rec, need) && old.Blameless(s.Self.Trust()) && !complained
 		if swapped, err = seats.Swap(rec, built, need); swapped {
 			seats.KeepDate(rec, need, s.Deadline, time.Now())
 			rec.ShareWaived = rec.ShareWaived || mv.Limits.PerRegion > placement.Ideal(rec.Code).PerRegion
 		}
 		return err
-	}, unchanged...)
+	}, unseat, unchanged...)
 	if err != nil {
 		return err
 	}
@@ -156,7 +168,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	if swapped {
 		s.movedProofs.Set(node.HostInGroup{Group: rec.ID, Host: built.Host})
 		mv.seated = rec
-		s.Log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes)
+		s.Log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes, "standby", mv.Standby)
 	}
 	if !swapped || holes > 0 {
 		return fmt.Errorf("%w: %d of %d files could not be rebuilt", errHoles, len(built.Holes), rec.Contents.Files)

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -45,6 +46,11 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	}
 	if seen := v.Host(h.Num); h.Standing == api.Good && seen.Record.Standing == api.Good {
 		a.Standing = seen.Standing()
+	}
+	for _, state := range s.Catalog.SparesOn(h.Num) {
+		if state == shelves.Standby {
+			a.Standbys++
+		}
 	}
 	var unknown []group.ShelfID
 	for _, shelf := range req.Shelves {

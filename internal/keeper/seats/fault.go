@@ -64,7 +64,16 @@ func Lose(rec *group.Record, index int, unixMS int64) {
 	if t.Kind < group.Lost || unixMS < t.UnixMS {
 		t.UnixMS = unixMS
 	}
-	t.Kind, t.Seed, t.Unanswered, t.Overdue = group.Lost, slot.Seed{}, 0, 0
+	t.Kind, t.Seed, t.Unanswered, t.Overdue, t.Stalled = group.Lost, slot.Seed{}, 0, 0, false
+	setFault(rec, t)
+}
+
+// Stall is [Lose] for a shelf whose challenge went unanswered. It does not hide a worse fault.
+func Stall(rec *group.Record, index int, unixMS int64) {
+	before := FaultOf(rec, index)
+	Lose(rec, index, unixMS)
+	t := FaultOf(rec, index)
+	t.Stalled = before.Kind <= group.Late || before.Stalled
 	setFault(rec, t)
 }
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -47,7 +47,7 @@ func (o *outage) answers(num group.HostNum) bool {
 type Copies struct{ outage atomic.Pointer[outage] }
 
 // SparesIn returns the copies of a group's shelves.
-func (made *Copies) SparesIn(rec *group.Record) (copies []catalog.Spare) {
+func (made *Copies) SparesIn(rec *group.Record) (copies shelves.Table) {
 	o := made.outage.Load()
 	if o == nil {
 		return nil
@@ -56,7 +56,7 @@ func (made *Copies) SparesIn(rec *group.Record) (copies []catalog.Spare) {
 	defer o.mu.Unlock()
 	for index := range rec.Seats {
 		if c, ok := o.copies[group.ShelfID{Group: rec.ID, Index: index}]; ok {
-			copies = append(copies, catalog.Spare{Index: index, Host: c.host})
+			copies = append(copies, shelves.Row{Index: index, Host: c.host, State: shelves.Stray})
 		}
 	}
 	return copies

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -96,7 +97,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		return a
 	}
 	v := s.View()
-	sources, spares := s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true)), s.Catalog.SparesIn(rec.ID)
+	sources, spares := s.groups.Sources(v, rec, groups.Reach{Fresh: true, Spares: true}), s.Catalog.SparesIn(rec.ID)
 	held, unanswered := make([]group.List, len(sources)), make([]group.List, len(sources))
 	revoked := make([]bool, len(sources))
 	task.Each(len(sources), func(i int) {
@@ -107,7 +108,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		q.Strict = true
 		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, q)
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
-		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
+		if len(held[i])+len(unanswered[i]) == 0 && spares.StateOf(source.Index, host.Num).IsSpare() {
 			read := s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
 			held[i], unanswered[i] = read.Served, slices.SortedFunc(slices.Values(slices.Concat(read.Unanswered, read.Unreadable)), group.ByOffset)
 		}

@@ -2,7 +2,8 @@ package trash
 
 import (
 	"context"
-	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -85,8 +86,8 @@ func (s *Service) redraw(ctx context.Context, order catalog.Untrash, host group.
 	if _, err := order.Signed.Open(s.Self.Trust()); err != nil {
 		return err // A stolen key has written it.
 	}
-	name := binary.BigEndian.Uint64(order.Signed.Sig)
-	return task.EachOf(s.Catalog.SparesOn(host), recovery.ShelvesAtOnce, func(shelf group.ShelfID) error {
+	name := order.Name() // which has voided the rows of absent shelves
+	return task.EachOf(slices.SortedFunc(maps.Keys(s.Catalog.SparesOn(host)), group.ShelfID.Compare), recovery.ShelvesAtOnce, func(shelf group.ShelfID) error {
 		if rec, known := s.Catalog.Group(shelf.Group); !known || !seats.WantsRedraw(rec, name, shelf.Index, host) {
 			return nil
 		}

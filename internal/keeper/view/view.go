@@ -22,6 +22,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -79,7 +80,7 @@ type View struct {
 	quorum    Quorum
 	rival     rivalTimer
 	// Rebuilds has the shelves for whose rebuilding hosts have shown a keeper's order.
-	Rebuilds map[group.ID][]catalog.Spare
+	Rebuilds map[group.ID]shelves.Table
 }
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete. It makes room for numbers below size.
@@ -105,7 +106,7 @@ func (v *View) Add(h Host) {
 
 // Rebuilding reports whether a host in reach has an order to rebuild one of a group's shelves.
 func (v *View) Rebuilding(id group.ID) bool {
-	return slices.ContainsFunc(v.Rebuilds[id], func(shelf catalog.Spare) bool { return v.Host(shelf.Host).Reachable() })
+	return slices.ContainsFunc(v.Rebuilds[id], func(shelf shelves.Row) bool { return v.Host(shelf.Host).Reachable() })
 }
 
 // grown lengthens a table whose spare room has never been written to.
@@ -237,10 +238,10 @@ func (v *View) Weigh() {
 
 	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.poolForRepairs(hosts, typical), Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.Swarm.Sides, v.Swarm.UnsignedInvitations = v.Sides, v.unsignedInvitations()
-	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID][]catalog.Spare, len(v.Rebuilds))
+	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID]shelves.Table, len(v.Rebuilds))
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {
-			v.Rebuilds[order.Shelf.Group] = append(v.Rebuilds[order.Shelf.Group], catalog.Spare{Index: order.Shelf.Index, Host: h.Num})
+			v.Rebuilds[order.Shelf.Group] = append(v.Rebuilds[order.Shelf.Group], shelves.Row{Index: order.Shelf.Index, Host: h.Num, State: shelves.Building})
 		}
 		v.sources[h.Num] = h.Source(h.Record)
 		outOfReach := h.Record.TakesRepairs() && (h.OutOfReach() || h.Record.Standing != api.Good) // Either may have the news first.

@@ -13,7 +13,7 @@ import (
 // seat's clock like any first move, and is late after the time that its host needs to read its own disk.
 
 // maxStandbysAtOnce is how many moves a host may have from one planner before its further standbys wait for those to end.
-const maxStandbysAtOnce = 4
+const maxStandbysAtOnce = untestedMoves
 
 // standby returns the move that seats one of the shelf's standbys under some limits. wait means that one will
 // soon be free, which is worth waiting for until the seat's first step.

@@ -1,0 +1,12 @@
+# B3040: the drill's judge blames a name for a rollback of every node
+
+Status: open. Effect: tests. Not reproduced.
+
+## How it showed
+Seed 3040011 of the simulator broke `names`, as one of 100 fresh seeds. All 15 nodes, hosts and keepers, went back to before the name's first write, while its writers were at work. They then wrote version 1 again.
+
+## Cause
+No node had anything left of the earlier versions, so none could know of them. `remembered` excuses that for files, and `names` has no such rule. No test shows it, and no fix was tried.
+
+## Known issue
+A seed with `name-writers` during a `rollback` of every node can fail though the product is right.
