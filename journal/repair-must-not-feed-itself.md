@@ -25,7 +25,7 @@ With `--sim` it takes about 12 minutes of one core, and seed 4 collapses on the 
 | A *suspension* moves the seats when a dismissal used to, and shuts the host out for an hour | Built. In all three runs the starver came back after its hour, was given new files, and starved their readers too |
 | The same, and the host is the last choice for the rest of the day | Chosen |
 
-A host that is suspended is still read from. If it serves, it keeps the seats that have not moved. If it fails a third time, or is suspended again that day, it is dismissed.
+A host that is suspended is still read from. If it serves, it keeps the seats that have not moved, but since [B3020](bugs/b3020-a-suspended-host-can-keep-its-seats.md) only if repairs had filled its link. If it fails a third time, or is suspended again that day, it is dismissed.
 Wrong bytes count each time, as before.
 
 **The pause** is worked out from the hosts' records: it holds while two or more hosts, which held 5% of the bytes, are gone and under either penalty. So it ends when those do, a restart changes nothing, and keys that hold nothing do not count.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -51,10 +50,11 @@ func TestASuspendedHostHasAllItsShelvesMoved(t *testing.T) {
 		}
 		return nil
 	}
-	simtest.RunNamed(t, "if it goes on starving its readers", func(t *testing.T) {
-		if err := seatsLeft(t, false); err != nil {
-			t.Error(err)
-		}
-	})
-	simtest.RunNamed(t, "if it serves again", func(t *testing.T) { knownbug.Shows(t, "B3020", seatsLeft(t, true)) })
+	for name, relents := range map[string]bool{"if it goes on starving its readers": false, "if it serves again": true} { // B3020
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			if err := seatsLeft(t, relents); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

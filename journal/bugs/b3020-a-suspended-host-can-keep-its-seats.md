@@ -1,23 +1,23 @@
 # B3020: a suspended host that serves again keeps its seats, though P224 says that they all move
 
-Status: open. Effect: repair.
+Status: fixed. Effect: repair.
 
 ## How it showed
 By reading, and then on fake time. A host held up all reads until it was suspended, and then served them. No other host was free for three graces. A deadline later it still had all its 19 seats, in 20 runs of 20.
 
 ## Cause
-Only a dismissal keeps a gone host from proving its shelves and coming back (`members/standing.go`). That is meant, and the volunteers' guide says it, but P224 does not.
+Only a dismissal kept a gone host from proving its shelves and coming back (`members/standing.go`).
+In a pause every dismissal becomes a suspension, so a host could starve its readers, relent whenever it was suspended, and lose only the shelves that it was caught on.
+P224 also counts the hour from any failed read, and `Offences.AddRead` counted it from the last offence. So failures at minutes 0, 4 and 63 suspended nobody.
 
-## What is left
-After two offences it spares an honest host, and the old rule took no seats by then either if the failures were of two shelves. But in a pause, or on a link full of repair, every dismissal becomes a suspension.
-So those spare more than the day's exclusion: a host can starve its readers, relent whenever it is suspended, and keep the seats that have not moved. It loses only the shelves that it is caught on. That round was read from the code, and not run.
+## Fix
+A suspended host cannot prove its way back during its hour, unless repairs had filled its link at every failure since (`Offences.BarReturn`). A failure counts as going on if it comes a grace after any other.
 
-One fix is a state for a dismissal that was spared its day, from which a host cannot come back until its seats have moved. P224 should then say that a host with fewer offences may.
+P224 gained one sentence, for the exception that is left: "If repairs had filled its link, it keeps those that have not moved once it serves again." Its other words are the same.
+To move all of such a host's shelves would have repair feed itself.
 
-P224 also counts the hour from any failed read, and `Offences.AddRead` from the last that counted as an offence. So failures at minutes 0, 4 and 63 suspend nobody. That too is from reading.
+## Cost
+An honest host whose own traffic starves its readers twice in an hour loses all its seats, even if it recovers in between.
 
 ## Tests
-`TestASuspendedHostHasAllItsShelvesMoved` in `internal/keeper` is an expected failure.
-
-## Known issue
-A host that is suspended for failing its readers keeps the shelves that have not moved if it serves again. While dismissals are paused it can do that repeatedly.
+`TestASuspendedHostHasAllItsShelvesMoved` in `internal/keeper`, and `TestWhatFailedReadsCostAHost` in `judge`.

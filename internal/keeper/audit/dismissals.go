@@ -34,7 +34,7 @@ func (s *Service) recordFailedRead(ctx context.Context, offender catalog.Host, f
 			sinceMS := accusedSince(*h, previous.Add(-s.Deadline.Grace()).UnixMilli())
 			h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.members.ShareHeldBy(h.Num)
 		}
-		// Challenges would show nothing on its other shelves. A host that is only suspended can serve these reads, and keep those that have not moved.
+		// Challenges would show nothing on its other shelves. These reads decide whether a suspension ends in a dismissal.
 		if h.Complaints = s.topUpComplaints(*h); dismissed {
 			h.Complaints = nil
 		}

@@ -20,11 +20,12 @@ const (
 	LostShelf                  // for any reason. Counted in the keeper's memory only, as a bad disk loses hundreds at once
 	FailedShelf                // each shelf of those episodes
 	Starving                   // it has gone on failing its readers, on several shelves
+	Unexcused                  // it has done so while no repair filled its link
 	offenceKinds
 )
 
 func (o Offence) String() string {
-	return [...]string{"lie", "failed read", "stall", "lost shelf", "failed shelf", "run of failed reads"}[o]
+	return [...]string{"lie", "failed read", "stall", "lost shelf", "failed shelf", "run of failed reads", "run of failed reads"}[o]
 }
 
 // A Penalty is what its offences cost a host, beyond the shelves that it has failed.
@@ -34,7 +35,7 @@ type Penalty uint8
 const (
 	NoPenalty  Penalty = iota
 	LastChoice         // the host gets new shelves only when no other can take them
-	Suspension         // all its shelves move unless it serves them first, and it may not join again for a short time. Then it is the last choice
+	Suspension         // all its shelves move, unless it is excused and serves them first, and it may not join again for a short time. Then it is the last choice
 	Dismissal          // all its shelves move, and it may not join again for now
 	Ban                // all its shelves move, and it may never join again
 )
@@ -71,6 +72,7 @@ var rules = []rule{
 	{FailedShelf, 1, probation, NoPenalty, probation},
 	{Starving, 1, day, Suspension, probation},
 	{Starving, 2, day, Dismissal, day},
+	{Unexcused, 1, probation, NoPenalty, probation},
 	{Stall, 1, probation, LastChoice, probation},
 	{LostShelf, 1, oneDeadline, NoPenalty, oneDeadline},
 	{LostShelf, 3, oneDeadline, LastChoice, oneDeadline},

@@ -23,12 +23,13 @@ func (o *Offences) AddRead(d settings.Deadline, now time.Time, f ReadFailure, st
 	before, episodes := o.Penalty(d, now), o.Recent(d, FailedRead, now)
 	graceAfter := func(kind Offence) bool { return now.Sub(time.UnixMilli(o[kind].LastMS)).Abs() >= d.Grace() }
 	later := episodes > 0 && graceAfter(FailedRead)
+	again := o.Recent(d, FailedShelf, now) > 0 && graceAfter(FailedShelf) // The hour of that episode's offence may be over.
 	// The episode that earns a suspension may not turn it into a dismissal too.
 	blamed := f.Wrong || !f.Loaded && (later || episodes > 1 && graceAfter(Starving))
 	if o.Add(d, FailedShelf, now); f.Wrong || later && !f.Loaded || episodes == 0 {
 		o.Add(d, FailedRead, now)
 	}
-	goesOn := f.Sustained || later || episodes > 1
+	goesOn := f.Sustained || later || again || episodes > 1
 	if goesOn && o.Recent(d, FailedShelf, now) >= SuspendAt && (standsGood || before < Suspension) {
 		o.Add(d, Starving, now)
 	}
@@ -36,6 +37,17 @@ func (o *Offences) AddRead(d settings.Deadline, now time.Time, f ReadFailure, st
 		o[FailedRead].Count = min(o[FailedRead].Count, DismissAt-1)
 		o[Starving].Count, o[Starving].LastMS = 1, now.UnixMilli()
 	}
+	if !f.Loaded && o.Penalty(d, now) == Suspension {
+		o.Add(d, Unexcused, now)
+	}
+}
+
+// BarReturn reports whether a host that is gone may not win back its seats by proving and serving them. Otherwise
+// one that starves its readers could relent whenever it was suspended.
+func (o *Offences) BarReturn(d settings.Deadline, now time.Time) bool {
+	penalty := o.Penalty(d, now)
+	_, dismissed := o.Dismissal(d, now)
+	return dismissed || penalty == Suspension && o.Recent(d, Unexcused, now) > 0
 }
 
 // SentAway is a tally of the hosts that are serving a suspension or a dismissal.

@@ -24,6 +24,7 @@ func TestWhatFailedReadsCostAHost(t *testing.T) {
 		"one stall fails many checks":                 {[]episode{{0, 6, plain}, {4, 6, plain}}, false, 1, LastChoice},
 		"it fails two shelves in turn":                {[]episode{{0, 1, plain}, {6, 1, plain}}, false, 2, LastChoice},
 		"it fails a second look at its other shelves": {[]episode{{0, 1, plain}, {6, 3, plain}}, false, 2, Suspension},
+		"it fails an hour after its offence":          {[]episode{{0, 1, plain}, {4, 1, plain}, {63, 1, plain}}, false, 1, Suspension},
 		"and a third":                                 {[]episode{{0, 1, plain}, {6, 3, plain}, {12, 3, plain}}, false, 3, Dismissal},
 		"it fails three shelves in turn":              {[]episode{{0, 1, plain}, {50, 1, plain}, {100, 1, plain}}, false, 3, Dismissal},
 		"and does so in a pause":                      {[]episode{{0, 1, plain}, {50, 1, plain}, {100, 1, plain}}, true, 2, Suspension},
@@ -43,6 +44,9 @@ func TestWhatFailedReadsCostAHost(t *testing.T) {
 		}
 		if offences, penalty := o.Recent(d, FailedRead, now), o.Penalty(d, now); offences != c.offences || penalty != c.want {
 			t.Errorf("%s: %d offences, and the penalty is %d", name, offences, penalty)
+		}
+		if barred := c.want == Dismissal || c.want == Suspension && !c.episodes[len(c.episodes)-1].Loaded; o.BarReturn(d, now) != barred {
+			t.Errorf("%s: that it cannot win its seats back is %v", name, !barred)
 		}
 		if later := o.Penalty(d, now.Add(d.Probation()+time.Second)); later != map[Penalty]Penalty{Suspension: LastChoice, Dismissal: Dismissal}[c.want] {
 			t.Errorf("%s: an hour later the penalty is %d", name, later)

@@ -130,8 +130,7 @@ var goneProbeTask = &task.Kind{Name: "ping probes of gone hosts", Limit: 1}
 // reaches, and that stays silent here, is passed to that keeper. It is still gone, until it has proved its shelves there.
 func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 	gone = slices.DeleteFunc(gone, func(h catalog.Host) bool {
-		_, dismissed := h.Offences.Dismissal(s.Deadline, time.Now())
-		return h.Standing != api.Gone || dismissed
+		return h.Standing != api.Gone || h.Offences.BarReturn(s.Deadline, time.Now())
 	})
 	if len(gone) == 0 || len(v.Keepers) < 2 {
 		return

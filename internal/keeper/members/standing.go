@@ -45,8 +45,8 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		w.returning, w.interrupted = false, false // if it is unbanned, it must prove its shelves afresh
 	case api.Gone:
 		s.saveAbsence(h, now)
-		// Proofs cannot restore a host that was dismissed for failing its readers, until it could join again.
-		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed {
+		// Proofs cannot restore a host that was sent away for failing its readers, until it could join again.
+		if record.Offences.BarReturn(s.Deadline, time.Now()) {
 			w.returning, w.interrupted = false, false
 			return
 		} else if !w.history.Met() || w.history.Silent(now) {
