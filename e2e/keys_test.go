@@ -23,7 +23,7 @@ var encoders = strings.Fields(`
 // closed are the structs that are encoded as arrays, and so can never gain a field.
 var closed = strings.Fields(`
 	erasure.Code group.ShelfID group.plainShelfID group.Spot group.Seat group.Holder identity.Network
-	api.TicketID api.Receipt api.ShareRun
+	api.TicketID api.Receipt api.ShareRun shelves.Row
 `)
 
 // A field without a number would be encoded under its name in Go, and renaming it
