@@ -12,6 +12,7 @@ So a standby needed no call of its own. The planner asks its host before it draw
 | question | answer |
 |---|---|
 | Who stands by? | The swap decides, from the seat's fault and the host's record, and writes the row with the seat. `Fault.Stalled` tells an unanswered challenge from a failed read |
+| Does an open complaint count? | We first thought so. But a routine read of a host that is away makes one, and that cost a third of a test's runs their standby |
 | Why a state `Away`? | Most absent hosts never come back. As sources they would be dialled by readers, and hold up `purge --absent`. Their rows are dropped after a day, or the target would keep 2.4 million more each day |
 | May a host with a full link be asked? | Yes, if it has the memory for a rebuild. A budget of traffic still applies, since it does not count the trash |
 | What can a liar do with it? | Hold up its own seat: for one move's time by stalling, or one step by refusing. Its progress is never checked, since it has the bytes and would pass. A failure ends its claim |

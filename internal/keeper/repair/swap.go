@@ -153,8 +153,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			}
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
-		complained := slices.ContainsFunc(old.Complaints, func(c catalog.Complaint) bool { return c.Group == rec.ID })
-		standsBy = shelves.StandsBy(rec, need) && old.Blameless(s.Self.Trust()) && !complained
+		standsBy = shelves.StandsBy(rec, need) && old.Blameless(s.Self.Trust()) // An open complaint is no verdict, and absence draws them.
 		if swapped, err = seats.Swap(rec, built, need); swapped {
 			seats.KeepDate(rec, need, s.Deadline, time.Now())
 			rec.ShareWaived = rec.ShareWaived || mv.Limits.PerRegion > placement.Ideal(rec.Code).PerRegion
