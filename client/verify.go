@@ -43,6 +43,8 @@ const (
 	ProofsAndSample Depth = Depth(verify.ProofsAndSample)
 	// ProofsOnly reads no stripe.
 	ProofsOnly Depth = Depth(verify.ProofsOnly)
+	// EnoughToRead also waits for no more proofs than give the file back, and asks for no fingerprints.
+	EnoughToRead Depth = Depth(verify.EnoughToRead)
 )
 
 // Verify has every slot of some files proved now, and yields a verdict for each

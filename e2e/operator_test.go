@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -53,4 +55,30 @@ func TestAnOperatorSeesAndRemovesWhatItHasStored(t *testing.T) {
 	if got := d.prints(failed, "kept", "get", "--name", "n@1", "--into", into); !strings.Contains(got.stderr.String(), "day is a link") {
 		t.Errorf("get did not name the link: %v", got)
 	}
+}
+
+func TestAFolderIsTriedAndThenMirrored(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: time.Minute})
+	d.named(done, "put", "--name", "n/day", fileTree{"gone": "1", "same": "2"}.write(t))
+	files := fileTree{"same": "2", "sub/new": "3"}
+	dir, list := files.write(t), filepath.Join(t.TempDir(), "list")
+	used := d.prints(done, "bytes", "usage", "--json").stdout.String()
+	for _, line := range []string{"would keep    day/same\n", "would store   day/sub/new\n", "would remove  day/gone\n$"} {
+		d.prints(done, line, "put", "--name", "n/day", "--mirror", "--dry-run", dir)
+	}
+	d.prints(done, "would store   same\n", "put", "--list", list, "--remove", "--min-age", "0s", "--dry-run", dir)
+	d.prints(failed, `^\{"path":"key.pem","code":"failed"`, "put", "--json", "--dry-run", fileTree{"key.pem": "-----BEGIN PRIVATE KEY-----\n" + strings.Repeat("A", 64)}.write(t))
+	d.prints(usage, "^$", "put", "--name", "n/day", "--mirror", "--remove", dir)
+	d.prints(usage, "^$", "put", "--mirror", dir)
+	d.prints(usage, "^$", "put", "--name", "n/day", "--mirror", t.TempDir())
+	d.prints(done, regexp.QuoteMeta(used), "usage", "--json")
+	if files.wantIn(t, dir); !errors.Is(os.Remove(list), fs.ErrNotExist) {
+		t.Error("a dry run has made its list")
+	}
+	d.prints(done, `\nremoved  day/gone\nn~\w+ is at version 2\n$`, "put", "--name", "n/day", "--mirror", dir)
+	into := t.TempDir()
+	d.named(done, "get", "--name", "n", "--strip", "1", "--into", into)
+	files.wantIn(t, into)
+	d.named(usage, "get", "--name", "n", "--strip", "2", "--into", t.TempDir())
 }

@@ -7,8 +7,8 @@ from typing import Callable
 
 import judge as usual
 from faults import Faults
-from features import (admin, budgets, folders, lone_keeper, names, names_judge, objects, objects_judge, old_catalogs, parts, rewrites, seats, sides,
-                      standbys, stories, upgrade, upgrade_judge)
+from features import (admin, budgets, folders, lone_keeper, mirrors, names, names_judge, objects, objects_judge, old_catalogs, parts, rewrites, seats,
+                      sides, standbys, stories, upgrade, upgrade_judge)
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -37,6 +37,7 @@ SCENARIOS = {
     "upgrade": Scenario(upgrade.play, upgrade_judge.judge, upgrade_judge.FORGERIES, dict(hosts=24, keepers=3, code="msr", link="20mbit", shelf_size="4MiB")),
     "rewrites": story(rewrites.play, rewrites.RULES),
     "folders": story(folders.play, folders.RULES, part_size=f"{folders.PART >> 10}KiB"),
+    "mirrors": story(mirrors.play, mirrors.RULES),
     "brief-rollback": story(old_catalogs.brief_rollback, old_catalogs.RULES, keepers=1, deadline=480),
     "emptied-hosts": story(old_catalogs.emptied_hosts, old_catalogs.RULES),
     "two-catalogs": story(old_catalogs.two_catalogs, old_catalogs.RULES, hosts=16),

@@ -38,18 +38,15 @@ func TestAJoinedObjectThatIsSentAgainKeepsItsAttributes(t *testing.T) {
 	for data, want := range map[string]string{"onetwo": "text/plain", "oneTWO": ""} {
 		dir := t.TempDir()
 		simtest.RunNamed(t, data, func(t *testing.T) {
-			s := newPatientSwarm(t)
-			s.addHosts(1)
+			s := newSwarm(t)
 			joined := s.change("a", "one")
 			joined.Content = client.Join(joined.Content, s.change("a", "two").Content)
 			joined.ContentType, joined.Meta = "text/plain", map[string]string{"type": "text/plain"}
-			_, err := s.apply(s.name("n"), joined)
-			s.must(err)
-			s.stopOneHostOf(s.holderOfKey("a"))
+			s.writeAndLose(joined)
 			s.writeFiles(dir, contents{"a": data})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, err = s.putName(ctx, s.client, dir)
+			_, err := s.putName(ctx, s.client, dir)
 			s.must(err)
 			object, err := s.snapshotOf("n").Stat(t.Context(), "a")
 			if s.must(err); object.Parts != 0 || object.ContentType != want || object.Meta["type"] != want {

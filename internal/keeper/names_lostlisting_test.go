@@ -138,14 +138,14 @@ func TestALostLeafKeepsNoOtherKeyFromARestore(t *testing.T) {
 		unknown := s.wantGaps("n", 1, files)
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // which is less than a read waits for hosts
 		defer cancel()
-		items, err := bulk.ItemsOf(ctx, s.client, s.snapshotOf("n"), "")
+		items, err := s.itemsOf(ctx, "")
 		if client.CodeOf(err) != client.Unavailable || len(items)+len(unknown) != len(files) || len(unknown) > len(files)/2 {
 			t.Errorf("%d keys can be restored, and %d are unknown: %v", len(items), len(unknown), err)
 		}
 		_, gaps := s.known("n")
 		last := fmt.Sprintf("%04d", slices.Index(slices.Sorted(maps.Keys(files)), unknown[0])-1)
 		for _, beside := range []string{last, gaps[0].End} {
-			if items, err := bulk.ItemsOf(t.Context(), s.client, s.snapshotOf("n"), beside); err != nil || len(items) != 1 {
+			if items, err := s.itemsOf(t.Context(), beside); err != nil || len(items) != 1 {
 				t.Errorf("the prefix %q gives %d keys, and %v", beside, len(items), err)
 			}
 		}

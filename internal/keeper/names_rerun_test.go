@@ -72,7 +72,7 @@ func TestUnchangedSmallFilesAreNotDownloaded(t *testing.T) {
 			return nil
 		}
 		s.must(putAgain(s.client))
-		knownbug.Shows(t, "B2260", putAgain(s.clientOf(s.operator))) // Its config is a new copy.
+		s.must(putAgain(s.clientOf(s.operator))) // Its config is a new copy.
 	})
 }
 
@@ -122,22 +122,27 @@ func TestAPackOnASilentHostDoesNotUseUpTheTimeout(t *testing.T) {
 		silent := s.hostOfFirstSlot(pack)
 		silent.stop()
 		defer s.listen(silent).Close() // It takes connections, and says nothing.
-		putOff := func() error {
+		putAgain := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			began, took := time.Now(), time.Minute
-			job := &bulk.Store{Sink: s.client, Report: func(bulk.Result) error { return nil }, AwaitsRepair: func(int) { took = time.Since(began); cancel() }}
+			job := &bulk.Store{Sink: s.client, Report: func(r bulk.Result) error {
+				if errors.Is(r.Err, bulk.ErrUnderRepair) {
+					took = time.Since(began)
+				}
+				return nil
+			}}
 			if _, _ = job.Publish(ctx, s.client, s.name("n"), "", []string{dir}); took > 10*time.Second {
-				return fmt.Errorf("its files were put off only after %v", took)
+				return fmt.Errorf("its files were reported only after %v", took)
 			}
 			return nil
 		}
-		knownbug.Shows(t, "B1522", putOff())
+		knownbug.Shows(t, "B1522", putAgain())
 		s.await("the keeper to notice", func() bool {
 			report, _ := s.client.QuickStat(t.Context(), pack.CID)
 			return report.State == "repairing"
 		})
-		s.must(putOff())
+		s.must(putAgain())
 	})
 }
 

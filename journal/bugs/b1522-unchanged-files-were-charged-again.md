@@ -11,22 +11,21 @@ A file counts as stored only if all n of its slots are proved.
 ## Fix
 To accept a pack that can still be read was tried, and undone: a model then had a file acknowledged with only k slots left (P1).
 
-Now an unchanged file that lacks slots, but can be read, is put off until the other files are done. `put` then waits for its repair, and has it proved again (`bulk/unchanged.go`).
-It is sent again only if the network's deadline passes first, or half of what is left of `--timeout`. P1 then allows nothing else.
-On real processes, with two of 28 hosts killed and a deadline of two minutes, a second `put` of 304 files took 24.5 s and stored nothing.
+The next fix waited for the repair, and sent the file again once the deadline or half of `--timeout` had passed. It grew three more bugs ([B2200](b2200-unchanged-files-held-up-new-ones.md), [B2260](b2260-put-name-downloads-unchanged-small-files.md), [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md)), since it still took "not whole now" for "not stored".
+
+Now an unchanged file has three outcomes (`bulk/unchanged.go`). It is acknowledged if all n slots are proved. It is sent again if it cannot be read. In between it is neither: it is exit 5 with the cause `under_repair`, and `--remove` keeps it. Nothing waits.
+A large file is proved before any store, so it makes no difference whether the keepers have noticed.
 
 ## Cost
-Such a `put` takes about a grace longer, which is five minutes by default. It says why.
+While hosts come and go, a `put` of many unchanged files will often exit 5. A large file that has changed, and kept its size, is read once more.
 
 ## Tests
-`TestUnchangedFilesAreNotSentAgainForOneAbsentHost` and `TestUnchangedFilesAreSentAgainOnceHalfOfTheTimeoutIsOver` in `internal/keeper`.
+`TestUnchangedFilesAreNotSentAgainForOneAbsentHost`, `TestUnchangedFilesUnderRepairAreKeptAndHoldUpNoOthers` and `TestAnUnchangedFileThatCannotBeReadIsSentAgain` in `internal/keeper`.
 
 ## What is left
-A file of over 128 KiB is put off only once the keepers have noticed the host's silence, which takes a few beats. To prove each one first was tried, and was worse ([B2200](b2200-unchanged-files-held-up-new-ones.md)).
-A pipe cannot be put off ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name does not wait. All of these are sent again, and nothing is lost.
-The last case of the first test is expected to fail.
+A pipe cannot be tried again later ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name, or under a new path, knows of no earlier store. These are sent again, and nothing is lost.
 
 A later model found two more cases on real processes, which 0.1.0 has too.
 - A multipart object that was sent again after the wait lost its `Content-Type` and metadata, since its sum was no longer the joined one. It keeps them now, for one more read of the file (`TestAJoinedObjectThatIsSentAgainKeepsItsAttributes`).
 - With one host paused, the proof of a pack waited for that host, and the pack's files filled the window. `--timeout 100s` ended with no file done. The keepers' report was compared with the pack's root, which no listing has.
-  Now a pack too is put off once the keepers have noticed. A proof that began earlier still waits, which is the expected failure in `TestAPackOnASilentHostDoesNotUseUpTheTimeout`.
+  Now no proof waits for a host once the keepers have noticed. One that began earlier still does, which is the expected failure in `TestAPackOnASilentHostDoesNotUseUpTheTimeout`.

@@ -10,6 +10,7 @@ Each large file was verified by itself. That downloaded a stripe, and waited out
 
 ## Fix
 Its store proves it, as before. The keepers are asked first whether it lacks slots.
+It has since been proved by itself again, but with no stripe, and with no wait for a host that the keepers have missed ([B1522](b1522-unchanged-files-were-charged-again.md)).
 
 ## Tests
 `TestAnUnchangedLargeFileIsNotDownloaded` in `internal/keeper`.

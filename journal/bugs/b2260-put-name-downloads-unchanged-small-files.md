@@ -1,6 +1,6 @@
 # B2260: `put --name` downloads unchanged small files that were stored from another machine, or with a config whose folder is read-only
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 **Found by** a model that tested recent fixes. With 1,500 unchanged files of 60 kB, `--rate 10mbit --timeout 25s` added nothing in three runs (P111). 0.1.0 finished in 8 s, by breaking the rate.
 
@@ -16,7 +16,6 @@ If the timeout falls during a look-up, the message wrongly says to check the con
 
 **Cost.** Without `--remove`, a second `put` no longer shows that a pack's hosts serve readers.
 
-**What is left.** A config with no saved root reads each pack once, or in every run if it cannot save. The new files are stored all the same, but the command can time out on the others.
-Writing the root into the listing has not been tried. It would add 35 bytes to each row, and the estimates of quota and of nodes' sizes would have to follow.
+**Since then** each row has its pack's root, for 35 bytes more, so no machine needs a saved one. Only a pack that an earlier release listed is still read, once for each config that can save its root.
 
-**Tests.** In `internal/keeper`: `TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes`, `TestTheProofsOfUnchangedFilesCountTowardsTheRate` and `TestUnchangedSmallFilesAreNotDownloaded`, whose last step is expected to fail.
+**Tests.** In `internal/keeper`: `TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes`, `TestTheProofsOfUnchangedFilesCountTowardsTheRate` and `TestUnchangedSmallFilesAreNotDownloaded`.

@@ -64,6 +64,13 @@ func (p *Progress) add() *tally {
 	return &tally{progress: p}
 }
 
+// forget takes back the count of a file that has been given up for now. Its bytes stay, as done.
+func (p *Progress) forget() {
+	p.Files.Add(-1)
+	p.FilesDone.Add(-1)
+	p.Sized.Add(-1)
+}
+
 func (t *tally) setSize(size int64) {
 	if !t.sized {
 		t.progress.Sized.Add(1)

@@ -53,7 +53,7 @@ func isGap(err error) bool {
 // Moved is a file or folder that is restored under another path than its own.
 type Moved struct{ From, To string }
 
-// SeparateClashes changes the paths of what [ItemsOf] has returned, so that all of it can be restored. Of a
+// SeparateClashes changes the paths of what [ItemsOf] has yielded, so that all of it can be restored. Of a
 // file and a folder with one path, the one that was written to last keeps it, and the other is put beside that.
 func SeparateClashes(items []Item) (moved []Moved) {
 	var files []*Item

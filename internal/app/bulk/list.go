@@ -90,7 +90,10 @@ func (r Result) MarshalJSON() ([]byte, error) {
 		line.CID = &r.CID
 	}
 	if r.Err != nil {
-		if line.Cause = api.PublicCause(r.Err); !line.Last {
+		if line.Cause = api.PublicCause(r.Err); isUnderRepair(r.Err) {
+			line.Cause = "under_repair"
+		}
+		if !line.Last {
 			line.Folder = ""
 		}
 		line.Code, line.Error = client.CodeOf(r.Err), r.Err.Error()

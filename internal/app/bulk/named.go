@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"io"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,22 +15,21 @@ import (
 
 var errNoPath = rpc.Errorf(rpc.Failed, "the key is not a plain path within the folder, so it is not restored: read it through the gateway")
 
-// ItemsOf returns, for a [Restore], the files of a version whose keys have a prefix. Each one's path is its whole key.
-// If the error is [client.Gaps], they are all the others.
-func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, prefix string) (items []Item, _ error) {
-	var gaps client.Gaps
-	for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
-		if other := gaps.Note(err); other != nil {
-			return nil, other
-		} else if err != nil {
-			continue
-		}
-		content := object.Content
-		if content.Size() > 0 || !strings.HasSuffix(object.Key, "/") { // Clients of S3 mark a folder so.
-			items = append(items, Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: &namedFile{c, content, object.Modified}})
+// ItemsOf yields, for a [Restore], the files of a version whose keys have a prefix. Each one's path is its whole key.
+// Its errors are those of [client.Snapshot.List].
+func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, prefix string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for object, err := range version.List(ctx, client.ListOptions{Prefix: prefix}) {
+			content := object.Content
+			if content.Size() == 0 && strings.HasSuffix(object.Key, "/") { // Clients of S3 mark a folder so.
+				continue
+			}
+			file := &namedFile{client: c, Content: content, modified: object.Modified}
+			if !yield(Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: file}, err) {
+				return
+			}
 		}
 	}
-	return items, gaps.Err()
 }
 
 // GroupByPack puts together the items whose bytes lie in one stored file, so that a restore fetches that only once.
@@ -53,6 +53,8 @@ func GroupByPack(items []Item) []Item {
 func (i Item) localName() (string, error) {
 	if i.named != nil && !isPlainPath(i.Path) {
 		return "", errNoPath
+	} else if i.named != nil && i.named.misplaced != nil {
+		return "", i.named.misplaced
 	}
 	return localName(i.Path)
 }
@@ -102,7 +104,8 @@ func (f *namedFile) Find(ctx context.Context, _ client.Stored) (File, error) { r
 type namedFile struct {
 	client *client.Client
 	client.Content
-	modified time.Time
+	modified  time.Time
+	misplaced error // why it has no path on the disk
 }
 
 // find reads a small file, as [Source.Find] does, and so leaves it in the client's cache.

@@ -1,11 +1,13 @@
 package bulk
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -23,39 +25,69 @@ func listName(arg string) string {
 // restorable drops a file that is named twice, and fails one that a restore could
 // not bring back beside the others: it has the path of another file or of a folder,
 // or its folder has the path of a file. It may have that of a file that was listed before.
-func restorable(uploads []upload, listed []Item) []upload {
-	var kept []upload
-	contested := map[string]bool{}
-	names, taken := names{}, make(map[string][]upload, len(uploads))
-	for _, item := range listed {
+func (s *Store) restorable(byArgument [][]*entry) (kept []*entry) {
+	names, taken, mayClash := names{}, map[string][]*entry{}, clashFilter(byArgument, s.Listed)
+	for _, item := range s.Listed {
 		if name, err := localName(item.Path); err == nil {
 			names.add(name)
 		}
 	}
-	for _, u := range uploads {
-		name, err := localName(u.name)
-		switch others := taken[name]; {
-		case u.err != nil:
-		case err != nil:
-			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since no restore could give it this path: rename it", u.path)
-		case slices.ContainsFunc(others, u.repeats):
-			u.tally.finish()
-			continue
-		case len(others) > 0 && !os.SameFile(u.info, others[0].info):
-			contested[name] = true
-			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, others[0].path)
-		case !names.add(name):
-			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since the list would have a file and a folder of one name: give it a list of its own", u.path)
-		default:
-			taken[name] = append(others, u)
+	for _, e := range slices.Concat(byArgument...) {
+		fail := func(format string, args ...any) {
+			u := s.uploadOf(e)
+			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since %s", u.path, fmt.Sprintf(format, args...))
+			e.full = &u
 		}
-		kept = append(kept, u)
+		name, err := localName(e.name)
+		switch others := taken[name]; {
+		case e.err() != nil:
+		case err != nil:
+			fail("no restore could give it this path: rename it")
+		case !mayClash(name):
+		case slices.ContainsFunc(others, func(other *entry) bool { return s.uploadOf(e).repeats(s.uploadOf(other)) }):
+			s.uploadOf(e).tally.finish()
+			continue
+		case len(others) > 0 && !os.SameFile(s.uploadOf(e).info, s.uploadOf(others[0]).info):
+			fail("this path already stands for %s: give each folder a list of its own, or store a folder that has both", s.uploadOf(others[0]).path)
+			others[0].contested = true
+		case !names.add(name):
+			fail("the list would have a file and a folder of one name: give it a list of its own")
+		default:
+			taken[name] = append(others, e)
+		}
+		kept = append(kept, e)
 	}
-	for i := range kept {
-		name, _ := localName(kept[i].name)
-		kept[i].contested = contested[name]
+	for _, same := range taken {
+		for _, e := range same {
+			e.contested = same[0].contested
+		}
 	}
 	return kept
+}
+
+// clashFilter returns a test that is false for most of the names that can clash with no other, so that those need not be remembered.
+// The files of one folder never clash with each other. So those of the largest clash only if they begin as another name does.
+func clashFilter(byArgument [][]*entry, listed []Item) func(name string) bool {
+	firstStep := func(path string) string {
+		name, _ := localName(path) // One that fails clashes with nothing.
+		step, _, _ := strings.Cut(name, separator)
+		return step
+	}
+	largest, others := 0, map[string]bool{}
+	for i, files := range byArgument {
+		if len(files) > len(byArgument[largest]) {
+			largest = i
+		}
+	}
+	for i, files := range byArgument {
+		for j := 0; i != largest && j < len(files); j++ {
+			others[firstStep(files[j].name)] = true
+		}
+	}
+	for _, item := range listed {
+		others[firstStep(item.Path)] = true
+	}
+	return func(name string) bool { return len(others) > 0 && others[firstStep(name)] }
 }
 
 // repeats reports whether two uploads of one name are one entry of one folder. Hard links

@@ -35,7 +35,7 @@ func (f *uploaded) rowQuota() int64 {
 	if f.listed {
 		return 0
 	}
-	return 2 * int64(128+len(f.object.Key))
+	return 2 * int64(160+len(f.object.Key))
 }
 
 var errStale = fmt.Errorf("%w, and another writer may have stored it since", client.ErrChanged)
@@ -43,9 +43,10 @@ var errStale = fmt.Errorf("%w, and another writer may have stored it since", cli
 // publisher gives the files of a [Store] their paths in a name, many in each version.
 type publisher struct {
 	proofs
-	name   *client.Name
-	folder string
-	before *client.Snapshot // nil if the name is new
+	name    *client.Name
+	folder  string
+	mirrors bool             // so the keys that its files clash with are removed
+	before  *client.Snapshot // nil if the name is new
 
 	confirm   func() error     // calls [client.Name.Confirm], once
 	confirmed *client.Snapshot // what that returned
@@ -72,25 +73,13 @@ func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err:
 // Publish is [Store.Run] into a folder of a name. A file is reported, and removed, only once a version that names it is acknowledged.
 // Standard input takes the folder's own path. It returns the latest such version, or zero. Its error is about the name alone.
 func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name, folder string, paths []string) (version uint64, _ error) {
-	if err := name.CheckWritable(); err != nil {
-		return 0, err
-	}
-	p := &publisher{proofs: proofs{client: c}, name: name, folder: folder, uploaded: make(chan *uploaded)}
-	before, err := UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Base(ctx) })
-	if errors.Is(err, client.ErrCatalogLost) {
+	p, _, err := s.beginPublishing(ctx, c, name, folder)
+	if p == nil || errors.Is(err, client.ErrCatalogLost) {
 		return 0, err
 	} else if err != nil {
 		p.giveUp(err)
-	} else if before.Version() == 0 {
-		before = nil
 	}
-	p.confirm = once(func() (err error) {
-		p.confirmed, err = name.Confirm(ctx)
-		return err
-	})
-	if s.publisher, p.before = p, before; before != nil {
-		p.version = before.Version()
-	}
+	before := p.before
 	go func() {
 		defer close(p.uploaded)
 		s.Run(ctx, paths)
@@ -120,6 +109,23 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		return max(p.version, p.confirmed.Version()), nil
 	}
 	return p.version, nil
+}
+
+// beginPublishing makes the job's publisher, unless the name can never be written to. Its error is else that of reading the base.
+func (s *Store) beginPublishing(ctx context.Context, c *client.Client, name *client.Name, folder string) (p *publisher, base *client.Snapshot, err error) {
+	if err := name.CheckWritable(); err != nil {
+		return nil, nil, err
+	}
+	p = &publisher{proofs: proofs{client: c}, name: name, folder: folder, uploaded: make(chan *uploaded)}
+	p.confirm = once(func() (err error) {
+		p.confirmed, err = name.Confirm(ctx)
+		return err
+	})
+	base, err = UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Base(ctx) })
+	if s.publisher = p; err == nil && base.Version() > 0 {
+		p.before, p.version = base, base.Version()
+	}
+	return p, base, err
 }
 
 // nextRoom returns the bytes to pack for a version, after one that had some room and took so long over some bytes.
@@ -152,12 +158,8 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	f.result.Path = p.keyOf(f.upload)
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
-	} else if len(f.result.Path) > client.MaxKey {
-		return rpc.Errorf(rpc.Usage, "a path in a name may have at most %d bytes", client.MaxKey)
-	} else if f.isStream() || f.size() > client.MaxPacked { // Spare the quota. Any other error is left to the check before the version.
-		if err := checkRestorable(client.WithoutRetries(ctx), p.before, f.result.Path); errors.Is(err, errClash) {
-			return err
-		}
+	} else if err := p.checkKey(ctx, f.result.Path, f.isStream() || f.size() > client.MaxPacked); err != nil {
+		return err
 	}
 	var old client.Object
 	if p.before != nil {
@@ -186,6 +188,18 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 		}
 	}
 	p.unnamed.Add(f.rowQuota())
+	return nil
+}
+
+// checkKey refuses a key that is too long. To spare the quota, it can also look for a clash. Any other error is left to the check before the version.
+func (p *publisher) checkKey(ctx context.Context, key string, forClash bool) error {
+	if len(key) > client.MaxKey {
+		return rpc.Errorf(rpc.Usage, "a path in a name may have at most %d bytes", client.MaxKey)
+	} else if !forClash || p.mirrors {
+		return nil
+	} else if err := checkRestorable(client.WithoutRetries(ctx), p.before, key); errors.Is(err, errClash) {
+		return err
+	}
 	return nil
 }
 

@@ -148,7 +148,7 @@ func (s *Store) restoreNamesBeside(paths []string) {
 // One whose name has been taken since is stored as it is.
 func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
 	entries, err := os.ReadDir(folder)
-	if err != nil || !s.Remove || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
+	if err != nil || !s.Remove || s.dry || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
 		return entries, err
 	}
 	time.Sleep(asideTime)

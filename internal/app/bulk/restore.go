@@ -20,6 +20,8 @@ import (
 // maxRoundPause is the longest wait before the files that failed are tried again.
 const maxRoundPause = 10 * time.Second
 
+const intoAdvice = "give --into a folder that you can write to"
+
 // Restore is a job that fetches the files of a list into a folder. Run again
 // after an interruption, it keeps the files that are right, and the start of a
 // large one.
@@ -62,11 +64,11 @@ type download struct {
 // files that are unavailable are tried again until then.
 func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return err
+		return fmt.Errorf("%w; %s", err, intoAdvice)
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; %s", err, intoAdvice)
 	}
 	defer root.Close()
 

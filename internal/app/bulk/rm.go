@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -82,5 +84,9 @@ func commitWithout(ctx context.Context, t *client.Transaction, keys []string) (v
 			return 0, err
 		}
 	}
-	return t.Commit(ctx)
+	version, err := t.Commit(ctx)
+	if unsure, ok := errors.AsType[*client.UnsureError](err); ok {
+		err = fmt.Errorf("%w. All of the changes may yet be made, as version %d: see `holdfast ls`", err, unsure.Version)
+	}
+	return version, err
 }

@@ -25,7 +25,11 @@ func MayPassLater(err error) bool {
 }
 
 // mayStoreAgain reports whether a store that failed is worth another try.
-func mayStoreAgain(err error) bool { return MayPassLater(err) && !errors.Is(err, client.ErrSpoiled) }
+func mayStoreAgain(err error) bool {
+	return MayPassLater(err) && !errors.Is(err, client.ErrSpoiled) && !isUnderRepair(err)
+}
+
+func isUnderRepair(err error) bool { return errors.Is(err, ErrUnderRepair) }
 
 // round is [each] for jobs that may be put off. It returns those for which do reported false.
 func round[Job any](jobs []Job, width int, do func(Job) (done bool)) (later []Job) {

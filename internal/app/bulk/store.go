@@ -3,7 +3,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -49,14 +48,13 @@ type Store struct {
 	Report func(Result) error
 	// Skipped is told of what is not stored: pipes and sockets in folders, and Except.
 	Skipped func(path string)
-	// AwaitsRepair, unless it is nil, is told how many unchanged files of a name are about to wait for their repair.
-	AwaitsRepair func(files int)
 	// Except is the files to pass over: those that Report writes to, and the config.
 	Except []fs.FileInfo
 	// Exclude matches the files and folders to leave out, of which nobody is told.
 	Exclude  Globs
 	Progress Progress
 
+	dry        bool       // see [Preview]
 	publisher  *publisher // nil unless the files go into a name
 	reporting  sync.Mutex
 	unreported unreported // guarded by reporting
@@ -79,35 +77,27 @@ type upload struct {
 
 // Run stores everything at paths. What ctx cuts short is reported as failed.
 func (s *Store) Run(ctx context.Context, paths []string) {
-	s.restoreNamesBeside(paths)
-	var uploads []upload
-	for _, path := range paths {
-		uploads = append(uploads, s.expand(ctx, path)...)
+	files := s.find(ctx, paths)
+	if s.publisher == nil {
+		s.unreported = unreportedOf(files)
 	}
-	uploads = restorable(uploads, s.Listed)
-	s.unreported = unreportedOf(uploads)
-	if _, waits := ctx.Deadline(); waits && len(uploads) > 1 {
-		uploads = s.storeAll(ctx, uploads, true)
+	if _, waits := ctx.Deadline(); waits && len(files) > 1 {
+		files = s.storeAll(ctx, files, true)
 		// Those that there is no room for then hold up only larger ones.
-		slices.SortStableFunc(uploads, func(a, b upload) int { return cmp.Compare(a.size(), b.size()) })
+		slices.SortStableFunc(files, func(a, b *entry) int { return cmp.Compare(a.size, b.size) })
 	}
-	if uploads = s.storeAll(ctx, uploads, false); len(uploads) > 0 {
-		if s.AwaitsRepair != nil {
-			s.AwaitsRepair(len(uploads))
-		}
-		s.publisher.awaitRepairs(ctx)
-		s.storeAll(ctx, uploads, false)
-	}
+	s.storeAll(ctx, files, false)
 }
 
 // storeAll stores and reports files. If hurried, it waits as if ctx had no deadline, and
-// returns the files that were refused or gave [errNotUrgent] instead of reporting them. It always returns those that gave [errUnderRepair].
-func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
+// returns the files that were refused or gave [errNotUrgent] instead of reporting them.
+func (s *Store) storeAll(ctx context.Context, files []*entry, hurried bool) (refused []*entry) {
 	window := newWindow(ctx, &s.Progress)
 	if c, ok := s.Sink.(*client.Client); ok {
 		window.heldUp = wiring.Of(c).Uploader.HeldUp
 	}
-	return round(uploads, withinDescriptors(widest), func(u upload) bool {
+	return round(files, withinDescriptors(widest), func(e *entry) bool {
+		u := s.uploadOf(e)
 		file := uploaded{upload: u, result: Result{Path: u.name, Err: u.err}}
 		result := &file.result
 		trying, mayPutOff := ctx, hurried && !u.isStream()
@@ -127,7 +117,9 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 				return s.put(trying, &u, result)
 			})
 		}
-		if result.Err == errUnderRepair || result.Err == errNotUrgent || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
+		if result.Err == errNotUrgent || mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
+			u.tally.skipTo(0)
+			u.tally.setSize(e.size)
 			return false
 		}
 		if s.publisher != nil && result.Err == nil {
@@ -185,86 +177,6 @@ func (s *Store) checkStdin() error {
 }
 
 const separator = string(filepath.Separator)
-
-var errNotFollowed = errors.New("a link or a device in a folder is not stored, so a restore would lack it: store it by its own path, or move it out")
-
-var errReplaced = errors.New("it, or a folder above it, was replaced during this run: run this again")
-
-// expand returns the files that an argument stands for.
-func (s *Store) expand(ctx context.Context, path string) []upload {
-	if path == Stdin {
-		return []upload{{path: path, name: path, err: s.checkStdin(), tally: s.Progress.add()}}
-	}
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = rpc.Errorf(rpc.Usage, "there is no such file or folder")
-	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
-		err = s.CheckSpelling(path)
-	}
-	if err == nil && s.Exclude.match(path, "", info.IsDir()) {
-		return nil
-	} else if err == nil && s.excepts(info) {
-		s.Skipped(path)
-		return nil
-	} else if err != nil || !info.IsDir() {
-		u := s.upload(path, listName(path), info, err)
-		if info == nil { // It may be a folder.
-			u.origin.Unread = folderTag(path) + "/"
-		}
-		if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
-			u.named = info
-		}
-		return []upload{u}
-	}
-	var uploads []upload
-	tag := folderTag(path)
-	var walk func(folder, prefix string)
-	walk = func(folder, prefix string) {
-		entries, err := s.readFolder(folder)
-		if err = errors.Join(err, s.whyNotWalk(ctx)); err != nil {
-			uploads = append(uploads, s.upload(folder, prefix+".", nil, err))
-			uploads[len(uploads)-1].origin.Unread = tag + "/" + prefix
-			return
-		}
-		for _, entry := range entries {
-			path, name := within(folder, entry.Name()), prefix+entry.Name()
-			switch info, err := entry.Info(); {
-			case s.Exclude.match(path, name, entry.IsDir()):
-			case entry.IsDir():
-				walk(path, name+"/")
-			case err == nil && (info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info)):
-				s.Skipped(path)
-			case err == nil && !info.Mode().IsRegular():
-				uploads = append(uploads, s.upload(path, name, nil, errNotFollowed))
-			default:
-				uploads = append(uploads, s.upload(path, name, info, err))
-			}
-		}
-	}
-	walk(path, "")
-	for i := range uploads {
-		uploads[i].top, uploads[i].named, uploads[i].origin.Folder = path, info, tag
-	}
-	return uploads
-}
-
-// whyNotWalk is ctx's error, but says what used up the time if it is known, and that a later run may pass.
-func (s *Store) whyNotWalk(ctx context.Context) error {
-	if err := ctx.Err(); err != context.DeadlineExceeded {
-		return err
-	} else if s.publisher != nil && s.publisher.failure.Load() != nil {
-		return *s.publisher.failure.Load()
-	}
-	return errOutOfTime
-}
-
-func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
-	u := upload{path: path, name: name, info: info, err: err, tally: s.Progress.add()}
-	if err == nil {
-		u.tally.setSize(info.Size())
-	}
-	return u
-}
 
 // put stores a file, and notes in u how it was when it was opened.
 func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {

@@ -7,119 +7,74 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// errUnderRepair puts off a file until the others are done. It is never reported.
-var errUnderRepair = errors.New("the name has it, but some of its slots have yet to be rebuilt")
+// ErrUnderRepair is the failure of a file that a name has already, and that can be read, but lacks slots. Only all of its slots
+// would acknowledge it. Repair brings those back for less than a second copy would cost, and takes no quota.
+var ErrUnderRepair = error(&rpc.Error{Code: rpc.Busy, Cause: "under_repair", Message: "it is unchanged and can be read, but some of its slots are under repair, so it is neither sent again nor acknowledged yet"})
 
 // keeperWait is how long a proof waits for a keeper if there is no deadline. A store waits as long.
 const keeperWait = 30 * time.Second
-
-// briefProof bounds the proof of a pack that the keepers say lacks slots. A silent host is waited for half as long.
-const briefProof = 5 * time.Second
 
 // proofs has the stored files of a name proved, once each, so that unchanged files need not be sent again.
 type proofs struct {
 	client   *client.Client
 	verdicts sync.Map // of client.Stored to a func() error
-	damaged  sync.Map // has the client.ContentID of each that gave [errUnderRepair]
-	waited   bool     // for repairs, which is done once
-
-	believeKeepers atomic.Bool // once a brief proof has failed, so that a silent host is not waited for again
 }
 
-// putOff returns [errUnderRepair], unless the wait for repairs is over.
-func (p *proofs) putOff(ctx context.Context, stored client.Stored) error {
-	if p.waited || ctx.Err() != nil {
-		return nil
-	}
-	p.damaged.Store(stored.CID, true)
-	return errUnderRepair
-}
-
-// lacksSlots reports whether the keepers say that a file does. Unlike a proof, that waits for no silent host.
-func (p *proofs) lacksSlots(ctx context.Context, stored client.Stored) bool {
-	report, err := p.client.QuickStat(ctx, stored.CID)
-	return err == nil && report.Root == stored.Root && report.State == api.FileRepairing
-}
-
-// lookUp is [proofs.lacksSlots], and also fills in the root of a pack that is only to be proved. No listing has that root, and a
-// verifier that lacks it reads the whole pack. [client.Client.Stat] reads it only if this config has never stored or read it.
+// lookUp reports whether the keepers say that a file lacks slots. Unlike a proof, that waits for no silent host. It also fills in the
+// root of a pack that an earlier release listed with none, as a verifier would read all of that. [client.Client.Stat]
+// reads it only if this config has never stored or read it.
 func (p *proofs) lookUp(ctx context.Context, stored client.Stored, depth client.Depth) (_ client.Stored, lacksSlots bool) {
 	if stored.Root != (client.Root{}) || depth != client.ProofsOnly {
-		return stored, p.lacksSlots(ctx, stored)
+		report, err := p.client.QuickStat(ctx, stored.CID)
+		return stored, err == nil && report.Root == stored.Root && report.State == api.FileRepairing
 	}
 	report, _ := p.client.Stat(ctx, stored.CID) // After an error it has no state, and the proof says why.
-	if report.State == api.FileWhole {
+	if report.State == api.FileWhole || report.State == api.FileRepairing {
 		stored.Root = report.Root
 	}
 	return stored, report.State == api.FileRepairing
 }
 
-// provesBriefly is for a pack that the keepers say lacks slots, as they may be the only ones who cannot reach its host.
-func (p *proofs) provesBriefly(ctx context.Context, pack client.Stored, depth client.Depth) bool {
-	if p.believeKeepers.Load() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, briefProof)
-	defer cancel()
-	err := p.prove(ctx, pack, depth)
-	if err != nil {
-		p.believeKeepers.Store(true)
-	}
-	return err == nil
-}
-
+// prove returns nil if all slots of a file are proved, and [ErrUnderRepair] if only enough to read it are.
 func (p *proofs) prove(ctx context.Context, stored client.Stored, depth client.Depth) error {
-	return slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0].Err
+	stored, lacksSlots := p.lookUp(ctx, stored, depth)
+	if lacksSlots {
+		depth = client.EnoughToRead
+	}
+	_, bounded := ctx.Deadline()
+	for began := time.Now(); ; {
+		switch v := slices.Collect(p.client.Verify(ctx, []client.Stored{stored}, depth))[0]; {
+		case v.Err == nil && lacksSlots, client.CodeOf(v.Err) == client.Failed && v.Proved > 0 && ctx.Err() == nil:
+			return ErrUnderRepair
+		case !bounded && time.Since(began) > keeperWait || !errors.Is(v.Err, client.ErrNoKeeper) || !pause.For(ctx, time.Second):
+			return v.Err
+		}
+	}
 }
 
-// isWhole reports whether all slots of a pack or a piece have just been proved.
+// isWhole reports whether all slots of a pack or a piece have just been proved. If not, and there is no error, it cannot be read.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
-	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error {
-		stored, lacksSlots := p.lookUp(ctx, stored, depth)
-		if isPack := stored.Root == (client.Root{}); lacksSlots && isPack && p.provesBriefly(ctx, stored, depth) {
-			return nil
-		} else if lacksSlots {
-			return errUnderRepair
-		}
-		_, bounded := ctx.Deadline()
-		for began := time.Now(); ; {
-			err := p.prove(ctx, stored, depth)
-			if !bounded && time.Since(began) > keeperWait || !errors.Is(err, client.ErrNoKeeper) || !pause.For(ctx, time.Second) {
-				return err
-			}
-		}
-	}))
-	err := verdict.(func() error)()
-	switch {
+	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error { return p.prove(ctx, stored, depth) }))
+	switch err := verdict.(func() error)(); {
 	case errors.Is(err, client.ErrNoKeeper): // That says nothing of the file.
 		p.verdicts.Delete(stored)
 		return false, err
-	case client.CodeOf(err) == client.Failed || MayPassLater(err):
-		return false, p.putOff(ctx, stored)
+	case isUnderRepair(err):
+		return false, err
+	default:
+		return err == nil, nil
 	}
-	return err == nil, nil
 }
 
-// awaitRepairs waits for the files that gave [errUnderRepair], and has them proved again when they are next asked for.
-func (p *proofs) awaitRepairs(ctx context.Context) {
-	var damaged []client.ContentID
-	for cid := range p.damaged.Range {
-		damaged = append(damaged, cid.(client.ContentID))
-	}
-	p.client.AwaitRepair(ctx, damaged)
-	p.verdicts.Clear()
-	p.waited = true
-}
-
-// contentOf uploads a file, unless old has its bytes and is whole. So a second run stores nothing, unless something was lost.
+// contentOf uploads a file, unless old has its bytes and can be read. So a second run stores nothing, unless something was lost.
 func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, opts []client.PutOption) (_ client.Content, isOld bool, err error) {
 	var content client.Content
 	if u.isStream() {
@@ -148,20 +103,17 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	return content, isOld, err
 }
 
-// isStoredAs reports whether a file has the bytes of old, which is joined from pieces that are all whole.
-// A file of one piece is left to be proved by its store, unless that would send it again.
+// isStoredAs reports whether a file has the bytes of old, and all of its pieces are whole. One that is packed is left until it has been read.
 func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content) (bool, error) {
-	pieces, whole := old.Pieces(), old.Stored()
-	if u.size() != old.Size() || len(pieces) < 2 && (whole == client.Stored{} || !p.lacksSlots(ctx, whole)) {
+	pieces := old.Pieces()
+	if u.size() != old.Size() || len(pieces) < 2 && old.Stored() == (client.Stored{}) {
 		return false, nil
 	} else if _, same := holds(ctx, file, old.Sum(), pieces...); !same || u.hasChanged() {
 		return false, nil
-	} else if len(pieces) == 1 {
-		return false, p.putOff(ctx, whole)
 	}
 	var failure error
 	for _, piece := range pieces {
-		if whole, err := p.isWhole(ctx, piece.In, client.ProofsOnly); err == errUnderRepair { // The others are to be waited for too.
+		if whole, err := p.isWhole(ctx, piece.In, client.ProofsOnly); isUnderRepair(err) { // Another may be lost.
 			failure = err
 		} else if !whole {
 			return false, err

@@ -33,18 +33,21 @@ type origin struct {
 // unreported has the paths that have no line yet, for the tag of each folder that was listed whole.
 type unreported map[string]map[string]bool
 
-func unreportedOf(uploads []upload) unreported {
+func unreportedOf(files []*entry) unreported {
 	left := unreported{}
-	for _, u := range uploads {
-		if left[u.origin.Folder] == nil {
-			left[u.origin.Folder] = map[string]bool{}
+	for _, e := range files {
+		if e.in == nil {
+			continue
+		} else if left[e.in.tag] == nil {
+			left[e.in.tag] = map[string]bool{}
 		}
-		left[u.origin.Folder][u.name] = true
+		left[e.in.tag][e.name] = true
 	}
-	delete(left, "")
-	for _, u := range uploads {
-		tag, _, _ := strings.Cut(u.origin.Unread, "/")
-		delete(left, tag)
+	for _, e := range files {
+		if e.full != nil {
+			tag, _, _ := strings.Cut(e.full.origin.Unread, "/")
+			delete(left, tag)
+		}
 	}
 	return left
 }

@@ -111,7 +111,7 @@ func (w *window) leave(size int64, took time.Duration, err error) {
 		size = 0 // No file is small enough for that.
 	}
 	switch {
-	case MayPassLater(err) && !isGap(err): // A gap says nothing of the next file.
+	case MayPassLater(err) && !isGap(err) && !isUnderRepair(err): // Those say nothing of the next file.
 		w.refused = slices.Insert(w.refused, w.refusals(size), size)
 		w.refused, w.refusal = w.refused[:min(len(w.refused), maxRefusals)], err
 	case err != nil:

@@ -9,12 +9,16 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// limitGarbage has a keeper collect garbage sooner than Go would, until ctx ends. Its heap is mostly the catalog, which is never garbage.
-func limitGarbage(ctx context.Context) {
+// The most garbage, as a percentage of what is live. Go's own is 100.
+const keeperGarbage, clientGarbage = 400, 100
+
+// limitGarbage has a large heap collected sooner than Go would, until ctx ends. A keeper's is mostly the catalog, and
+// that of a command on a name is mostly its paths, which are never garbage.
+func limitGarbage(ctx context.Context, mostPercent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent, going := 0, true; going; going = pause.For(ctx, time.Second) {
 		metrics.Read(live)
-		if next := garbagePercent(live[0].Value.Uint64()); next != percent {
+		if next := min(garbagePercent(live[0].Value.Uint64()), mostPercent); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}

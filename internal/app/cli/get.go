@@ -19,7 +19,8 @@ func newGet() *cobra.Command {
 		Use:   "get {CID [-o FILE] | {--list FILE | --name NAME[/PREFIX]} --into DIR}",
 		Short: "Fetch a file, or all the files of a list or a name",
 		Long: `Fetch a file, or all the files of a list that "holdfast put" printed, or of a name.
-A name is restored as a list is, and each file gets its whole path within the name.
+A name is restored as a list is, and each file gets its whole path within the name,
+less the folders that --strip leaves out.
 
 Every byte is checked against its content ID before it is written, and a file gets
 its name only when it is whole. With -o, a large file that was interrupted
@@ -54,17 +55,20 @@ that the config knows of have gone too, give the address of any other with --hos
 	// journal/bugs/b17-commands-destroyed-files.md.
 	replace := cmd.Flags().Bool("replace", false, "with --into, replace files in the folder that differ from the list's")
 	name := addNameFlag(cmd)
+	strip := cmd.Flags().Uint16("strip", 0, "with --name, leave out this `many` folders at the start of each path")
 	cmd.MarkFlagsMutuallyExclusive("list", "output")
 	cmd.MarkFlagsMutuallyExclusive("name", "output")
 	cmd.MarkFlagsMutuallyExclusive("list", "name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if many := *list+*name != ""; (len(args) == 1) == many || many != (*into != "") {
 			return usagef("give either a content ID, or --list and --into, or --name and --into; see `holdfast get --help`")
+		} else if *strip > 0 && *name == "" {
+			return usagef("--strip needs --name")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Keeper: c.FirstKeeper, Expect: c.Expect, Latest: *latest, Replace: *replace}
 			if *name != "" {
-				return getName(ctx, cmd, c, job, *name, *into, flags.quiet)
+				return getName(ctx, cmd, &bulk.NameRestore{Restore: job, Client: c, Strip: int(*strip), Into: *into}, *name, flags.quiet)
 			} else if *list != "" {
 				return getList(ctx, cmd, job, *list, *into, flags.quiet)
 			}
@@ -112,10 +116,11 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 	if err != nil {
 		return err
 	}
-	return restoreList(ctx, cmd, job, list, into, quiet)
+	return reportRestores(cmd, job, list, quiet, func() error { return job.Run(ctx, list.Items, into) })
 }
 
-func restoreList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, list bulk.List, into string, quiet bool) error {
+// reportRestores has a job's files, and what is wrong with its list, reported while run carries it out.
+func reportRestores(cmd *cobra.Command, job *bulk.Restore, list bulk.List, quiet bool, run func() error) error {
 	var failed failures
 	tellBadLines(cmd, list, &failed)
 	bar := showProgress(cmd, &job.Progress, quiet)
@@ -128,8 +133,8 @@ func restoreList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, lis
 			failed.tell(cmd.ErrOrStderr(), r.Path, r.Err, list.Failed()+job.Progress.Files.Load())
 		}
 	}
-	if err := job.Run(ctx, list.Items, into); err != nil {
-		return fmt.Errorf("%w; give --into a folder that you can write to", err)
+	if err := run(); err != nil {
+		return failed.stoppedBy(err)
 	}
 	tellUnstored(cmd, list, &failed)
 	return failed.err(list.Failed() + job.Progress.Files.Load())

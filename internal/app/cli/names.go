@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // This file has what put, get, stat and verify do with --name.
@@ -31,20 +30,30 @@ func openName(c *client.Client, arg string) (_ *client.Name, prefix string, _ er
 	return name, prefix, err
 }
 
-func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, arg string, quiet bool) error {
+func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, arg string, o putOptions) error {
 	name, folder, err := openName(c, arg)
 	if err = cmp.Or(err, checkFolder(folder, paths)); err != nil {
 		return err
 	}
+	go limitGarbage(ctx, clientGarbage)
+	folder = strings.TrimSuffix(folder, "/")
 	var version uint64
-	err = reportStores(cmd, job, "", quiet, func() (err error) {
-		version, err = job.Publish(ctx, c, name, strings.TrimSuffix(folder, "/"), paths)
+	var removed []string
+	err = reportStores(cmd, job, o, func() (err error) {
+		switch {
+		case o.dryRun:
+			return preview(cmd, c, job).Publish(ctx, name, folder, paths, o.mirror)
+		case o.mirror:
+			removed, version, err = job.Mirror(ctx, c, name, folder, paths)
+		default:
+			version, err = job.Publish(ctx, c, name, folder, paths)
+		}
 		return err
 	})
 	if version == 0 {
 		return err
 	}
-	return cmp.Or(err, printVersion(cmd, name, version))
+	return cmp.Or(err, printRemoved(cmd, name, removed, version), printVersion(cmd, name, version))
 }
 
 // checkFolder refuses what follows the label of `put --name`, if no restore could make it.
@@ -81,65 +90,20 @@ func readName(ctx context.Context, c *client.Client, arg string) (_ *client.Snap
 	return version, prefix, err
 }
 
-func getName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, arg, into string, quiet bool) error {
-	version, prefix, err := readName(ctx, c, arg)
-	if err != nil {
+func getName(ctx context.Context, cmd *cobra.Command, job *bulk.NameRestore, arg string, quiet bool) (err error) {
+	if job.Version, job.Prefix, err = readName(ctx, job.Client, arg); err != nil {
 		return err
 	}
-	return restoreVersion(ctx, cmd, c, job, version, prefix, into, quiet)
-}
-
-// restoreVersion restores the files that can be listed, and only then waits for the gaps, if ctx has a deadline.
-func restoreVersion(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Restore, version *client.Snapshot, prefix, into string, quiet bool) error {
-	var gaps client.Gaps
-	var failed error
-	tried := map[string]bool{}
-	_, err := bulk.UntilDeadline(ctx, func() (none struct{}, err error) {
-		if len(gaps) > 0 && !slices.ContainsFunc(gaps, func(g *client.Gap) bool { return !g.Persists(ctx) }) {
-			return none, gaps
-		}
-		items, err := bulk.ItemsOf(ctx, c, version, prefix)
-		found, err := splitGaps(err)
-		if err != nil {
-			return none, err
-		} else if gaps = found; len(gaps) == 0 {
-			if err := checkMatched(version, prefix, int64(len(items))); err != nil {
-				return none, err
-			}
-		}
-		if !slices.ContainsFunc(items, func(i bulk.Item) bool { return !tried[i.Path] }) && len(items)+len(gaps) > 0 {
-			return none, gaps.Err()
-		}
-		failed = cmp.Or(failed, restoreUntried(ctx, cmd, job, items, tried, into, quiet))
-		return none, gaps.Err()
-	})
-	if len(gaps) > 0 {
-		return afterGaps(cmd, gaps, failed)
-	}
-	return cmp.Or(err, failed)
-}
-
-// restoreUntried restores those of a name's items whose keys are not in tried, and adds them to it.
-func restoreUntried(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, items []bulk.Item, tried map[string]bool, into string, quiet bool) error {
-	listed := slices.Clone(items)
-	for _, moved := range bulk.SeparateClashes(items) {
+	go limitGarbage(ctx, clientGarbage)
+	job.Moved = func(moved bulk.Moved) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
 	}
-	var untried []bulk.Item
-	for i, item := range items {
-		if key := listed[i].Path; !tried[key] {
-			untried, tried[key] = append(untried, item), true
-		}
-	}
-	return restoreList(ctx, cmd, job, bulk.List{Items: bulk.GroupByPack(untried)}, into, quiet)
-}
-
-// checkMatched keeps a mistyped prefix from passing for success.
-func checkMatched(version *client.Snapshot, prefix string, files int64) error {
-	if files == 0 && prefix != "" {
-		return rpc.Errorf(rpc.NotFound, "version %d has no file whose path begins with %q", version.Version(), prefix)
-	}
-	return nil
+	var gaps client.Gaps
+	err = reportRestores(cmd, job.Restore, bulk.List{}, quiet, func() (err error) {
+		gaps, err = job.Run(ctx)
+		return err
+	})
+	return afterGaps(cmd, gaps, err)
 }
 
 // nameReport is what `stat --name` prints. Its state and slots are those of the file that is worst off.
@@ -172,7 +136,7 @@ func surveyName(ctx context.Context, c *client.Client, arg string) (r nameReport
 	if r.gaps, err = splitGaps(err); err != nil || len(r.gaps) > 0 {
 		return r, err
 	}
-	return r, checkMatched(version, prefix, r.Files)
+	return r, bulk.CheckMatched(version, prefix, r.Files)
 }
 
 func pathOf(h client.Holding) string { return cmp.Or(h.Key, "(the listing)") }

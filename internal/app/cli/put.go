@@ -34,6 +34,10 @@ those that it has, and this config is all that "holdfast get --name" needs. File
 up to 128 KiB are packed together, and have no content ID. LABEL/FOLDER puts the paths
 under that folder, or gives standard input that path. Anyone may read a name.
 
+--mirror makes the name, or its FOLDER, just what the folders have, in one version. If a file
+or a folder cannot be read or stored, or a folder seems not to be mounted, it changes nothing.
+Paths that are excluded, or refused as secrets or links, stay as the name has them.
+
 --remove deletes a file only once its line is synced to the file that --list names,
 or a version of the name that has it is acknowledged.
 It leaves alone a file that is open for writing, or has changed within --min-age.
@@ -49,11 +53,13 @@ bytes are stored: not their modes or times, nor empty folders.
 A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		Example: `  holdfast put block.dat
   holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/
-  holdfast put --name mainnet-era era/`,
+  holdfast put --name mainnet-era era/
+  holdfast put --name state --mirror --dry-run snapshot/`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags, source := addTransferFlags(cmd), addSourceFlag(cmd)
-	listPath := cmd.Flags().String("list", "", "also append each stored file's line to this `file`")
+	var o putOptions
+	cmd.Flags().StringVar(&o.listPath, "list", "", "also append each stored file's line to this `file`")
 	name := cmd.Flags().String("name", "", "add the files to the name with this `label`")
 	cmd.MarkFlagsMutuallyExclusive("list", "name")
 	// --remove frees the operator's disk as files are stored. It is off because it deletes the only local copy, and downloads
@@ -63,13 +69,22 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 	minAge := unit.Duration(time.Minute)
 	cmd.Flags().Var(&minAge, "min-age", "with --remove, leave alone a file that has changed within this long")
 	exclude := cmd.Flags().StringArray("exclude", nil, "leave out the files and folders that match this `glob`, such as '*.key' or config/; may be repeated")
+	// --mirror makes a restore give the folder as it is, and not every file that it ever had. It is off because it takes paths out
+	// of the name. Turn it on for a database's folder. See journal/removing-and-mirroring.md.
+	cmd.Flags().BoolVar(&o.mirror, "mirror", false, "with --name, also remove the paths that the folders no longer have, all in one version")
+	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "only show what would be stored, kept, removed or refused")
 	allowSecrets := addAllowSecretsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if i := slices.Index(paths, bulk.Stdin); i >= 0 && slices.Contains(paths[i+1:], bulk.Stdin) {
 			return usagef("standard input can be stored only once")
-		} else if *remove && *listPath == "" && *name == "" {
+		} else if *remove && o.listPath == "" && *name == "" {
 			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted, or else --name LABEL")
+		} else if o.mirror && *remove {
+			return usagef("--mirror cannot go with --remove, since the next run would take the files out of the name too")
+		} else if o.mirror && *name == "" {
+			return usagef("--mirror needs --name LABEL")
 		}
+		o.quiet = flags.quiet
 		globs, err := bulk.ParseGlobs(*exclude)
 		if err != nil {
 			return err
@@ -86,9 +101,9 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 				}
 			}
 			if cmd.Flags().Changed("name") {
-				return putName(ctx, cmd, c, job, paths, *name, flags.quiet)
+				return putName(ctx, cmd, c, job, paths, *name, o)
 			}
-			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
+			return put(ctx, cmd, c, job, paths, o)
 		}, client.WithSource(*source), client.WithSecretsAllowed(*allowSecrets))
 	}
 	return cmd
@@ -99,16 +114,41 @@ func addAllowSecretsFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("allow-secrets", false, "also store private keys and other secrets, which anyone can then read for ever")
 }
 
-func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []string, listPath string, quiet bool) error {
-	return reportStores(cmd, job, listPath, quiet, func() error { job.Run(ctx, paths); return nil })
+// putOptions are the flags of put that its job does not hold.
+type putOptions struct {
+	listPath              string
+	quiet, mirror, dryRun bool
+}
+
+func put(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, o putOptions) error {
+	run := job.Run
+	if o.dryRun {
+		run = preview(cmd, c, job).Run
+	}
+	if info, err := os.Stat(o.listPath); err == nil && o.dryRun { // It is not opened, but would not be stored.
+		job.Except = append(job.Except, info)
+	}
+	return reportStores(cmd, job, o, func() error { run(ctx, paths); return nil })
+}
+
+// preview prints lines that cannot pass for those of a list.
+func preview(cmd *cobra.Command, c *client.Client, job *bulk.Store) bulk.Preview {
+	return bulk.Preview{Store: job, Client: c, Tell: func(action bulk.Action, path string, size int64) {
+		_ = printResult(cmd, struct { // Nothing hangs on it.
+			Path    string      `json:"path"`
+			RawPath []byte      `json:"raw_path,omitempty"`
+			Size    int64       `json:"size"`
+			Would   bulk.Action `json:"would"`
+		}{path, bulk.RawPath(path), size, action}, "would %-6s  %s\n", action, printable(path))
+	}}
 }
 
 // reportStores has a job's files reported while run carries it out.
-func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bool, run func() error) error {
+func reportStores(cmd *cobra.Command, job *bulk.Store, o putOptions, run func() error) error {
 	stdout := regularFile(cmd.OutOrStdout())
 	job.Except = append(job.Except, stdout)
 	var list *bulk.ListFile
-	if listPath != "" {
+	if listPath := o.listPath; listPath != "" && !o.dryRun {
 		err := job.CheckSpelling(listPath)
 		if err != nil {
 			return err
@@ -125,14 +165,11 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 		}
 		job.List, job.Listed = list, listed.Items
 	}
-	bar := showProgress(cmd, &job.Progress, quiet)
+	bar := showProgress(cmd, &job.Progress, o.quiet)
 	defer bar.close()
 	var failed failures
 	job.Skipped = func(path string) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config's files and the list itself are not stored\n", path)
-	}
-	job.AwaitsRepair = func(files int) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: %d of the unchanged files lack slots; waiting for their repair, since to send them again would take quota\n", files)
 	}
 	job.Report = func(r bulk.Result) (err error) {
 		if list != nil && r.Err == nil { // First, since the file may change while the output blocks.
@@ -151,7 +188,7 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, listPath string, quiet bo
 			return failed.stoppedBy(err)
 		}
 	}
-	if failed.count > 0 && !job.IsNamed() && job.Progress.Files.Load() > 1 && (list != nil || !wantsJSON(cmd)) {
+	if failed.count > 0 && !o.dryRun && !job.IsNamed() && job.Progress.Files.Load() > 1 && (list != nil || !wantsJSON(cmd)) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "holdfast: the list has no line for what was not stored, so a restore from it will not miss that")
 	}
 	return failed.err(job.Progress.Files.Load())

@@ -43,7 +43,7 @@ func TestAFileIsRemovedOnlyOnceItsLineIsSynced(t *testing.T) {
 			}
 			return os.Remove(list)
 		}}}
-		err := put(t.Context(), cmd, job, []string{file}, list, true)
+		err := put(t.Context(), cmd, nil, job, []string{file}, putOptions{listPath: list, quiet: true})
 		if _, gone := os.Stat(file); (gone != nil) != syncs || (err == nil) != syncs {
 			t.Errorf("the list can be synced: %v; put gave %v, and the file %v", syncs, err, gone)
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/format/listing"
-	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -106,48 +105,61 @@ func (b *versionBatch) storePacks(ctx context.Context, changes []Edit) error {
 		return nil
 	}
 	var packs [][]byte
+	var members [][]*Piece
 	for len(pieces) > 0 {
-		var pack []byte
-		pack, pieces = nextPack(pieces)
-		packs = append(packs, pack)
+		pack, count := nextPack(pieces)
+		packs, members, pieces = append(packs, pack), append(members, pieces[:count]), pieces[count:]
 	}
-	if len(packs) > 1 { // The first goes alone, so that a quota with no room for them all and their version is not used up.
-		rest := int64(size-len(packs[0])+(len(packs)-1)*packPadding) + 2*int64(rowBytes) + maxInlineRows
-		if err := b.name.names.putSmallFiles(ctx, packs[:1], b.turn, rest); err != nil {
-			return err
+	store := func(from, to int, following int64) error {
+		stored, err := b.name.names.putSmallFiles(ctx, packs[from:to], b.turn, following)
+		for i := 0; i < len(stored) && err == nil; i++ {
+			pointAt(stored[i], members[from+i])
 		}
-		packs = packs[1:]
+		return err
 	}
-	return b.name.names.putSmallFiles(ctx, packs, b.turn, 0)
+	if len(packs) < 2 {
+		return store(0, len(packs), 0)
+	}
+	// The first goes alone, so that a quota with no room for them all and their version is not used up.
+	if err := store(0, 1, int64(size-len(packs[0])+(len(packs)-1)*packPadding)+2*int64(rowBytes)+maxInlineRows); err != nil {
+		return err
+	}
+	return store(1, len(packs), 0)
 }
 
-// nextPack packs the first of some pieces, points them at the pack, and returns the others.
-func nextPack(pieces []*Piece) (pack []byte, rest []*Piece) {
-	count := 0
+// nextPack packs the first count of some pieces.
+func nextPack(pieces []*Piece) (pack []byte, count int) {
 	for ; count < len(pieces) && (count == 0 || len(pack)+len(pieces[count].Unstored) <= packBytes); count++ {
-		pieces[count].Offset, pack = int64(len(pack)), append(pack, pieces[count].Unstored...)
+		pack = append(pack, pieces[count].Unstored...)
 	}
-	cid := merkle.Sum(pack)
-	for _, p := range pieces[:count] {
-		p.File, p.Unstored = cid, nil
+	return pack, count
+}
+
+// pointAt notes that some pieces lie end to end in a pack. With its root in their rows, any machine can have it proved without reading it.
+func pointAt(pack Stored, pieces []*Piece) {
+	offset := int64(0)
+	for _, p := range pieces {
+		p.File, p.Root, p.Offset, p.Unstored = pack.CID, pack.Root, offset, nil
+		offset += p.Length
 	}
-	return pack, pieces[count:]
 }
 
 // putSmallFiles stores packs or nodes. One that the swarm had already is read back, as the caller may delete what is in it.
 // The quota must have room for the bytes that are following too.
-func (ns *Names) putSmallFiles(ctx context.Context, files [][]byte, t *turn, following int64) error {
+func (ns *Names) putSmallFiles(ctx context.Context, files [][]byte, t *turn, following int64) ([]Stored, error) {
+	stored := make([]Stored, len(files))
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.SetLimit(smallFilesAtOnce)
-	for _, file := range files {
-		storing.Go(func() error {
+	for i, file := range files {
+		storing.Go(func() (err error) {
 			o := upload.NewOptions()
 			o.ReadBack, o.Searched, o.Progress, o.Following = true, true, t.noteProgress, func() int64 { return following }
-			_, err := ns.uploader.Put(ctx, bytes.NewReader(file), int64(len(file)), o)
+			o.Root = &stored[i].Root
+			stored[i].CID, err = ns.uploader.Put(ctx, bytes.NewReader(file), int64(len(file)), o)
 			return err
 		})
 	}
-	return storing.Wait()
+	return stored, storing.Wait()
 }
 
 // decide returns the change to each key, from the writes that are still wanted and whose conditions hold.

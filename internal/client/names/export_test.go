@@ -13,5 +13,6 @@ func (n *Name) StoreVersion(ctx context.Context, v *upload.Version, encoded []by
 }
 
 func (ns *Names) PutPack(ctx context.Context, pack []byte) error {
-	return ns.putSmallFiles(ctx, [][]byte{pack}, nil, 0)
+	_, err := ns.putSmallFiles(ctx, [][]byte{pack}, nil, 0)
+	return err
 }

@@ -77,7 +77,8 @@ func (ns *Names) storeNodes(ctx context.Context, nodes [][]byte, t *turn) error 
 		}
 		ns.cache.nodes.add(merkle.Sum(b), node, nodeInMemory*len(b))
 	}
-	return ns.putSmallFiles(ctx, nodes, t, 0)
+	_, err := ns.putSmallFiles(ctx, nodes, t, 0)
+	return err
 }
 
 // storeVersion finds out what became of a version that is refused after a commit was tried. That commit may have

@@ -153,8 +153,14 @@ func (r Row) equal(o Row) bool {
 
 // Weight estimates the bytes that a row takes when encoded. Only writers use it, to decide where to cut.
 func (r Row) Weight() int {
-	const perRow, perExtent, perPair = 34, 82, 4
-	return perRow + len(r.Key) + perExtent*len(r.Extents) + r.attributeBytes() + perPair*len(r.Meta)
+	const perRow, perExtent, perThirdHash, perPair = 34, 82, 35, 4
+	weight := perRow + len(r.Key) + perExtent*len(r.Extents) + r.attributeBytes() + perPair*len(r.Meta)
+	for _, e := range r.Extents {
+		if e.IsPacked() && e.File != (slot.ContentID{}) && e.Root != (slot.Hash{}) {
+			weight += perThirdHash
+		}
+	}
+	return weight
 }
 
 func weightOf(rows []Row) (weight int) {

@@ -1,0 +1,143 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// entry is a file that waits for its turn. A run has one for each of its files from the start, so it is kept small.
+type entry struct {
+	name      string
+	size      int64
+	in        *walked // nil for an argument that is no folder
+	full      *upload // nil for a file in a folder with nothing more to be said of it
+	contested bool    // see [upload]
+}
+
+// walked is an argument that is a folder.
+type walked struct {
+	path, tag string
+	info      fs.FileInfo
+	skipped   []string             // the names of which [Store.Skipped] was told
+	empty     map[string]time.Time // the folders in it that gave no entry, and when each last changed
+}
+
+// uploadOf returns all that is known of an entry's file now.
+func (s *Store) uploadOf(e *entry) (u upload) {
+	if e.full != nil {
+		u = *e.full
+	} else {
+		u = upload{path: within(e.in.path, e.name), name: e.name, tally: &tally{progress: &s.Progress, size: e.size, sized: true}}
+		if u.info, u.err = os.Lstat(u.path); u.err == nil && !u.info.Mode().IsRegular() {
+			u.info, u.err = nil, errReplaced
+		}
+	}
+	if u.contested = e.contested; e.in != nil {
+		u.top, u.named, u.origin.Folder = e.in.path, e.in.info, e.in.tag
+	}
+	return u
+}
+
+// err returns what makes it pointless to try the file, if that is known.
+func (e *entry) err() error {
+	if e.full == nil {
+		return nil
+	}
+	return e.full.err
+}
+
+var errNotFollowed = errors.New("a link or a device in a folder is not stored, so a restore would lack it: store it by its own path, or move it out")
+
+var errReplaced = errors.New("it, or a folder above it, was replaced during this run: run this again")
+
+// find returns the files that some arguments stand for.
+func (s *Store) find(ctx context.Context, paths []string) []*entry {
+	s.restoreNamesBeside(paths)
+	byArgument := make([][]*entry, len(paths))
+	for i, path := range paths {
+		byArgument[i] = s.expand(ctx, path)
+	}
+	return s.restorable(byArgument)
+}
+
+// expand returns the files that an argument stands for.
+func (s *Store) expand(ctx context.Context, path string) []*entry {
+	if path == Stdin {
+		return []*entry{{name: path, full: &upload{path: path, name: path, err: s.checkStdin(), tally: s.Progress.add()}}}
+	}
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = rpc.Errorf(rpc.Usage, "there is no such file or folder")
+	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
+		err = s.CheckSpelling(path)
+	}
+	if err == nil && s.Exclude.match(path, "", info.IsDir()) {
+		return nil
+	} else if err == nil && s.excepts(info) {
+		s.Skipped(path)
+		return nil
+	} else if err == nil && info.IsDir() {
+		return s.walk(ctx, &walked{path: path, tag: folderTag(path), info: info, empty: map[string]time.Time{}}, path, "", nil)
+	}
+	u := &upload{path: path, name: listName(path), info: info, err: err, tally: s.Progress.add()}
+	if err == nil {
+		u.tally.setSize(info.Size())
+	} else if info == nil { // It may be a folder.
+		u.origin.Unread = folderTag(path) + "/"
+	}
+	if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
+		u.named = info
+	}
+	return []*entry{{name: u.name, size: u.size(), full: u}}
+}
+
+// walk appends the files at and below a folder, whose names begin with prefix.
+func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, found []*entry) []*entry {
+	failure := func(path, name string, err error) *entry {
+		return &entry{name: name, in: top, full: &upload{path: path, name: name, err: err, tally: s.Progress.add()}}
+	}
+	listed, err := s.readFolder(folder)
+	if err = errors.Join(err, s.whyNotWalk(ctx)); err != nil {
+		unread := failure(folder, prefix+".", err)
+		unread.full.origin.Unread = top.tag + "/" + prefix
+		return append(found, unread)
+	}
+	for i, file := range listed {
+		listed[i] = nil // A folder may have a million.
+		path, name := within(folder, file.Name()), prefix+file.Name()
+		switch info, err := file.Info(); {
+		case s.Exclude.match(path, name, file.IsDir()):
+		case file.IsDir():
+			before := len(found)
+			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && err == nil {
+				top.empty[name] = info.ModTime()
+			}
+		case err != nil:
+			found = append(found, failure(path, name, err))
+		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info):
+			s.Skipped(path)
+			top.skipped = append(top.skipped, name)
+		case !info.Mode().IsRegular():
+			found = append(found, failure(path, name, errNotFollowed))
+		default:
+			s.Progress.add().setSize(info.Size())
+			found = append(found, &entry{name: name, size: info.Size(), in: top})
+		}
+	}
+	return found
+}
+
+// whyNotWalk is ctx's error, but says what used up the time if it is known, and that a later run may pass.
+func (s *Store) whyNotWalk(ctx context.Context) error {
+	if err := ctx.Err(); err != context.DeadlineExceeded {
+		return err
+	} else if s.publisher != nil && s.publisher.failure.Load() != nil {
+		return *s.publisher.failure.Load()
+	}
+	return errOutOfTime
+}

@@ -1,0 +1,252 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+const keyFile = "-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA\n-----END PRIVATE KEY-----\n"
+
+// folderOf returns a new folder with some files. A path that ends in a slash is an empty folder.
+func (s *swarm) folderOf(files contents) string {
+	dir := s.TempDir()
+	for path, data := range files {
+		folder, name := filepath.Split(path)
+		if s.must(os.MkdirAll(filepath.Join(dir, folder), 0o700)); name != "" {
+			s.must(os.WriteFile(filepath.Join(dir, path), []byte(data), 0o600))
+		}
+	}
+	return dir
+}
+
+// mirrored is what came of `put --mirror --name n/db`.
+type mirrored struct {
+	stored, failed, removed []string
+	version                 uint64
+	err                     error
+}
+
+// mirror calls onFailure, unless that is nil, for each file that fails.
+func (s *swarm) mirror(ctx context.Context, onFailure func(), exclude []string, dirs ...string) (m mirrored) {
+	c := s.clientOf(s.operator)
+	globs, err := bulk.ParseGlobs(exclude)
+	s.must(err)
+	name, err := c.OpenName("n")
+	s.must(err)
+	job := &bulk.Store{Sink: c, Exclude: globs, Report: func(r bulk.Result) error {
+		if r.Err == nil {
+			m.stored = append(m.stored, r.Path)
+		} else if m.failed = append(m.failed, r.Path); onFailure != nil {
+			onFailure()
+		}
+		return nil
+	}}
+	m.removed, m.version, m.err = job.Mirror(ctx, c, name, "db", dirs)
+	return m
+}
+
+func inFolder(folder string, files contents) contents {
+	moved := contents{}
+	for path, data := range files {
+		moved[folder+path] = data
+	}
+	return moved
+}
+
+func TestAMirrorIsOneVersionWithJustTheFoldersFiles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, beside := newSwarm(t), contents{"db.txt": "1", "dbs/a": "2"}
+		s.write(s.name("n"), beside)
+		s.write(s.name("n"), inFolder("db/", contents{"same": "3", "changed": "4", "gone": "5", "file": "6", "folder/a": "7", "wal/1": "8"}))
+		files := smallFiles(100) // which take two steps
+		maps.Copy(files, contents{"same": "3", "changed": "9", "file/large": string(random(200_000)), "folder": "10"})
+		dir := s.folderOf(files)
+		s.must(os.Mkdir(filepath.Join(dir, "wal"), 0o700))
+		m := s.mirror(t.Context(), nil, nil, dir)
+		if m.err != nil || m.version != 3 || len(m.stored) != len(files) || fmt.Sprint(m.removed) != "[db/file db/folder/a db/gone db/wal/1]" {
+			t.Errorf("the mirror gave %+v", m)
+		}
+		maps.Copy(beside, inFolder("db/", files))
+		s.wantContents("n", beside)
+		if m := s.mirror(t.Context(), nil, nil, dir); m.err != nil || m.version != 3 || len(m.stored) != len(files) || len(m.removed) > 0 {
+			t.Errorf("the second mirror gave %+v", m)
+		}
+	})
+}
+
+func TestAMirrorKeepsThePathsThatAreExcludedOrRefused(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		kept := inFolder("db/", contents{"a.tmp": "1", "gone.tmp": "2", "cache/deep/a": "3", "key": "4", "link/a": "5", "marker/": ""})
+		s.write(s.name("n"), kept)
+		s.write(s.name("n"), contents{"db/gone": "6"})
+		dir := s.folderOf(contents{"a.tmp": "changed", "key": keyFile, "new": "7"})
+		s.must(os.Symlink(t.TempDir(), filepath.Join(dir, "link")))
+		if m := s.mirror(t.Context(), nil, []string{"*.tmp", "cache/"}, dir); m.err != nil || len(m.failed) != 2 || fmt.Sprint(m.removed) != "[db/gone]" {
+			t.Errorf("the mirror gave %+v", m)
+		}
+		kept["db/new"] = "7"
+		s.wantContents("n", kept)
+	})
+}
+
+func TestAMirrorOfADoubtfulSourceChangesNothing(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), inFolder("db/", contents{"a": "1", "gone": "2", "old/deep/a": "3", "x.tmp": "4"})
+		s.write(s.name("n"), files)
+		good := func() string { return s.folderOf(contents{"a": "new", "old/deep/a": "3"}) }
+		unmounted, vanishing := s.folderOf(contents{"a": "new", "old/": ""}), good()
+		s.must(os.Chtimes(filepath.Join(unmounted, "old"), time.Time{}, time.Now().Add(-time.Hour)))
+		for i := range 100 { // They are in the step after that of the link.
+			s.must(os.WriteFile(filepath.Join(vanishing, fmt.Sprint("z", i)), random(100_000), 0o600))
+		}
+		s.must(os.Symlink("a", filepath.Join(vanishing, "link")))
+		for why, dirs := range map[string][]string{
+			"empty":           {s.folderOf(contents{"lost+found/": ""})},
+			"missing":         {filepath.Join(t.TempDir(), "missing")},
+			"a file":          {filepath.Join(good(), "a")},
+			"all excluded":    {s.folderOf(contents{"a.tmp": "1"})},
+			"all refused":     {s.folderOf(contents{"key": keyFile})},
+			"one of two bare": {good(), t.TempDir()},
+			"two that clash":  {good(), good()},
+			"half mounted":    {unmounted},
+			"a file vanishes": {vanishing},
+			"a kept row":      {s.folderOf(contents{"a": "new", "old": "5"})},
+		} {
+			vanish := func() { _ = os.Remove(filepath.Join(dirs[0], "z99")) } // Most have none.
+			exclude := []string{"*.tmp"}
+			if why == "a kept row" {
+				exclude = []string{"deep/"}
+			}
+			if m := s.mirror(t.Context(), vanish, exclude, dirs...); m.err == nil || m.version != 0 || len(m.stored)+len(m.removed) > 0 || s.snapshotOf("n").Version() != 1 {
+				t.Fatalf("%s: the mirror gave %+v", why, m)
+			}
+		}
+	})
+}
+
+func TestAMirrorRefusesAGapInItsFolder(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), inFolder("db/", numbered("")))
+		s.loseLeafOf("n", "db/1000")
+		if m := s.mirror(t.Context(), nil, nil, s.folderOf(contents{"0001": "1"})); client.CodeOf(m.err) != client.Unavailable || s.snapshotOf("n").Version() != 1 {
+			t.Errorf("the mirror gave %v", m.err)
+		}
+	})
+}
+
+func TestAMirrorYieldsOnlyToAWriterOfItsOwnFolder(t *testing.T) {
+	for key, want := range map[string]contents{"db/theirs": {"db/gone": "1", "db/theirs": "2"}, "theirs": {"db/new": "3", "theirs": "2"}} {
+		simtest.RunNamed(t, key, func(t *testing.T) {
+			s := newSwarm(t)
+			s.write(s.name("n"), contents{"db/gone": "1"})
+			m := s.mirror(t.Context(), func() {
+				if _, err := s.apply(s.name("n"), s.change(key, "2")); err != nil {
+					t.Error(err)
+				}
+			}, nil, s.folderOf(contents{"new": "3", "key": keyFile}))
+			if errors.Is(m.err, client.ErrConflict) != (key == "db/theirs") {
+				t.Errorf("the mirror gave %+v", m)
+			}
+			s.wantContents("n", want)
+		})
+	}
+}
+
+func TestAMirrorThatIsCutShortShowsNothingAndIsNotPaidForTwice(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), smallFiles(170) // Two steps, and the start of a third.
+		s.write(s.name("n"), contents{"db/gone": "1"})
+		dir := s.folderOf(files)
+		s.writeFiles(dir, contents{"zkey": keyFile})
+		used := func() int64 {
+			usage, err := s.client.Usage(t.Context())
+			s.must(err)
+			return usage.Bytes
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		if m := s.mirror(ctx, cancel, nil, dir); m.err == nil || len(m.stored) > 0 || used() < 8<<20 {
+			t.Errorf("with %d bytes used the mirror gave %+v", used(), m)
+		}
+		s.wantContents("n", contents{"db/gone": "1"})
+		if m := s.mirror(t.Context(), nil, nil, dir); m.err != nil || m.version != 2 || used() > 20<<20 {
+			t.Errorf("with %d bytes used the second gave %v", used(), m.err)
+		}
+		s.wantContents("n", inFolder("db/", files))
+	})
+}
+
+// restoreInPairs restores the name "n", two files to a batch. It returns the paths that failed, and what the folder then has.
+func (s *swarm) restoreInPairs(ctx context.Context, job *bulk.NameRestore, replace bool) (failed []string, got contents) {
+	job.Restore = &bulk.Restore{Source: bulk.From(s.client), Replace: replace, Report: func(r bulk.Result) {
+		if r.Err != nil {
+			failed = append(failed, r.Path)
+		}
+	}}
+	job.Client, job.Version, job.Batch, job.Into, job.Moved = s.clientOf(s.operator), s.snapshotOf("n"), 2, s.TempDir(), func(bulk.Moved) {}
+	gaps, err := job.Run(ctx)
+	s.must(errors.Join(gaps.Err(), err))
+	got = contents{}
+	s.must(fs.WalkDir(os.DirFS(job.Into), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			data, err := os.ReadFile(filepath.Join(job.Into, path))
+			got[path] = string(data)
+			return err
+		}
+		return err
+	}))
+	slices.Sort(failed)
+	return failed, got
+}
+
+func TestARestoreInBatchesKeepsAFileWithTheFolderOfItsPath(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"0": "1", "a": "2", "a-1": "3", "a.2": "4", "b": "6"})
+		s.write(s.name("n"), contents{"a/x": "5"})
+		want := contents{"0": "1", "a.~1~": "2", "a-1": "3", "a.2": "4", "a/x": "5", "b": "6"}
+		if failed, got := s.restoreInPairs(t.Context(), &bulk.NameRestore{}, true); len(failed) > 0 || !maps.Equal(got, want) {
+			t.Errorf("%q failed, and the folder has %q", failed, got)
+		}
+	})
+}
+
+func TestPathsThatStripMakesOneNeverBothPassForRestored(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.write(s.name("n"), contents{"a/x": "1", "b/x": "2", "c/y": "3", "d/x": "44", "top": "5"})
+		for replace, want := range map[bool]string{false: "1", true: "44"} {
+			failed, got := s.restoreInPairs(t.Context(), &bulk.NameRestore{Strip: 1}, replace)
+			if strings.Join(failed, " ") != "b/x top x" || !maps.Equal(got, contents{"x": want, "y": "3"}) {
+				t.Errorf("%q failed, and the folder has %q", failed, got)
+			}
+		}
+	})
+}
+
+func TestALostFileHoldsUpNoLaterBatchOfARestore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, files := newSwarm(t), contents{"b": "1", "c": "2", "d": "3", "e": "4", "head": ""}
+		s.writeAndLose(s.change("a", "lost"))
+		s.write(s.name("n"), files)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if failed, got := s.restoreInPairs(ctx, &bulk.NameRestore{}, false); fmt.Sprint(failed) != "[a]" || !maps.Equal(got, files) || ctx.Err() == nil {
+			t.Errorf("%q failed, and the folder has %q", failed, got)
+		}
+	})
+}
