@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,9 +15,18 @@ import (
 // immutable is the caching of a file: a content ID never names other bytes.
 const immutable = "public, max-age=31536000, immutable"
 
+// probeCID has its content, which is no bytes, within it. IPFS's clients ask for it before they will use a gateway.
+const probeCID = "bafkqaaa"
+
+type emptyFile struct{}
+
+func (emptyFile) Size() int64                                              { return 0 }
+func (emptyFile) CopyRange(context.Context, io.Writer, int64, int64) error { return nil }
+
 func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
+	isProbe := r.PathValue("cid") == probeCID
 	cid, err := client.ParseContentID(r.PathValue("cid"))
-	if err != nil {
+	if err != nil && !isProbe {
 		g.fail(w, r, err)
 		return
 	}
@@ -26,8 +37,17 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	d := newDownload(w, r, contentType, immutable, conditional.Validators{ETag: cid.String()})
+	if isProbe {
+		d.current.ETag = probeCID
+	}
 	if contentType == rawType { // A cache must not take one type for the other.
 		d.current.ETag += ".raw"
+	}
+	if isProbe {
+		if !d.answerByPreconditions() {
+			g.sendRange(d, r, emptyFile{})
+		}
+		return
 	}
 	// A caller that has the tag has the file, whatever the swarm says. "*" asks whether there is one.
 	if !strings.Contains(d.asked.IfNoneMatch, "*") && d.asked.IfMatch == "" && d.answerByPreconditions() {

@@ -146,6 +146,9 @@ func (g *Gateway) Mount(prefix string, pages http.Handler) {
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if allowOtherOrigins(w, r) {
+		return
+	}
 	// The router would tidy a path, and so send the caller to another key.
 	if g.names != nil && strings.HasPrefix(r.URL.Path, namesPrefix) && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
 		g.names.ServeHTTP(w, r)
