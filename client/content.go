@@ -20,14 +20,21 @@ type Content struct {
 
 // Join returns the bytes of some contents end to end, as an upload to S3 in parts does. It moves none of them.
 func Join(parts ...Content) Content {
-	joined, sums := Content{parts: len(parts)}, md5.New()
-	for _, part := range parts {
-		sum := part.MD5()
-		sums.Write(sum[:])
-		joined.pieces = append(joined.pieces, part.pieces...)
+	var joined Content
+	sums := make([][16]byte, len(parts))
+	for i, part := range parts {
+		sums[i], joined.pieces = part.MD5(), append(joined.pieces, part.pieces...)
 	}
-	sums.Sum(joined.md5[:0])
-	return joined
+	return joined.SentInParts(sums...)
+}
+
+// SentInParts returns the same bytes, with the ETag that S3 gives an upload whose parts have those MD5s.
+func (c Content) SentInParts(sums ...[16]byte) Content {
+	all := md5.New()
+	for _, sum := range sums {
+		all.Write(sum[:])
+	}
+	return Content{pieces: c.pieces, md5: [16]byte(all.Sum(nil)), parts: len(sums)}
 }
 
 // Size returns the number of bytes.

@@ -207,6 +207,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
 | [Hosts have two kinds of address](two-kinds-of-address.md) | A host is listed under IPv4 and IPv6, and a seat needs IPv4. |
 | [The S3 front](the-s3-front.md) | Names as buckets, for a chain's own tools. |
+| [An S3 upload in parts is stored as one file](s3-uploads-as-one-file.md) | Parts wait on the front, so that the file has its content ID. |
 
 ## Records
 | entry | in short |

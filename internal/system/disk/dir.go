@@ -180,3 +180,6 @@ func (f *file) Linked() error {
 	}
 	return err
 }
+
+// FreeAt returns the bytes that are free on the file system that has a path.
+func FreeAt(path string) (int64, error) { return freeSpace(path) }

@@ -103,7 +103,7 @@ func testAbortBesideComplete(t *testing.T, f server, keeper *swarm.Node) {
 
 func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4, Deadline: time.Minute})
-	f, keeper := startFront(t, s.Config), s.Keepers()[0]
+	f, keeper := startFront(t, s.Config, holdingNothing), s.Keepers()[0]
 	f.want(t, 200, "PUT /b", "")
 	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
@@ -193,7 +193,7 @@ func testDateOfSlowCopy(t *testing.T, f server, keeper *swarm.Node) {
 
 func testCopyOfLostObject(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 10, Keepers: 1, K: 2, N: 4, Deadline: 5 * time.Minute})
-	f := startFront(t, s.Config)
+	f := startFront(t, s.Config, holdingNothing)
 	f.want(t, 200, "PUT /b", "")
 	lost := random(200_000)
 	f.want(t, 200, "PUT /b/lost", lost)
@@ -228,7 +228,7 @@ func testCopyOfLostObject(t *testing.T) {
 // TestACompleteOutlastsItsCallersTimeout has the hosts keep the proofs waiting (B1504).
 func TestACompleteOutlastsItsCallersTimeout(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: 30 * time.Minute})
-	f := startFront(t, s.Config)
+	f := startFront(t, s.Config, holdingNothing)
 	f.want(t, 200, "PUT /b", "")
 	complete := func(data string, afterStatus func(*swarm.Node) error) error {
 		u := f.begin(t, "/b/large")

@@ -43,6 +43,7 @@ func TestAFrontAtItsBounds(t *testing.T) {
 	})
 	t.Run("a small part is stored at once", func(t *testing.T) {
 		data := random(1000)
+		f := startFront(t, s.Config, holdingNothing)
 		f.want(t, 200, "PUT "+f.begin(t, "/b/small")+"&partNumber=1", data)
 		_, err := c.Find(t.Context(), merkle.Sum([]byte(data)))
 		check(t, err)

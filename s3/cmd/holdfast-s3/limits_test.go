@@ -60,7 +60,7 @@ func addOperator(t *testing.T, s *swarm.Swarm, name, quota string) server {
 	check(t, err)
 	var added struct{ Config string }
 	check(t, json.Unmarshal(out, &added))
-	f := startFront(t, added.Config)
+	f := startFront(t, added.Config, holdingNothing)
 	f.want(t, 200, "PUT /"+name, "")
 	return f
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"os/signal"
@@ -24,7 +25,7 @@ const help = `Serve an operator's names as S3 buckets.
 Anyone can read a bucket, and a delete frees no space.
 
 Usage:
-  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]... [--allow-secrets]
+  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]... [--hold-mib N] [--allow-secrets]
   holdfast-s3 credentials [--config FILE] [--json]
   holdfast-s3 version
 
@@ -32,6 +33,8 @@ Flags:
   --config FILE   an operator's config (default $HOLDFAST_CONFIG)
   --listen ADDR   where to serve plain HTTP (default ` + defaultAddr + `)
   --domain NAME   a host name of this front; BUCKET.NAME then serves that bucket
+  --hold-mib N    MiB of TMPDIR in which uploads wait to be stored as one file
+                  (default 10880); with 0, each part is stored as it comes
   --allow-secrets also store private keys, which anyone can then read for ever
   --json          print the credentials as JSON, not as shell variables
 
@@ -71,6 +74,7 @@ type command struct {
 	config, listen             string
 	domains                    front.Domains
 	credentials, json, version bool
+	holdMiB                    uint64
 	allowSecrets               bool
 }
 
@@ -80,6 +84,7 @@ func parse(args []string) (cmd command, _ error) {
 	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
 	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
 	flags.Var(&cmd.domains, "domain", "")
+	flags.Uint64Var(&cmd.holdMiB, "hold-mib", front.DefaultHold>>20, "")
 	flags.BoolVar(&cmd.allowSecrets, "allow-secrets", false, "")
 	flags.BoolVar(&cmd.json, "json", false, "")
 	flags.BoolVar(&cmd.version, "version", false, "")
@@ -124,5 +129,5 @@ func (cmd command) run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	c.FollowHosts()
-	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
+	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, int64(min(cmd.holdMiB, math.MaxInt64>>20))<<20, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }

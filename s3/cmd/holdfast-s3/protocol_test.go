@@ -29,7 +29,7 @@ func TestProtocol(t *testing.T) {
 		"buckets": testBuckets, "objects": testObjects, "list": testListings, "sums": testChecksums,
 		"auth": testSignatures, "rest": testUnsupported, "parts": testMultipart, "refused": testRefusedMultipart,
 		"whole": testUnderstood, "acl": testPrivateACLs, "if": testConditions, "dates": testDates, "self": testCopyOntoItself, "again": testRepeatedComplete,
-		"mirror": testMirrorOfAnOverwrite, "retries": testDatesOfRetries,
+		"mirror": testMirrorOfAnOverwrite, "retries": testDatesOfRetries, "unfinished": testUnfinishedUploads, "truth": testVersioningAndACLs,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			a.want(t, 200, "PUT /"+bucket, "")
@@ -228,8 +228,8 @@ func testSignatures(t *testing.T, a, b server) {
 func testUnsupported(t *testing.T, a, b server) {
 	a.want(t, 200, "PUT /rest/a", "kept")
 	for _, request := range []string{
-		"DELETE /rest", "GET /rest?versions", "GET /rest?uploads", "PUT /rest?policy", "POST /rest", "PUT /rest/a?tagging",
-		"PUT /rest/a?renameObject", "GET /rest/a?versionId=1", "DELETE /rest/a?versionId=1", "GET /rest/a?partNumber=1",
+		"DELETE /rest", "GET /rest?versions", "PUT /rest?policy", "POST /rest", "PUT /rest/a?tagging",
+		"PUT /rest/a?renameObject", "GET /rest/a?versionId=1", "DELETE /rest/a?versionId=1",
 	} {
 		if got := a.want(t, 501, request, "").body; !strings.Contains(got, "<Code>NotImplemented</Code>") {
 			t.Errorf("%s: %s", request, got)

@@ -64,9 +64,14 @@ func wantRefusals(t *testing.T, failed ...answer) {
 }
 
 func TestNoByteOfAKeyReachesAHost(t *testing.T) {
+	t.Run("with parts held", func(t *testing.T) { testNoByteOfAKeyReachesAHost(t) })
+	t.Run("with parts stored as they come", func(t *testing.T) { testNoByteOfAKeyReachesAHost(t, holdingNothing) })
+}
+
+func testNoByteOfAKeyReachesAHost(t *testing.T, flags ...string) {
 	const size = 200 << 10
 	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4})
-	f := startFront(t, s.Config)
+	f := startFront(t, s.Config, flags...)
 	f.want(t, 200, "PUT /b", "")
 	harmless := strings.Repeat("a note\n", 600)
 
@@ -107,6 +112,7 @@ func TestNoByteOfAKeyReachesAHost(t *testing.T) {
 		c, err := client.Open(s.Config)
 		check(t, err)
 		defer c.Close()
+		f := startFront(t, s.Config, holdingNothing)
 		for _, first := range []string{random(size), tarAcross(t, 3*size, harmless)[:size]} {
 			u, second := f.begin(t, "/b/block"), fmt.Sprintf("%-600s%s", "-----BEGIN PRIVATE KEY-----", random(size))
 			f.want(t, 200, "PUT "+u+"&partNumber=2", second)

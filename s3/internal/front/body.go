@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
@@ -43,7 +44,7 @@ func (b body) part(size int64, etag string, err error) (*part, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &part{size: size, etag: etag, checksum: checksum{b.algorithm, b.hashed.Sum()}}, nil
+	return &part{size: size, etag: etag, arrived: time.Now(), checksum: checksum{b.algorithm, b.hashed.Sum()}}, nil
 }
 
 // refuse reads the rest of the body. A client whose body is cut off sees no answer, and tries again.
@@ -76,6 +77,11 @@ func (b body) spool(giveBack func()) (*part, error) {
 	if err != nil {
 		return nil, fmt.Errorf("spool the part (TMPDIR says where): %w", err)
 	}
+	return b.spoolTo(s)
+}
+
+// spoolTo discards the spool if it fails.
+func (b body) spoolTo(s *spool) (*part, error) {
 	sum := md5.New()
 	size, err := io.CopyBuffer(io.MultiWriter(s, sum), io.LimitReader(b, b.size+1), make([]byte, 256<<10))
 	p, err := b.part(size, fmt.Sprintf("%x", sum.Sum(nil)), err)

@@ -36,16 +36,16 @@ func (f *front) list(request context.Context, bucket string, options client.List
 	if err != nil || limit == 0 {
 		return page{}, err
 	}
-	escaped := len(httpOf(request).QueryArgs().Peek("encoding-type")) > 0
 	for o, err := range snapshot.List(f.life, options) {
+		if err == nil {
+			err = checkListable(request, o.Key)
+		}
 		switch {
 		case p.count == limit || p.bytes > maxPageBytes: // A page that ends just before a gap is whole, and the next one fails.
 			p.truncated = true
 			return p, nil
 		case err != nil:
 			return page{}, f.s3Error(err)
-		case !escaped && !fitsXML(o.Key):
-			return page{}, invalidRequest(fmt.Sprintf("XML cannot hold the key %+q: list with encoding-type=url", o.Key))
 		case o.IsPrefix:
 			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: &o.Key})
 		default:
@@ -56,6 +56,13 @@ func (f *front) list(request context.Context, bucket string, options client.List
 		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key
 	}
 	return p, nil
+}
+
+func checkListable(request context.Context, key string) error {
+	if !fitsXML(key) && len(httpOf(request).QueryArgs().Peek("encoding-type")) == 0 {
+		return invalidRequest(fmt.Sprintf("XML cannot hold the key %+q: list with encoding-type=url", key))
+	}
+	return nil
 }
 
 // fitsXML reports whether a key would be listed as it is. A client that went on from an altered key could skip others.

@@ -197,31 +197,33 @@ func (f *front) checkNoneLost(content client.Content) error {
 	return nil // If keepers do not answer, the write will say so.
 }
 
-// join returns the object that a request to complete the upload describes, if it has the size and checksum given there.
+// join stores and returns the object that a request to complete the upload describes, if it has the size and checksum given there.
 func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Object, error) {
 	if u.refusal != nil {
 		return client.Object{}, u.refusal
 	}
 	parts, err := u.chosenParts(*in.UploadId, in.MultipartUpload.Parts)
 	if err == nil {
-		err = f.storeChosen(u, parts)
+		err = f.searchChosen(u, parts)
 	}
 	if err != nil {
 		return client.Object{}, err
 	}
-	contents := make([]client.Content, len(parts))
-	for i, p := range parts {
-		contents[i] = p.content
+	var size int64
+	for _, p := range parts {
+		size += p.size
 	}
-	o := client.Object{Key: u.key, Content: client.Join(contents...), Attributes: u.attributes}
+	o := client.Object{Key: u.key, Attributes: u.attributes}
 	given := checksumIn(in)
 	sum, err := joinChecksums(cmp.Or(u.algorithm, given.algorithm), cmp.Or(u.kind, in.ChecksumType, given.kind()), parts)
 	switch o.Checksum = sum.String(); {
 	case err != nil:
 	case !sum.satisfies(given):
 		err = s3err.GetChecksumBadDigestErr(given.algorithm)
-	case in.MpuObjectSize != nil && *in.MpuObjectSize != o.Content.Size():
-		err = s3err.GetIncorrectMpObjectSizeErr(o.Content.Size(), *in.MpuObjectSize)
+	case in.MpuObjectSize != nil && *in.MpuObjectSize != size:
+		err = s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+	default:
+		o.Content, err = f.storeParts(parts)
 	}
 	return o, err
 }

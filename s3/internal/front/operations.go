@@ -24,6 +24,7 @@ type operation struct {
 var operations = []operation{
 	{"a read of a bucket", "read bucket", "", "if-none-match if-modified-since if-unmodified-since if-range range" + checksums}, // which has no validators
 	{"a read of an object", "read object", "", "if-range range" + preconditions + checksums},
+	{"a read of a part", "read object", "partNumber", "range" + preconditions + checksums}, // versitygw refuses the range, as Amazon does
 	{"CreateBucket", "PUT bucket", "", "x-amz-bucket-object-lock-enabled x-amz-object-ownership" + checksums},
 	{"PutObject", "PUT object", "", preconditions + checksums},
 	{"CopyObject", "PUT copy", "", "x-amz-metadata-directive x-amz-tagging-directive x-amz-checksum-algorithm" + preconditions + copyHeaders},

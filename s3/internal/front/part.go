@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -13,7 +14,9 @@ type part struct {
 	size     int64
 	etag     string
 	checksum checksum
+	arrived  time.Time
 	spool    *spool // nil if it was stored as it arrived
+	isHeld   bool   // in its spool until the Complete; see [holdRoom]
 
 	// Its upload's lock guards these.
 	isTended  bool // by a request that will store it if it is cleared

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -9,7 +10,11 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
+
+// contentIDHeader has the ID by which an object's bytes can be fetched, if there is one. It is no metadata, which clients would copy to other objects.
+const contentIDHeader = "X-Holdfast-Cid"
 
 func (f *front) stat(bucket, key string) (client.Object, error) {
 	snapshot, err := f.latest(bucket)
@@ -35,6 +40,9 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 		ContentType: h.contentType, ContentEncoding: h.encoding, ContentDisposition: h.disposition,
 		ContentLanguage: h.language, CacheControl: h.cacheControl, ExpiresString: h.expires,
 	}
+	if cid := o.Content.Stored().CID; cid != (client.ContentID{}) {
+		httpOf(request).Response.Header.Set(contentIDHeader, cid.String())
+	}
 	conditions := conditionsOf(request, "")
 	if err := conditions.checkRead(&o); err != nil {
 		return out, o.Content, 0, err
@@ -43,6 +51,11 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 		out.LastModified = new(o.Written().UTC()) // `wget -N` drops an answer that is dated no later than its copy.
 	}
 	part := conditions.part(&o)
+	if in.PartNumber != nil {
+		if part, out.PartsCount, err = numberedPart(o, *in.PartNumber); err != nil {
+			return nil, o.Content, 0, err
+		}
+	}
 	out.ContentLength = new(part.To - part.From)
 	switch {
 	case part.Status == http.StatusRequestedRangeNotSatisfiable:
@@ -58,6 +71,29 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	return out, o.Content, part.From, nil
 }
 
+// numberedPart returns a part of an object, and how many it has if it was uploaded in parts. They are
+// the pieces in which it is stored, so an upload that was stored as one file has one.
+func numberedPart(o client.Object, number int32) (part conditional.Part, count *int32, _ error) {
+	part.Size = o.Content.Size()
+	pieces := o.Content.Pieces()
+	if o.Parts == 0 || len(pieces) == 0 {
+		pieces = []client.Piece{{Size: part.Size}}
+	}
+	if int(number) > len(pieces) {
+		return part, nil, s3err.APIError{Code: "InvalidPartNumber", Description: fmt.Sprintf("the object's last part is number %d", len(pieces)), HTTPStatusCode: http.StatusRequestedRangeNotSatisfiable}
+	}
+	for _, p := range pieces[:number] {
+		part.From, part.To = part.To, part.To+p.Size
+	}
+	if part.Status = http.StatusPartialContent; part.Size == 0 { // No range can say that.
+		part.Status = http.StatusOK
+	}
+	if o.Parts > 0 {
+		count = new(int32(len(pieces)))
+	}
+	return part, count, nil
+}
+
 func (f *front) GetObject(request context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	out, content, from, err := f.describe(request, in)
 	if err == nil {
@@ -67,7 +103,7 @@ func (f *front) GetObject(request context.Context, in *s3.GetObjectInput) (*s3.G
 }
 
 func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	get, _, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode})
+	get, _, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode, PartNumber: in.PartNumber})
 	if get == nil {
 		return nil, err
 	}
@@ -75,7 +111,7 @@ func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3
 		ETag: get.ETag, LastModified: get.LastModified, AcceptRanges: get.AcceptRanges, Metadata: get.Metadata,
 		ContentType: get.ContentType, ContentEncoding: get.ContentEncoding, ContentDisposition: get.ContentDisposition,
 		ContentLanguage: get.ContentLanguage, CacheControl: get.CacheControl, ExpiresString: get.ExpiresString,
-		ContentLength: get.ContentLength, ContentRange: get.ContentRange, ChecksumType: get.ChecksumType,
+		ContentLength: get.ContentLength, ContentRange: get.ContentRange, ChecksumType: get.ChecksumType, PartsCount: get.PartsCount,
 	}
 	checksumIn(get).addTo(out)
 	return out, err

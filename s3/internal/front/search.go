@@ -14,7 +14,7 @@ import (
 )
 
 // A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Unless
-// the upload is a tar, the start of part 1 clears all of it, and parts are stored as they arrive. Until then, and throughout a tar, each
+// the upload is a tar, the start of part 1 clears all of it, and parts that are not held (whole.go) are stored as they arrive. Until then, and throughout a tar, each
 // part goes to a spool. It is cleared when those before it have been searched, and if it ends within the start of a member, the next too.
 //
 // A part that is not cleared is acknowledged all the same, as its sender may send no other until then. It is stored by whichever
@@ -107,7 +107,7 @@ func (u *upload) noteClearStart() (undo func()) {
 	return func() { u.update(func() { u.clearStarts-- }) }
 }
 
-// receivePart stores a body if it is cleared, and otherwise spools it.
+// receivePart holds a body if it can. If not, it stores one that is cleared, and spools any other.
 func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*part, error) {
 	for due, madeRoom := time.After(maxPartWait), false; ; {
 		u.mu.Lock()
@@ -116,6 +116,13 @@ func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*p
 		u.mu.Unlock()
 		if closed != nil {
 			return nil, b.refuse(closed)
+		} else if s := f.holdSpool(u, b.size); s != nil {
+			p, err := b.spoolTo(s)
+			if err != nil {
+				return nil, f.s3Error(err)
+			}
+			p.isHeld = true
+			return p, nil
 		} else if isCleared {
 			return f.receive(b, client.WithoutPacking(), client.WithoutSearch())
 		}
@@ -179,7 +186,7 @@ func (f *front) searchOn(u *upload) error {
 // makeRoom stores those of an upload's parts that it can: their store may have failed, or they may lie behind doubted parts that are to stay.
 func (f *front) makeRoom(u *upload) (err error) {
 	u.update(func() {
-		if u.checkOpen() == nil && u.unstored.Load() >= maxBehindDoubted {
+		if u.checkOpen() == nil && u.unstored.Load()-u.held.Load() >= maxBehindDoubted {
 			for _, p := range u.parts {
 				p.isDoubted = false
 			}
@@ -241,12 +248,12 @@ func (u *upload) awaitEarlierParts(number int32, p *part) error {
 	return u.refusal
 }
 
-// storeCleared stores the parts that are cleared and that no other request is seeing to.
+// storeCleared stores the parts that are cleared, are not held, and that no other request is seeing to.
 func (f *front) storeCleared(u *upload) error {
 	var parts []*part
 	u.mu.Lock()
 	for number, p := range u.spooled {
-		if !p.isTended && u.isCleared(number) {
+		if !p.isHeld && !p.isTended && u.isCleared(number) {
 			parts, p.isTended = append(parts, p), true
 		}
 	}
@@ -277,8 +284,8 @@ func (f *front) storeSpooled(parts []*part) error {
 	return f.s3Error(cmp.Or(stores.Wait(), f.life.Err()))
 }
 
-// storeChosen searches what is left of the parts that complete an upload, and stores those that are spooled. The caller holds its lock.
-func (f *front) storeChosen(u *upload, parts []*part) error {
+// searchChosen searches what is left of the parts that complete an upload. The caller holds its lock.
+func (f *front) searchChosen(u *upload, parts []*part) error {
 	search, rest := f.client.NewSecretSearch(u.key), parts
 	if n := int(u.searched); n > 0 && n <= len(parts) && parts[n-1] == u.parts[u.searched] { // Numbers ascend, so those are all from 1 on.
 		search, rest = u.search.Clone(), parts[n:]
@@ -291,5 +298,5 @@ func (f *front) storeChosen(u *upload, parts []*part) error {
 	if err := search.End(); err != nil {
 		return f.failSearch(u, err)
 	}
-	return f.storeSpooled(parts)
+	return nil
 }

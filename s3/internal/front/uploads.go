@@ -2,6 +2,7 @@ package front
 
 import (
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type upload struct {
 	attributes  client.Attributes
 	algorithm   types.ChecksumAlgorithm
 	kind        types.ChecksumType
+	began       time.Time
 	used        time.Time // guarded by the lock of uploads
 
 	mu        sync.Mutex   // held throughout a Complete or an Abort, so that one of them wins
@@ -36,6 +38,8 @@ type upload struct {
 	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
 	received  atomic.Int64 // bytes, in all parts
 	unstored  atomic.Int64 // bytes, in spooled
+	held      atomic.Int64 // bytes, in parts that are held or on their way to that
+	isSplit   atomic.Bool  // a part could not be held
 	parts     map[int32]*part
 	spooled   map[int32]*part // those of parts that may not be stored yet
 	inDoubt   *completion     // one that failed after its version may have been offered
@@ -104,7 +108,8 @@ func (s *uploads) add(u *upload) (id string, _ error) {
 	} else if s.byID == nil {
 		s.byID = map[string]*upload{}
 	}
-	u.id, u.used = rand.Text(), time.Now()
+	u.began = time.Now()
+	u.id, u.used = fmt.Sprintf("%016X%s", u.began.UnixNano(), rand.Text()), u.began
 	s.byID[u.id] = u
 	return u.id, nil
 }

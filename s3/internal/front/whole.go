@@ -1,0 +1,115 @@
+package front
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"hash"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+// An upload is stored as the one file that it is, so that it has that file's content ID and is not charged for again. Its parts
+// are *held* in spools until the Complete. Once one finds no room, it and all later ones are stored as parts, and at the Complete
+// so are those that were held. Held parts are searched for secrets like any other. See journal/s3-uploads-as-one-file.md.
+
+const (
+	// DefaultHold has room for the ten uploads that aws-cli may have under way.
+	DefaultHold = 10 * maxWhole
+	// maxWhole bytes of one upload may be held: a GiB, and some parts that are sent again.
+	maxWhole = 1<<30 + 64<<20
+	// spareTemp bytes of TMPDIR are left for the bodies that are being stored.
+	spareTemp = 1 << 30
+)
+
+// holdRoom counts the bytes of all held parts. It is apart from [spoolRoom], so they never keep a search waiting.
+type holdRoom struct {
+	most int64
+	free func() (int64, error) // in TMPDIR
+	used atomic.Int64
+}
+
+// take returns a function that gives the room back, or nil if a part of the upload cannot be held. It leaves as
+// much free as is held, since some of that has yet to be written, and a Complete may need a copy of it.
+func (r *holdRoom) take(u *upload, size int64) (giveBack func()) {
+	if u.isSplit.Load() {
+		return nil
+	}
+	counted := max(size, leastSpooled)
+	all, own := r.used.Add(counted), u.held.Add(size)
+	giveBack = func() {
+		r.used.Add(-counted)
+		u.held.Add(-size)
+	}
+	if free, err := r.free(); err == nil && all <= r.most && own <= maxWhole && all+spareTemp <= free {
+		return giveBack
+	}
+	giveBack()
+	u.isSplit.Store(true)
+	return nil
+}
+
+// holdSpool returns a spool in which to hold a part, or nil.
+func (f *front) holdSpool(u *upload, size int64) *spool {
+	giveBack := f.holdRoom.take(u, size)
+	if giveBack == nil {
+		return nil
+	}
+	s, err := newSpool(giveBack)
+	if err != nil {
+		u.isSplit.Store(true)
+	}
+	return s
+}
+
+// storeParts stores the parts that complete an upload, which have been searched. The caller holds the upload's lock.
+func (f *front) storeParts(parts []*part) (client.Content, error) {
+	if !slices.ContainsFunc(parts, func(p *part) bool { return !p.isHeld || p.isStored.Load() }) {
+		whole, err := f.storeWhole(parts)
+		if err == nil || client.CodeOf(err) != client.Failed {
+			return whole, f.s3Error(err)
+		}
+		f.log.Warn("an upload could not be stored as one file, so its parts are tried", "err", err) // They need no more of TMPDIR.
+	}
+	if err := f.storeSpooled(parts); err != nil {
+		return client.Content{}, err
+	}
+	contents := make([]client.Content, len(parts))
+	for i, p := range parts {
+		contents[i] = p.content
+	}
+	return client.Join(contents...), nil
+}
+
+// storeWhole leaves the parts in their spools, for a Complete that is tried again.
+func (f *front) storeWhole(parts []*part) (client.Content, error) {
+	var size int64
+	readers, sums := make([]io.Reader, len(parts)), make([][md5.Size]byte, len(parts))
+	for i, p := range parts {
+		if _, err := hex.Decode(sums[i][:], []byte(p.etag)); err != nil {
+			return client.Content{}, err
+		}
+		readers[i] = &checkedSpool{io.NewSectionReader(p.spool, 0, p.size), md5.New(), sums[i]}
+		size += p.size
+	}
+	whole, err := f.client.Upload(f.life, io.MultiReader(readers...),
+		client.WithExpectedSize(size), client.WithoutPacking(), client.WithoutSearch(), client.WithReadBack())
+	return whole.SentInParts(sums...), err
+}
+
+// checkedSpool fails in place of ending, unless it has the bytes that were acknowledged.
+type checkedSpool struct {
+	r    io.Reader
+	sum  hash.Hash
+	want [md5.Size]byte
+}
+
+func (c *checkedSpool) Read(p []byte) (int, error) {
+	n, err := c.r.Read(p)
+	if c.sum.Write(p[:n]); err == io.EOF && [md5.Size]byte(c.sum.Sum(nil)) != c.want {
+		err = errSpoolDamaged
+	}
+	return n, err
+}
