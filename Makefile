@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper race-s3 lint bug-lists clean
+.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper race-s3 lint tidy-s3 bug-lists clean
 
 # s3/ is a module of its own, so that hosts and keepers do not link its dependencies.
 build:
@@ -16,6 +16,9 @@ dist:
 		export GOOS=$${p%-*} GOARCH=$${p#*-}; \
 		go build -trimpath -ldflags='-s -w' -o dist/holdfast-$$p$$(go env GOEXE) ./cmd/holdfast || exit; \
 		go build -C s3 -trimpath -ldflags='-s -w' -o ../dist/holdfast-s3-$$p$$(go env GOEXE) ./cmd/holdfast-s3 || exit; \
+	done
+	for arch in $(patsubst linux-%,%,$(filter linux-%,$(PLATFORMS))); do \
+		if command -v dpkg-deb >/dev/null; then deploy/debian/build dist $$arch || exit; else echo "no .deb for $$arch: that needs dpkg-deb"; fi; \
 	done
 	cd dist && $$(command -v sha256sum || echo shasum -a 256) holdfast-* > SHA256SUMS
 
@@ -117,14 +120,24 @@ bin/race/overlay.json:
 		-e '/throw("unexpected racectx")/{n;n;s/bubble == nil/& || ts == nil/;}' "$$source" > $(@D)/time.go.txt && \
 	printf '{"Replace": {"%s": "%s"}}\n' "$$source" "$(CURDIR)/$(@D)/time.go.txt" > $@
 
+# go mod tidy disregards s3/go.work, so it gets a copy of s3/go.mod that names the library.
+LIBRARY = github.com/ferrowood/holdfast
+TIDY_S3 = tidy=$$(mktemp -d) && trap 'rm -r $$tidy' EXIT && cp s3/go.mod s3/go.sum $$tidy && \
+	go mod edit -require $(LIBRARY)@v0.0.0 -replace $(LIBRARY)=../ $$tidy/go.mod && \
+	GOWORK=off go mod tidy -C s3 -modfile $$tidy/go.mod && \
+	go mod edit -droprequire $(LIBRARY) -dropreplace $(LIBRARY) $$tidy/go.mod
+tidy-s3:
+	$(TIDY_S3) && cp $$tidy/go.mod $$tidy/go.sum s3
+
 # The Python tools are Debian's packages of the same names.
 lint:
 	@files=$$(gofmt -l .) || exit; test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	GOOS=darwin go vet ./...
 	GOOS=windows go vet ./...
 	staticcheck=$$(go tool -n staticcheck) && for module in . s3 s3/clients; do \
-		(cd $$module && go mod tidy -diff && go vet ./... && "$$staticcheck" ./...) || exit; \
+		(cd $$module && { test $$module = s3 || go mod tidy -diff; } && go vet ./... && "$$staticcheck" ./...) || exit; \
 	done
+	$(TIDY_S3) && diff s3/go.mod $$tidy/go.mod && diff s3/go.sum $$tidy/go.sum
 	pyflakes3 check check/run
 	pycodestyle --max-line-length=160 check/features
 	cd check && mypy --cache-dir=/dev/null features

@@ -10,7 +10,7 @@ import (
 // These tests read the systemd units. They do not run systemd.
 
 func eachUnit(t *testing.T, check func(t *testing.T, unit string)) {
-	for _, role := range []string{"gateway", "host", "keeper"} {
+	for _, role := range []string{"gateway", "host", "host@", "keeper", "s3"} {
 		t.Run(role, func(t *testing.T) {
 			unit, err := os.ReadFile("../deploy/systemd/holdfast-" + role + ".service")
 			if err != nil {
@@ -30,11 +30,14 @@ func TestAUnitStartsItsNodeAgainWhateverItsExitStatus(t *testing.T) {
 	})
 }
 
-// Under ProtectSystem=strict, a node can save what it learns only in its state directory.
+// Under ProtectSystem=strict, a node can save what it learns only in its state directory, or on a disk that the unit names.
 func TestAUnitGivesItsNodeAFolderThatItCanWriteTo(t *testing.T) {
 	eachUnit(t, func(t *testing.T, unit string) {
 		given := regexp.MustCompile(`(?m)^ExecStart=.* --(?:dir|config) (\S+)`).FindStringSubmatch(unit)
 		state := regexp.MustCompile(`(?m)^StateDirectory=(\S+)`).FindStringSubmatch(unit)
+		if disk := regexp.MustCompile(`(?m)^ReadWritePaths=(\S+)`).FindStringSubmatch(unit); disk != nil && given != nil && strings.HasPrefix(given[1], disk[1]+"/") {
+			return
+		}
 		if given == nil || state == nil || !strings.HasPrefix(given[1]+"/", "/var/lib/"+state[1]+"/") {
 			t.Errorf("it is given %q, and can write to %q", given, state)
 		}

@@ -1,3 +1,5 @@
+// The library is not required here, since `go install` refuses a replace directive: go.work supplies it
+// in a checkout, and `go install` takes its newest version. After a change of imports, run `make tidy-s3`.
 module github.com/ferrowood/holdfast/s3
 
 go 1.26.8
@@ -5,7 +7,6 @@ go 1.26.8
 require (
 	github.com/aws/aws-sdk-go-v2 v1.49.0
 	github.com/aws/aws-sdk-go-v2/service/s3 v1.117.1
-	github.com/ferrowood/holdfast v0.0.0
 	github.com/gofiber/fiber/v3 v3.7.0
 	github.com/valyala/fasthttp v1.81.0
 	github.com/versity/versitygw v1.12.0
@@ -100,5 +101,3 @@ require (
 	golang.org/x/time v0.16.0 // indirect
 	lukechampine.com/blake3 v1.5.2 // indirect
 )
-
-replace github.com/ferrowood/holdfast => ../
