@@ -23,7 +23,7 @@ func (f *front) GetBucketPolicy(_ context.Context, bucket string) ([]byte, error
 }
 
 // GetBucketAcl is called by versitygw for every request, so it asks whether the bucket exists only for those that
-// are answered from the ACL or the policy alone. It grants nothing: see [showPublicACL].
+// are answered from the ACL or the policy alone. It grants nothing: see [front.showPublicACL].
 func (f *front) GetBucketAcl(request context.Context, in *s3.GetBucketAclInput) (_ []byte, err error) {
 	if query := httpOf(request).QueryArgs(); query.Has("acl") || query.Has("policy") || query.Has("policyStatus") {
 		_, err = f.existing(*in.Bucket)
@@ -31,7 +31,7 @@ func (f *front) GetBucketAcl(request context.Context, in *s3.GetBucketAclInput) 
 	return []byte("{}"), err
 }
 
-// GetObjectAcl says whose an object is. It has its bucket's grants: see [showPublicACL].
+// GetObjectAcl says whose an object is. It has its bucket's grants: see [front.showPublicACL].
 func (f *front) GetObjectAcl(_ context.Context, in *s3.GetObjectAclInput) (*s3.GetObjectAclOutput, error) {
 	_, err := f.stat(*in.Bucket, *in.Key)
 	return &s3.GetObjectAclOutput{Owner: &types.Owner{ID: &f.owner}}, err
@@ -44,7 +44,7 @@ func (f *front) GetBucketVersioning(_ context.Context, bucket string) (out s3res
 }
 
 // showPublicACL puts the grants into the answer to GetBucketAcl or GetObjectAcl. versitygw cannot write one to a group.
-func showPublicACL(c fiber.Ctx) error {
+func (f *front) showPublicACL(c fiber.Ctx) error {
 	const grantee = `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
 	const acl = xml.Header + `<AccessControlPolicy xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Owner><ID>%s</ID></Owner><AccessControlList>` +
 		grantee + `"CanonicalUser"><ID>%[1]s</ID></Grantee><Permission>FULL_CONTROL</Permission></Grant>` +
@@ -53,9 +53,9 @@ func showPublicACL(c fiber.Ctx) error {
 	if !isRead(c) || !c.Request().URI().QueryArgs().Has("acl") {
 		return c.Next()
 	}
-	var answer struct{ Owner struct{ ID string } }
-	if err := c.Next(); err != nil || c.Response().StatusCode() != http.StatusOK || c.Response().IsBodyStream() || xml.Unmarshal(c.Response().Body(), &answer) != nil || answer.Owner.ID == "" {
+	var answer struct{ Owner *struct{} } // Only an ACL has one there.
+	if err := c.Next(); err != nil || c.Response().StatusCode() != http.StatusOK || c.Response().IsBodyStream() || xml.Unmarshal(c.Response().Body(), &answer) != nil || answer.Owner == nil {
 		return err
 	}
-	return c.SendString(fmt.Sprintf(acl, answer.Owner.ID))
+	return c.SendString(fmt.Sprintf(acl, f.owner))
 }

@@ -34,7 +34,7 @@ type holdRoom struct {
 // take returns a function that gives the room back, or nil if a part of the upload cannot be held. It leaves as
 // much free as is held, since some of that has yet to be written, and a Complete may need a copy of it.
 func (r *holdRoom) take(u *upload, size int64) (giveBack func()) {
-	if u.isSplit.Load() {
+	if r.most == 0 || u.isSplit.Load() {
 		return nil
 	}
 	counted := max(size, leastSpooled)
