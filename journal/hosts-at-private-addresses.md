@@ -50,4 +50,14 @@ A private network has no finer scopes. To shut loopback hosts out of a LAN could
 ## A rebuild that waits for hosts outside
 `TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers` missed its deadline in about one run of ten, with 30 hosts outside. We first blamed the draw, but to prefer the host inside changed nothing: 5 runs of 48 failed.
 That host had been asked in time. It then spent 10 s or more, of a deadline of 20 s, on dials that got no answer. Moves that failed leave strays on the hosts outside, and those are listed as sources.
-This is not mended, and has no expected failure yet, since it depends on chance. In the test those calls now fail at once.
+For a while the test was made lighter, by having those calls fail at once. It has its timeouts again.
+
+A holder at a private address is doubtful, as every stray is, so a rebuild drew among them all, and waited for one source of each seat at a time. With 25 silent strays for each seat, one small file took 6 s of a grace of 4 s.
+
+| option | result |
+|---|---|
+| Once a rebuild has stalled, ask one more source of each seat at every review | 9.6 s in one run. Reviews grow further apart |
+| Rank the source that is named first for a seat, which is its holder, before the doubtful ones that follow | Chosen. Under the grace in 20 runs of 20 |
+
+A repair that only hosts in reach have held up now also asks one inside first. Among 1,000 stalling hosts the draw had reached it after 29 min 35 s, and it is now asked within 20 minutes.
+With both changes the test passed 60 runs of 60, against 14 of 16 just before. They were not run apart. A slot that only one of dozens of silent strays has is still found late.

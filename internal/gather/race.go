@@ -16,6 +16,7 @@ import (
 const (
 	costParity   = 1 // it must be decoded: outweighed by a queue of four reads, or by full links
 	costDoubtful = 4
+	costSpare    = 1   // a seat's holder is named first, and however doubtful is a better bet than each of dozens of strays
 	costDial     = 0.5 // a short read first spends two round trips on connecting
 	costChance   = 0.4 // at most, at random, so that readers spread over equals
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
@@ -63,8 +64,13 @@ func (r *run) fill(ctx context.Context, q query, rows []*row) {
 	c := &race{run: r, query: q, rows: rows, events: make(chan event, 64), over: make(chan struct{})}
 	sources := r.usable(q)
 	costs := r.scores.costs(sources, time.Now())
+	var named indexes
 	for i, source := range sources {
-		c.candidates = append(c.candidates, &candidate{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(rows))})
+		cost := c.costOf(source, costs[i])
+		if first := named.add(source.Index); !first && source.Doubtful {
+			cost += costSpare
+		}
+		c.candidates = append(c.candidates, &candidate{Source: source, cost: cost, asked: make([]*request, len(rows))})
 	}
 	c.favourLanes()
 	defer c.finish(ctx)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -582,6 +583,27 @@ func TestRequestsThatWaitForOurOwnLinkAreNotLate(t *testing.T) {
 		s.wantGaps(rebuilt{Gaps: gaps}, nil, nil)
 		if accused := s.accused(api.Withheld); len(s.requests) != s.code.D+1 || len(accused) > 0 {
 			t.Errorf("made %d requests for a head and %d shares, and complained of %v", len(s.requests), s.code.D, accused)
+		}
+	})
+}
+
+// B2784. Failed moves leave strays on hosts that a rebuilder may be unable to reach, and the holders may be as doubtful as those.
+func TestARebuildIsNotHeldUpByManySilentStraysOfEachSeat(t *testing.T) {
+	const grace = 4 * time.Second
+	simulateUnder(t, []erasure.Code{{Kind: erasure.ReedSolomon, K: 2, N: 4, D: 2}}, []int{1000}, func(t *testing.T, s *swarm) {
+		for i := range 100 {
+			s.addHost(i%s.code.N, nil).silent = true
+		}
+		for _, h := range s.hosts {
+			h.Doubtful = true
+		}
+		for range 20 {
+			s.forget()
+			job, began := s.job(new(memShelf), s.sources()[s.code.N:]...), time.Now()
+			job.Grace = grace
+			if gaps, err := s.Rebuild(t.Context(), job); err != nil || len(gaps.Holes) > 0 || time.Since(began) > grace {
+				t.Fatalf("after %v: %+v, %v", time.Since(began), gaps, err)
+			}
 		}
 	})
 }

@@ -339,26 +339,11 @@ func TestAPrivateAddressIsTheLastResortOfARepair(t *testing.T) {
 	})
 }
 
-// failCallsOutside restarts a host so that its calls to hosts outside fail at once. Where they time out instead, the strays
-// that failed moves have left there can stall its rebuild: see journal/hosts-at-private-addresses.md.
-func (o *office) failCallsOutside(h *node) {
-	h.stop()
-	dial := o.dialFrom(h.source)
-	h.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		if strings.HasPrefix(addr, "198.18.") {
-			return nil, errors.New("no route to host")
-		}
-		return dial(ctx, network, addr)
-	}
-	o.start(h)
-}
-
 // The hosts outside have room, but cannot read the slots inside.
 func TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers(t *testing.T) {
 	for _, outside := range []int{1, 4, 30} {
 		simtest.RunNamed(t, fmt.Sprint(outside, " outside"), func(t *testing.T) {
 			o, f, spare := newPrivateOffice(t)
-			o.failCallsOutside(spare)
 			for range outside {
 				for _, in := range append(o.inside, spare) {
 					simtest.Network(t).Cut([]netip.Addr{o.nextOutsideIP()}, []netip.Addr{in.source})

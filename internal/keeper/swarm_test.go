@@ -71,7 +71,7 @@ type node struct {
 	disk      int64                // the speed that it gives
 	link      int64                // its limit each way, in bytes a second
 	space     int64                // its limit, if it has one
-	dial      rpc.Dial             // if not the usual
+	dial      rpc.Dial             // of a keeper, if not the usual
 	index     disk.FS              // likewise
 	restored  bool                 // what the admin says of a keeper's disk
 	leaving   bool                 // what a host's owner wants when it starts
@@ -175,12 +175,9 @@ func (s *swarm) newHost(self *identity.Self, vouchers ...identity.Voucher) *node
 		s.placeHost(h)
 	}
 	h.run = func(ctx context.Context, l net.Listener) error {
-		leaving, dial := h.leaving, h.dial
-		if dial == nil {
-			dial = s.dialFrom(h.source)
-		}
+		leaving := h.leaving
 		node, err := host.New(host.Config{
-			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: dial,
+			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
 			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers, Leaving: func() bool { return leaving },
 			Vouchers: h.vouchers, SaveVouchers: func(all identity.Vouchers) error { h.vouchers = all; return nil },
 		})

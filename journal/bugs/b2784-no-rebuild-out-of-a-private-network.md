@@ -11,9 +11,5 @@ A fix would have the old host send its shelf to the new one.
 ## Tests
 `TestAFileIsMovedOutOfAPrivateNetwork` in `internal/keeper` is expected to fail.
 
-## The rebuild inside can be late too
-Repair falls back on a host inside, but with 30 hosts outside that missed the deadline in about one run of ten, on fake time: see [the trace](../hosts-at-private-addresses.md#a-rebuild-that-waits-for-hosts-outside).
-**That case has no expected failure of its own, and the test that met it was made lighter:** its calls to hosts outside now fail at once, where they had timed out.
-To try swarms until one is late took 7 s for each, and a swarm that was still stalled could not be stopped cleanly, so that test was not kept. Put the timeouts back with the fix.
-
-A repair that hosts have held up also draws a host inside only by chance. Among 1,000 stalling hosts the planner asked it after 29 min 35 s. [A patch](../unmerged/b2784-out-of-reach-first.patch) brings that under 20 minutes, but did not end the lateness above.
+## The rebuild inside was late too
+Repair falls back on a host inside, and with 30 hosts outside that missed the deadline in about one run of ten. That part is [mended](../hosts-at-private-addresses.md#a-rebuild-that-waits-for-hosts-outside).

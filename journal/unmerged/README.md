@@ -3,7 +3,7 @@
 Apply one with `git am -3`, finish it, and delete its file.
 
 The attempts at B89, B250 and B1717 were not kept. Each has a test that shows how it is got round.
-Those at B825, B1425, B1621, B2221 and B2784 are plain diffs, for `git apply`.
+Those at B825, B1425, B1621 and B2221 are plain diffs, for `git apply`.
 Those at B490, B731 and B1715 did more harm than their bugs: see the entries.
 So did those at B840, B1705 and B2286, of which all but the first are plain diffs.
 That at B1984 awaits a run on Windows.

@@ -123,10 +123,14 @@ type tier func(placement.Host) bool
 func anyHost(placement.Host) bool      { return true }
 func anyInvited(h placement.Host) bool { return !h.Guest }
 
-// tiers returns the tiers to search, the best first. Hosts that are out of reach come last, unless the repair is held up, and get no good shelf.
+// tiers returns the tiers to search, the best first. Hosts that are out of reach come last, and get no good shelf.
+//
+// A repair that is held up takes them like any other. But if only hosts in reach have failed it, one that is not goes first:
+// the slots may lie where no host in reach can read them, and a draw among many of those would miss the deadline.
 func (s *search) tiers() []tier {
 	tiers := s.tiersByInvitation()
-	if !s.SomeOutOfReach || s.heldUp() {
+	outOfReachHost := func(num group.HostNum) bool { return s.host(num).OutOfReach }
+	if !s.SomeOutOfReach || s.heldUp() && slices.ContainsFunc(s.triedHosts, outOfReachHost) {
 		return tiers
 	}
 	var inReach, outOfReach []tier
@@ -136,6 +140,12 @@ func (s *search) tiers() []tier {
 	}
 	if !s.need.LacksSlots() {
 		return inReach
+	} else if s.heldUp() {
+		var inTurn []tier
+		for i := range tiers {
+			inTurn = append(inTurn, outOfReach[i], tiers[i])
+		}
+		return inTurn
 	}
 	return append(inReach, outOfReach...)
 }

@@ -40,6 +40,7 @@ func (w *closedWorld) invite(num int, id identity.InvitationID) {
 func (w *closedWorld) swarm() Swarm {
 	s := w.world.swarm()
 	s.Closed, s.Sides, s.UnsignedInvitations = true, w.sides, w.unsigned
+	s.SomeOutOfReach = slices.ContainsFunc(w.hosts, func(h Host) bool { return h.OutOfReach })
 	return s
 }
 
@@ -252,12 +253,19 @@ func TestHostsThatAreOutOfReachComeAfterGuestsAndGetNoGoodShelf(t *testing.T) {
 			if need.Bytes = 1; !room {
 				w.hosts[inReach].Free = 0
 			}
-			s := w.swarm()
-			s.SomeOutOfReach = true
-			moves, _ := w.Dispatch(w.now, s, w.Queue(w.now, []seats.Need{need}, false))
+			moves, _ := w.Dispatch(w.now, w.swarm(), w.Queue(w.now, []seats.Need{need}, false))
 			if wanted := room || reason == seats.Lost; (len(moves) == 1) != wanted || wanted && (moves[0].To == inReach) != room {
 				t.Errorf("for reason %v, with room in reach: %v, the moves are %+v", reason, room, moves)
 			}
 		}
+	}
+}
+
+// B2784. One host can do the work, and a thousand that are drawn like it never finish.
+func TestHostsInReachThatNeverFinishCannotKeepARepairFromOneThatIsNot(t *testing.T) {
+	w := newClosedWorld(slices.Repeat([]identity.InvitationID{1}, 1001)...)
+	w.hosts[25].OutOfReach = true
+	if took := w.timeUntil(w.need(20, seats.Lost), 25); took < 15*time.Minute || took > 20*time.Minute {
+		t.Errorf("the host that is out of reach was asked after %v", took)
 	}
 }
