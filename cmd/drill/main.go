@@ -55,7 +55,7 @@ func newRoot() *cobra.Command {
 	flags.StringVar(&c.holdfast, "holdfast", "", "the `binary` to drill (default: the one beside drill)")
 	flags.StringVar(&c.dir, "dir", "", "keep the swarm in this `folder` (default: a temporary one)")
 	flags.Uint64Var(&c.seed, "seed", 0, "decides the data, the traffic and the faults (default: a fresh one)")
-	root.AddCommand(newDemo(c), newFiles(c), newLinks(c), newCrowd(c), newStorm(c), newPromises(c), newSim(c), newModel(c), newScale(c))
+	root.AddCommand(newDemo(c), newFiles(c), newLinks(c), newCrowd(c), newPeak(c), newStorm(c), newPromises(c), newSim(c), newModel(c), newScale(c))
 	return root
 }
 

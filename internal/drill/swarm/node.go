@@ -143,12 +143,16 @@ func WithFlag(argv []string, flag, value string) []string {
 // address source. It listens on 127.0.0.1, so the drill's own talk with it is
 // neither cut nor capped with source.
 func (s *Swarm) StartGateway(ctx context.Context, source netip.Addr) (*Node, error) {
+	return s.StartClient(ctx, "operator-"+source.String(), s.Holdfast, "gateway", "--config", s.Config, "--source", source.String(), "--open")
+}
+
+// StartClient starts a gateway or an S3 front, and has it listen on 127.0.0.1. The name is for its log.
+func (s *Swarm) StartClient(ctx context.Context, name string, argv ...string) (*Node, error) {
 	addr, err := FreePort(netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, "operator-"+source.String())}
-	n.Argv = []string{s.Holdfast, "gateway", "--config", s.Config, "--listen", addr.String(), "--source", source.String(), "--open"}
+	n := &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, name), Argv: append(argv, "--listen", addr.String())}
 	if err := n.Restart(); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ type Swarm struct {
 	Holdfast  string  `json:"-"` // the binary
 	Dir       string  `json:"-"`
 	Config    string  `json:"config"` // an operator's
+	Admin     string  `json:"admin"`  // the network's folder
 	Gateway   string  `json:"gateway"`
 	Dashboard string  `json:"dashboard"`
 	Nodes     []*Node `json:"nodes"` // as dev listed them
