@@ -44,6 +44,8 @@ type Answer struct {
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
 	// Fingerprint is a [slot.Fingerprinter]'s sum, if that was asked for and no slot is lost.
 	Fingerprint []byte `cbor:"3,keyasint,omitempty"`
+	// ShortOfProcessor is the host's word that it has lately had to wait for one. It comes only with a fingerprint.
+	ShortOfProcessor bool `cbor:"17,keyasint,omitempty"`
 	// Fingerprints has one for each slot, in answer to [Verify]. That of a lost slot is empty.
 	Fingerprints [][]byte `cbor:"4,keyasint,omitempty"`
 }

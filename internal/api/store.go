@@ -79,7 +79,13 @@ type OfferReply struct {
 	Contested bool `cbor:"115,keyasint,omitempty"`
 	// Provisional means that no room is held for the ticket. Its sender has no slot proved until [BeginCommit] has succeeded.
 	Provisional bool `cbor:"116,keyasint,omitempty"`
+	// Queued means that the ticket had to wait for processors. Fewer tickets with more files on each would need less of those.
+	Queued bool `cbor:"17,keyasint,omitempty"`
 }
+
+// ErrOverloaded refuses an offer that would have to wait long for processors. It says nothing against the offer's files.
+var ErrOverloaded = &rpc.Error{Code: rpc.Busy, Cause: "overloaded", RetryAfter: 250 * time.Millisecond,
+	Message: "the swarm's processors are busy with other stores; try again shortly"}
 
 // Stored reports whether the swarm has every file that was offered.
 func (r OfferReply) Stored() bool {

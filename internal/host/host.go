@@ -39,6 +39,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/host/traffic"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/cpu"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
@@ -80,6 +81,8 @@ type Host struct {
 	log     *slog.Logger
 	boot    uint64
 	started time.Time
+
+	processor cpu.Meter
 
 	store   *shelf.Store
 	state   *savedState

@@ -88,6 +88,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		if answer.Fingerprint, err = h.fingerprint(ctx, c, head, proved); err != nil {
 			return api.Answer{}, err
 		}
+		answer.ShortOfProcessor = h.processor.Short()
 	}
 	return answer, nil
 }

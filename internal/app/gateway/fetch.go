@@ -68,10 +68,10 @@ func (g *Gateway) inTurn(w http.ResponseWriter, r *http.Request, serve func() er
 		w.Header().Set("Connection", "close") // Or the server would wait for the body before it answers, and hold the turn.
 	}
 	defer inTransfer(r)()
-	if !g.enter(w, r, g.downloads, client.Unavailable) {
+	if !g.enter(w, r, &g.downloads, client.Unavailable) {
 		return
 	}
-	defer func() { <-g.downloads }()
+	defer func() { <-g.downloads.taken }()
 	if err := serve(); err != nil {
 		g.fail(w, r, err)
 	}

@@ -99,8 +99,8 @@ type Gateway struct {
 	mux       *http.ServeMux
 	names     http.Handler // nil if they are not served
 	pinned    pinnedVersions
-	uploads   chan struct{}
-	downloads chan struct{}
+	uploads   turns
+	downloads turns
 }
 
 // New returns a gateway to a swarm.
@@ -112,8 +112,8 @@ func New(swarm Swarm, config Config) *Gateway {
 		swarm:     swarm,
 		config:    config,
 		mux:       http.NewServeMux(),
-		uploads:   make(chan struct{}, cmp.Or(config.MaxUploads, DefaultMaxUploads)),
-		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads)),
+		uploads:   turns{taken: make(chan struct{}, cmp.Or(config.MaxUploads, DefaultMaxUploads)), sheds: true},
+		downloads: turns{taken: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads))},
 	}
 	g.mux.Handle("POST /files", g.counted("store", g.store))
 	// This takes HEAD too, and any path under /ipfs/, since the router's 404 would say that a file was never stored.
@@ -170,9 +170,9 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(g.config.Log.Handler(), slog.LevelWarn),
 	}
-	limitConnections(ctx, server, cap(g.uploads)+cap(g.downloads)+spareConnections)
+	limitConnections(ctx, server, cap(g.uploads.taken)+cap(g.downloads.taken)+spareConnections)
 	served := make(chan error, 1)
-	crowded := func() bool { return len(g.downloads) == cap(g.downloads) }
+	crowded := func() bool { return len(g.downloads.taken) == cap(g.downloads.taken) }
 	go func() { served <- server.Serve(idleListener{l, g.config.Idle, crowded}) }()
 	select {
 	case err := <-served:
@@ -189,12 +189,9 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 
 // enter waits a while for one of a bounded number of turns. If it reports true,
 // the caller must give the turn back; if not, the request has been answered.
-func (g *Gateway) enter(w http.ResponseWriter, r *http.Request, turns chan struct{}, code client.Code) bool {
-	select {
-	case turns <- struct{}{}:
+func (g *Gateway) enter(w http.ResponseWriter, r *http.Request, turns *turns, code client.Code) bool {
+	if turns.take(r.Context(), g.config.Queue) {
 		return true
-	case <-r.Context().Done():
-	case <-time.After(g.config.Queue):
 	}
 	w.Header().Set("Retry-After", "1")
 	refuse(w, http.StatusServiceUnavailable, code, "the gateway is at its limit of transfers; try again shortly")

@@ -25,10 +25,10 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer inTransfer(r)()
-	if !g.enter(w, r, g.uploads, client.Busy) {
+	if !g.enter(w, r, &g.uploads, client.Busy) {
 		return
 	}
-	defer func() { <-g.uploads }()
+	defer func() { <-g.uploads.taken }()
 
 	body := &upload{body: r.Body, size: r.ContentLength, conn: http.NewResponseController(w), idle: g.config.Idle}
 	var acked client.Copy

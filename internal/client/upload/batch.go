@@ -2,11 +2,13 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // A small file costs its hosts far more in calls, signatures and syncs than in bytes.
@@ -25,7 +27,7 @@ const maxLingers = 3
 type batcher struct {
 	mu      sync.Mutex
 	forming *batch
-	stores  int // small ones under way
+	stores  atomic.Int64 // small ones under way
 }
 
 type batch struct {
@@ -44,20 +46,12 @@ func (s *store) storeInBatch(ctx context.Context) error {
 	if file.bodies == nil || s.options.version != nil || s.options.Following() > 0 {
 		return s.offerUntilStored(ctx)
 	}
-	b, first := s.uploader.batcher.join(file)
-	defer s.uploader.batcher.leave()
+	defer s.uploader.batcher.enter()()
 	defer s.release()
-	if first {
-		s.sendBatch(ctx, b)
-	}
-	select {
-	case <-b.done:
-	case <-ctx.Done():
-		file.buffer = nil // The batch may still be sending it, so it must not be reused.
-		s.queued = !b.offered.Load()
-		return ctx.Err()
-	}
-	if t := b.tried; t != nil {
+	t, err := s.tryInBatches(ctx)
+	if err != nil {
+		return err
+	} else if t != nil {
 		s.history = t.history
 		if s.bad.set(hostFailed, t.bad.list(hostFailed)); s.takeRecoding(t) {
 			return errRecode
@@ -70,6 +64,37 @@ func (s *store) storeInBatch(ctx context.Context) error {
 		}
 	}
 	return s.offerUntilStored(ctx)
+}
+
+// tryInBatches returns the store that has tried the file's batch, or nil if the file was alone. When the swarm
+// is overloaded, the file joins another batch: a ticket for each file would add to the load.
+func (s *store) tryInBatches(ctx context.Context) (*store, error) {
+	_, bounded := ctx.Deadline()
+	for policy := newRetryPolicy(s.timing, s.files[0].entry.Code, bounded); ; {
+		began := time.Now()
+		b, first := s.uploader.batcher.join(s.files[0])
+		if first {
+			s.sendBatch(ctx, b)
+		}
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+			s.files[0].buffer = nil // The batch may still be sending it, so it must not be reused.
+			s.queued = !b.offered.Load()
+			return nil, ctx.Err()
+		}
+		if b.tried == nil || !errors.Is(b.tried.lastErr, api.ErrOverloaded) {
+			return b.tried, nil
+		}
+		s.release()
+		s.lastErr = b.tried.lastErr
+		var next step
+		if policy, next = policy.after(tryResult{ended: s.uploader.refusedAs(s.lastErr), took: time.Since(began)}, s.lastErr); next.giveUp {
+			return nil, s.lastErr
+		} else if !pause.For(ctx, next.pause) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // sendBatch makes a batch's one try. The batch takes files while it waits for the limiter.
@@ -86,7 +111,7 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 	if err == nil {
 		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
 	}
-	b.tried.batchFailed = b.tried.batchFailed || err != nil
+	b.tried.batchFailed, b.tried.lastErr = b.tried.batchFailed || err != nil, err
 }
 
 // join puts a file in the batch that is forming, or else in a new one, which the caller
@@ -94,13 +119,12 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 func (bs *batcher) join(file *encodedFile) (_ *batch, first bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	bs.stores++
 	size, b := file.slotSize(), bs.forming
 	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code; first {
 		b = bs.begin()
 	}
 	b.files, b.room = append(b.files, file), b.room-size
-	if b.room < size || len(b.files) == api.MaxBatch || bs.stores == 1 {
+	if b.room < size || len(b.files) == api.MaxBatch || bs.stores.Load() == 1 {
 		bs.close(b)
 	}
 	return b, first
@@ -115,10 +139,10 @@ func (bs *batcher) begin() *batch {
 	return bs.forming
 }
 
-func (bs *batcher) leave() {
-	bs.mu.Lock()
-	defer bs.mu.Unlock()
-	bs.stores--
+// enter counts a store as under way, until leave is called.
+func (bs *batcher) enter() (leave func()) {
+	bs.stores.Add(1)
+	return func() { bs.stores.Add(-1) }
 }
 
 // close has a batch take no more files. The caller holds the lock.

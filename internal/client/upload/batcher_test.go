@@ -17,9 +17,11 @@ func TestABatchWaitsOnlyBesideOtherStoresAndEndsWhenFull(t *testing.T) {
 			t.Fatal(err)
 		}
 		var bs batcher
+		bs.enter()
 		if lone, _ := bs.join(file); len(bs.finish(lone, time.Hour)) != 1 {
 			t.Fatalf("a lone store's batch has %d files", len(lone.files))
 		}
+		bs.enter()
 		b, _ := bs.join(file)
 		fit, began := int(batchBytes/file.slotSize()), time.Now()
 		for range fit - 1 {

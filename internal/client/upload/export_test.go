@@ -31,7 +31,7 @@ func (u *Uploader) TakeLimiterPlace()    { u.limiter.taken <- struct{}{} }
 func (u *Uploader) ReleaseLimiterPlace() { u.limiter.release() }
 
 // PretendAnotherStore has a batch wait for more files.
-func (u *Uploader) PretendAnotherStore() { u.batcher.stores = 1 }
+func (u *Uploader) PretendAnotherStore() { u.batcher.stores.Store(1) }
 
 func (u *Uploader) HoldsMemory() bool {
 	free := u.memory.TryAcquire(memoryBudget)

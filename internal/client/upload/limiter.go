@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/core"
@@ -9,21 +10,25 @@ import (
 )
 
 const (
-	// A client may always have minOpenOffers tickets for small files, and never more
+	// A client may have minOpenOffers tickets for small files, and never more
 	// than maxOpenOffers. Each takes n connections.
 	minOpenOffers, maxOpenOffers = 4, 32
 	// offerGap is the least time between offers beyond the minimum, in which the load
 	// of the last may show. It allows 500 tickets a second.
 	offerGap = 2 * time.Millisecond
+	// But for queuedLife after a keeper has said that processors are short, it has only queuedOffers. Files then
+	// gather in larger batches, which cost the swarm far less, and not as small ones in the keeper's queue.
+	queuedLife, queuedOffers = 2 * time.Second, 2
 )
 
-// ticketLimiter holds back stores of small files while the process is short of processor.
+// ticketLimiter holds back stores of small files while the process or the swarm is short of processor.
 // A thousand fit the memory budget, and their handshakes alone would keep its
 // fetches waiting, and make good keepers and hosts seem silent.
 type ticketLimiter struct {
 	front      chan struct{} // of the line
 	taken      chan struct{}
 	overloaded func() bool
+	queued     atomic.Int64 // when an offer last had to wait for the swarm's processors, in Unix nanoseconds
 }
 
 func newTicketLimiter(overloaded func() bool) *ticketLimiter {
@@ -36,6 +41,11 @@ func (t *ticketLimiter) acquire(ctx context.Context) error {
 		return err
 	}
 	defer func() { <-t.front }()
+	for len(t.taken) >= queuedOffers && since(&t.queued) < queuedLife {
+		if !pause.For(ctx, offerGap) {
+			return ctx.Err()
+		}
+	}
 	for wait := true; wait && len(t.taken) >= minOpenOffers; wait = t.overloaded() {
 		if !pause.For(ctx, offerGap) {
 			return ctx.Err()

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -31,11 +32,30 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 		}
 		if errs.CodeOf(err) != rpc.Unavailable {
 			s.heard = true
-			s.uploader.offered.Store(time.Now().UnixNano())
+			s.uploader.noteAnswer(reply, err)
 			return keeper, reply, err
 		}
 	}
 	return keeper, reply, fmt.Errorf("%w: %w", api.ErrNoKeeper, err)
+}
+
+func (u *Uploader) noteAnswer(reply api.OfferReply, err error) {
+	now := time.Now().UnixNano()
+	u.offered.Store(now)
+	if err == nil && reply.Hosts != nil {
+		u.ticketed.Store(now)
+	}
+	if reply.Queued || errors.Is(err, api.ErrOverloaded) {
+		u.limiter.queued.Store(now)
+	}
+}
+
+// refusedAs says how an offer that failed counts for the [retryPolicy].
+func (u *Uploader) refusedAs(err error) ending {
+	if errors.Is(err, api.ErrOverloaded) && since(&u.ticketed) < u.core.Timing().Limit {
+		return othersHadTurns
+	}
+	return offerRefused
 }
 
 // offerTo follows a keeper's referral, since the keeper knows better which of

@@ -36,6 +36,7 @@ type ending int
 const (
 	offerRefused    ending = iota
 	otherWasSending        // another client was at work on the file, which is as good as progress
+	othersHadTurns         // the swarm is overloaded, but takes this client's other stores, and so this one in time
 	ticketFailed           // or the copy that the swarm had already
 )
 
@@ -79,7 +80,7 @@ func (r retryPolicy) after(try tryResult, err error) (retryPolicy, step) {
 	switch try.ended {
 	case offerRefused:
 		next = r.refused(err, try.took, try.avoiding)
-	case otherWasSending:
+	case otherWasSending, othersHadTurns:
 		next = r.waited(try.took)
 	case ticketFailed:
 		next = r.failed(err, try.took, try.copiesLeft)
@@ -110,7 +111,7 @@ func (r *retryPolicy) refused(err error, took time.Duration, avoiding bool) step
 	return next
 }
 
-// waited follows an offer that found another client at work on the file.
+// waited follows an offer that found others at work.
 func (r *retryPolicy) waited(took time.Duration) step {
 	r.refusals, r.refusedFor, r.hopelessFor, r.avoidingFor = 0, 0, 0, 0
 	return step{pause: max(r.timing.Pause-took, 0)}

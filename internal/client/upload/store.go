@@ -187,7 +187,7 @@ func (s *store) try(ctx context.Context) (tryResult, error) {
 	keeper, reply, err := s.offerToAny(ctx)
 	switch {
 	case err != nil:
-		ended = offerRefused
+		ended = s.uploader.refusedAs(err)
 	case len(s.recodings) > 0:
 		ended, err = offerRefused, errRecode
 	case reply.MustWait():
@@ -228,7 +228,7 @@ func (s *store) lastError() error {
 		return s.lastErr
 	case s.heard || s.files == nil:
 		return rpc.Errorf(rpc.Busy, "the file was still on its way")
-	case s.queued || time.Since(time.Unix(0, s.uploader.offered.Load())) < s.core.Timing().Brief:
+	case s.queued || since(&s.uploader.offered) < s.core.Timing().Brief:
 		return errQueued
 	}
 	return errs.ErrNoAnswer

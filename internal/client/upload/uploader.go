@@ -14,6 +14,7 @@ import (
 	"errors"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -60,7 +61,10 @@ type Uploader struct {
 	keeperWatch keeperWatch
 	heldUp      atomic.Int64 // see [Uploader.HeldUp]
 	offered     atomic.Int64 // when a keeper last answered an offer, in Unix nanoseconds
+	ticketed    atomic.Int64 // when one last gave a ticket
 }
+
+func since(unixNano *atomic.Int64) time.Duration { return time.Since(time.Unix(0, unixNano.Load())) }
 
 // New returns an uploader whose streams may have as many more temporary files as spareSpools allows.
 func New(c *core.Core, finder Finder, roots Roots, spareSpools *semaphore.Weighted, allowSecrets bool) *Uploader {

@@ -204,7 +204,7 @@ func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, re
 	}
 	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator})
 	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
-	reply.Provisional = t.admission.kind == provisional
+	reply.Provisional, reply.Queued = t.admission.kind == provisional, t.queued
 	reply.Contested = reply.Provisional || s.table.contested(t)
 	s.ping(reply.Hosts...) // If one is silent, the keeper knows by the time that the client offers again.
 	return nil

@@ -32,8 +32,10 @@ const (
 )
 
 // place gives a ticket a place in an open group, opening one if need be.
-func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*group.Record, error) {
+func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (_ *group.Record, err error) {
 	if err := s.awaitRoomOnLinks(ctx, t); err != nil {
+		return nil, err
+	} else if t.queued, err = s.awaitProcessors(ctx, t); err != nil {
 		return nil, err
 	}
 	// An operator that hangs up must not make the hosts seem to fail.

@@ -33,18 +33,19 @@ func (s *Service) proveFiles(ctx context.Context, rec *group.Record, places grou
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	passed, fingerprints := make([]bool, len(rec.Seats)), make([][]byte, len(rec.Seats))
+	passed, short, fingerprints := make([]bool, len(rec.Seats)), make([]bool, len(rec.Seats)), make([][]byte, len(rec.Seats))
 	task.Each(len(rec.Seats), func(i int) {
 		if h, ok := s.Catalog.Host(rec.Seats[i].Host); ok {
 			q := challenge.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places)
 			q.Fingerprint = seed
 			a, err := s.Challenger.Ask(ctx, s.Client, q)
-			passed[i], fingerprints[i] = err == nil && a.Slots == judge.Passed, a.Fingerprint
+			passed[i], short[i], fingerprints[i] = err == nil && a.Slots == judge.Passed, a.ShortOfProcessor, a.Fingerprint
 			if err == nil && a.Slots == judge.Lied {
 				s.noteWrongProof(rec, h, places)
 			}
 		}
 	})
+	s.noteProcessors(rec, short)
 	for i, ok := range passed {
 		if !ok || checkEncoding && len(fingerprints[i]) != rec.Code.FingerprintSize() {
 			failed = append(failed, i)

@@ -142,14 +142,8 @@ func (s *Service) awaitRoomOnLinks(ctx context.Context, t *ticket) error {
 	if rate == 0 {
 		return nil
 	}
-	s.table.mu.Lock()
-	var turn <-chan struct{}
-	if s.table.tickets[t] { // Another store of its file may have ended it.
-		turn = s.table.sending.join(t, rate)
-	}
-	s.table.mu.Unlock()
 	select {
-	case <-turn:
+	case <-s.table.joinIfLive(t, func(t *ticket) <-chan struct{} { return s.table.sending.join(t, rate) }):
 		return nil
 	case <-t.done:
 	case <-ctx.Done():

@@ -28,6 +28,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
 	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/cpu"
 	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
@@ -46,6 +47,7 @@ type Service struct {
 	table       ticketTable
 	hostChecks  hostChecks
 	pings       pings
+	processor   cpu.Meter
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID]     // when each lately stored file was proved
 	provers     recent.Times[node.HostInGroup] // and by whom

@@ -35,6 +35,7 @@ type ticketTable struct {
 	keys    [maxShared]sharedKey
 	senders senders
 	sending sendQueue
+	working workQueue
 	waste   waste
 	sent    uint64 // how many tickets have come to their commit
 
@@ -68,6 +69,7 @@ type ticket struct {
 	yields    bool   // it has one file, of which the swarm had no copy, so it ends if another store makes one
 	swapping  bool   // it has asked for a host to be replaced
 	proving   bool   // its commit has begun
+	queued    bool   // it has had to wait for processors
 	advance   advance
 	done      chan struct{}
 
@@ -260,6 +262,7 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	close(t.done)
 	tt.noteUnfinished(t)
 	tt.sending.leave(t)
+	tt.working.leave(t)
 	if t.unreserve != nil {
 		t.unreserve()
 	}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -19,6 +20,8 @@ const (
 
 	// maxWait for a turn is followed by SlowDown.
 	maxWait = 5 * time.Second
+	// maxWriters may be served or waiting. Any more get SlowDown at once, so readers always find a connection.
+	maxWriters = maxConnections / 2
 )
 
 // turns has a token for each request of one kind that is being served.
@@ -27,10 +30,17 @@ type turns chan struct{}
 func (t turns) areTaken() bool { return len(t) == cap(t) }
 
 // gate keeps the kinds apart, so that readers, who are anonymous, cannot hold up writers.
-type gate struct{ downloads, listings, uploads, heads, writes turns }
+type gate struct {
+	downloads, listings, uploads, heads, writes turns
+
+	writers atomic.Int64
+}
 
 func newGate() *gate {
-	return &gate{make(turns, maxDownloads), make(turns, maxListings), make(turns, maxBodies), make(turns, maxHeads), make(turns, maxWrites)}
+	return &gate{
+		downloads: make(turns, maxDownloads), listings: make(turns, maxListings), heads: make(turns, maxHeads),
+		uploads: make(turns, maxBodies), writes: make(turns, maxWrites),
+	}
 }
 
 func (g *gate) turnsFor(c fiber.Ctx) *turns {
@@ -56,13 +66,20 @@ func (g *gate) serve(c fiber.Ctx) error {
 	if conn.listener.isFull() {
 		defer c.Response().SetConnectionClose()
 	}
+	wait := maxWait
+	if !isRead(c) {
+		defer g.writers.Add(-1)
+		if g.writers.Add(1) > maxWriters {
+			wait = 0
+		}
+	}
 	select {
 	case *wanted <- struct{}{}:
 		if conn.turn.Store(wanted); !isRead(c) {
 			defer served{conn}.Close() // Its answer is small, and anyone can be slow to send the rest of a body that is refused.
 		}
 		return c.Next()
-	case <-time.After(maxWait):
+	case <-time.After(wait):
 		conn.listener.setSpare(conn, time.Now())
 		return refuse(c, slowDown("too many requests of this kind are under way"))
 	}

@@ -49,6 +49,8 @@ type Answer struct {
 	Fingerprint []byte     // the host's word, if it was asked
 	roots       rootDigest // of one part of a routine question, if its slots passed
 	passed      group.List // of one part that was proved in full
+
+	ShortOfProcessor bool // as in [api.Answer]
 }
 
 // Outcome returns the worse of the outcomes for the slots and for the packing list.
@@ -128,6 +130,8 @@ type borrowedAnswer struct {
 	Proofs      []codec.Borrowed `cbor:"1,keyasint"`
 	List        codec.Borrowed   `cbor:"2,keyasint"`
 	Fingerprint codec.Borrowed   `cbor:"3,keyasint"`
+
+	ShortOfProcessor bool `cbor:"17,keyasint"`
 }
 
 // call makes one call, and checks its answer. The roots of [slot.BodyOnly] are left for the
@@ -161,7 +165,7 @@ func (q Question) check(asked api.Challenge, reply borrowedAnswer) (Answer, erro
 	} else {
 		a = q.checkAbridged(reply.Proofs, asked.Form)
 	}
-	a.Fingerprint = slices.Clone(reply.Fingerprint)
+	a.Fingerprint, a.ShortOfProcessor = slices.Clone(reply.Fingerprint), reply.ShortOfProcessor
 	if asked.ListDigest {
 		a.List = outcomeOf(reply.List, q.checkListDigest(reply.List))
 	} else if asked.List {
