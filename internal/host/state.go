@@ -64,8 +64,9 @@ type savedState struct {
 	trust  *identity.Trust
 	urgent chan struct{} // signals a change that should be saved now
 
-	saving       chan struct{} // a lock that a caller can give up on, if the disk hangs
-	saved        []byte
+	saving       chan struct{}             // a lock that a caller can give up on, if the disk hangs
+	saved        []byte                    // what the state file has
+	marks        *markWriter               // nil unless the next mark may be written in place
 	writingSince atomic.Pointer[time.Time] // nil between writes
 
 	mu      sync.Mutex
@@ -80,8 +81,13 @@ func loadState(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *savedStat
 	if err == nil {
 		m.current, err = decodeState(data)
 	}
+	if err == nil {
+		if err = m.current.applyMarkFile(fsys, data); err != nil {
+			m.current.Tally = nil // It may have lost a mark, so it must not count as a witness that remembers.
+		}
+	}
 	if err != nil && !disk.IsMissing(err) {
-		log.Warn("starting without the host's saved state", "error", err)
+		log.Warn("starting without all of the host's saved state", "error", err)
 	}
 	m.saved = data
 	// These fail only on another network's disk.
@@ -101,36 +107,50 @@ func KnownKeepers(dataDir string) ([]rpc.Peer, identity.SignedSet) {
 }
 
 func decodeState(data []byte) (r state, err error) {
-	const n = merkle.HashSize
-	if len(data) < n || merkle.Sum(data[n:]) != [n]byte(data) {
-		return r, errors.New("its checksum is wrong")
-	}
-	if err := codec.Unmarshal(data[n:], &r); err != nil {
+	if err := decodeWithChecksum(data, &r); err != nil {
 		return state{}, err
 	}
 	return r, nil
 }
 
-func (m *savedState) save() error { return m.saveWithin(context.Background()) }
+func withChecksum(v any) []byte {
+	body := codec.MustMarshal(v)
+	sum := merkle.Sum(body)
+	return append(sum[:], body...)
+}
 
-func (m *savedState) saveWithin(ctx context.Context) error {
+func decodeWithChecksum(data []byte, into any) error {
+	const n = merkle.HashSize
+	if len(data) < n || merkle.Sum(data[n:]) != [n]byte(data) {
+		return errors.New("its checksum is wrong")
+	}
+	return codec.Unmarshal(data[n:], into)
+}
+
+func (m *savedState) save() error { return m.saveWithin(context.Background(), false) }
+
+// saveWithin makes the state durable: in the mark file if that is allowed and will do, and otherwise in a new state file.
+func (m *savedState) saveWithin(ctx context.Context, inPlace bool) error {
 	select {
 	case m.saving <- struct{}{}:
 		defer func() { <-m.saving }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	body := codec.MustMarshal(m.get())
-	sum := merkle.Sum(body)
-	data := append(sum[:], body...)
-	if bytes.Equal(data, m.saved) {
-		return nil
-	}
 	m.writingSince.Store(new(time.Now()))
 	defer m.writingSince.Store(nil)
+	now := m.get()
+	if inPlace && m.marks != nil && m.marks.write(now) == nil {
+		return nil
+	}
+	data := withChecksum(now)
+	if !inPlace && bytes.Equal(data, m.saved) { // A mark needs more: the process that wrote the file may have died before its sync.
+		return nil
+	}
+	m.saved, m.marks = nil, nil // After an error the disk may have either file.
 	err := disk.WriteFile(m.fs, stateFile, data)
 	if err == nil {
-		m.saved = data
+		m.saved, m.marks = data, newMarkWriter(m.fs, now, data)
 	}
 	return err
 }
@@ -223,13 +243,19 @@ func (m *savedState) markAfter(generation uint64) *api.SignedMark {
 // noteMark remembers a mark if it is the highest so far, and signed by a keeper that
 // has not been revoked. A new revision can wait to be saved; a new generation cannot.
 func (m *savedState) noteMark(mark group.Mark, signed api.SignedMark) {
+	m.raiseMark(mark, signed, false)
+}
+
+// raiseMark is [savedState.noteMark], and spares a mark whose signature was checked a second check.
+func (m *savedState) raiseMark(mark group.Mark, signed api.SignedMark, checked bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.current.Mark != nil && mark.Compare(m.mark) <= 0 {
 		return
-	}
-	if _, err := openMark(signed, m.trust); err != nil {
-		return
+	} else if !checked {
+		if _, err := openMark(signed, m.trust); err != nil {
+			return
+		}
 	}
 	if mark.Generation != m.mark.Generation {
 		signal(m.urgent)
@@ -247,12 +273,16 @@ func (m *savedState) highestMark() group.Mark {
 // checking the host's. It also discards a removed keeper's mark, which could otherwise block all later
 // ones.
 func (m *savedState) replaceMark(mark group.Mark, signed api.SignedMark) {
+	m.discardVoidMark()
+	m.noteMark(mark, signed)
+}
+
+func (m *savedState) discardVoidMark() {
 	m.update(func(r *state) {
 		if r.Mark != nil && r.Mark.Void(m.trust) {
 			m.mark, r.Mark = group.Mark{}, nil
 		}
 	})
-	m.noteMark(mark, signed)
 }
 
 // saveMark returns nil once the disk has a working keeper's mark, or a later one. It fails at once while
@@ -262,11 +292,12 @@ func (m *savedState) saveMark(ctx context.Context, signed *identity.Signed[group
 	if err != nil {
 		return err
 	}
-	m.replaceMark(mark, api.SignedMark{Mark: signed})
+	m.discardVoidMark()
+	m.raiseMark(mark, api.SignedMark{Mark: signed}, true)
 	if since := m.writingSince.Load(); since != nil && time.Since(*since) > limit {
 		return errors.New("this host's disk hangs")
 	}
-	return m.saveWithin(ctx)
+	return m.saveWithin(ctx, true)
 }
 
 // reopenMark forgets a mark whose signer has been revoked. No keeper would believe that mark, and it would

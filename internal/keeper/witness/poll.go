@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -18,6 +19,7 @@ import (
 type contact struct {
 	forgetful   bool // its last answer was that of a host that has lost its memory
 	calling     bool
+	calledAt    time.Time
 	answeredAt  time.Time // when the last call that succeeded was sent
 	failedAt    time.Time
 	refusedAt   time.Time // when it last answered that it could not save a mark
@@ -31,14 +33,23 @@ type poll struct {
 	list   group.Holders
 	quorum int
 	save   bool                  // they are to save the catalog's mark
+	few    bool                  // until that is slow, it calls only [spareCalls] more than the quorum
 	asks   func(*view.Host) bool // optional; leaves some out
 	counts func(*view.Host, *contact) bool
+}
+
+// spareCalls lets a poll of few end without its slowest two.
+const spareCalls = 2
+
+// slowAfter is how long a witness should need to save a mark: a round trip with room to spare, and a sync.
+func (s *Service) slowAfter() time.Duration {
+	return s.Client.Latency().RoundTrip()*3/2 + 30*time.Millisecond
 }
 
 // poll calls the witnesses until a quorum of them counts. It gives up if the catalog may have gone back meanwhile.
 func (s *Service) poll(ctx context.Context, p poll) bool {
 	origin := s.Catalog.Generation().Origin()
-	for {
+	for slow := time.After(s.slowAfter()); ; {
 		count, calling, answered := s.callMissing(p)
 		if s.Catalog.Generation().Origin() != origin || s.CheckSet() != nil || count+calling < p.quorum {
 			return false
@@ -47,6 +58,8 @@ func (s *Service) poll(ctx context.Context, p poll) bool {
 		}
 		select {
 		case <-answered:
+		case <-slow:
+			p.few = false
 		case <-ctx.Done():
 			return false
 		}
@@ -55,9 +68,10 @@ func (s *Service) poll(ctx context.Context, p poll) bool {
 
 // callMissing returns how many witnesses count, and how many others are being called.
 func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struct{}) {
-	v := s.View()
+	v, slowAfter, slow := s.View(), s.slowAfter(), 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var idle []func()
 	for _, w := range p.list {
 		record, known := s.Catalog.HostByID(w.Host)
 		h, c := v.Host(record.Num), s.contacts[w.Host]
@@ -72,14 +86,23 @@ func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struc
 		case p.counts(h, c):
 			count++
 		case c.calling:
-			calling++
+			if calling++; time.Since(c.calledAt) > slowAfter {
+				slow++
+			}
 		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && rested(c.failedAt) && (!p.save || rested(c.refusedAt)):
-			c.calling, calling = true, calling+1
-			scanned := h.Status.Scanned
-			s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
+			idle = append(idle, func() {
+				c.calling, c.calledAt = true, time.Now()
+				s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, h.Status.Scanned, p.save) })
+			})
 		}
 	}
-	return count, calling, s.answered
+	if p.few {
+		idle = idle[:min(len(idle), max(0, p.quorum+spareCalls-(count+calling-slow)))]
+	}
+	for _, call := range idle {
+		call()
+	}
+	return count, calling + len(idle), s.answered
 }
 
 // mayCall leaves out a host that has been given up and has no seats. It joins again only while no keeper pings it.
@@ -93,7 +116,7 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	req := api.PingRequest{Generation: mark.Generation, SetNumber: s.Self.Trust().Set().Number}
 	var err error
 	if save {
-		req.SaveMark = new(identity.Sign(s.Self, mark))
+		req.SaveMark = s.signer.sign(s.Self, mark)
 	}
 	if scanned != mark.Generation { // The host's own mark may be the only sign of a loss, and ours would overwrite it.
 		_, err = s.ping(ctx, api.PingForMark, h, api.PingRequest{AskMark: true})
@@ -116,6 +139,22 @@ func (s *Service) call(ctx context.Context, h catalog.Host, c *contact, scanned 
 	if save {
 		c.told, c.saved, c.refusedAt = mark, mark, time.Time{}
 	}
+}
+
+// markSigner signs a mark once for all the witnesses. It is safe for concurrent use.
+type markSigner struct {
+	mu     sync.Mutex
+	mark   group.Mark
+	signed *identity.Signed[group.Mark]
+}
+
+func (m *markSigner) sign(self *identity.Self, mark group.Mark) *identity.Signed[group.Mark] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.signed == nil || m.mark != mark {
+		m.mark, m.signed = mark, new(identity.Sign(self, mark))
+	}
+	return m.signed
 }
 
 func (s *Service) endCall(c *contact) {

@@ -58,7 +58,7 @@ func (s *Service) tellOfTakeover(v *view.View) {
 		s.NoteTold(false)
 	} else if v.Session != 0 && len(g.Witnesses()) > 0 && !s.HasToldWitnesses(0) {
 		s.Tasks.Start(tellTask, nil, func(ctx context.Context) error {
-			if s.saveMark(ctx, g.Witnesses()) {
+			if s.saveMark(ctx, g.Witnesses(), false) {
 				s.NoteTold(true)
 			}
 			return nil
@@ -109,7 +109,7 @@ func (s *Service) replace(ctx context.Context, g belief.Generation, next group.H
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
 	now, old := time.Now(), g.Witnesses()
-	if !s.haveAnswered(ctx, g, old, now) || len(old) > 0 && (!s.haveAnswered(ctx, g, next, now) || !s.saveMark(ctx, next)) {
+	if !s.haveAnswered(ctx, g, old, now) || len(old) > 0 && (!s.haveAnswered(ctx, g, next, now) || !s.saveMark(ctx, next, false)) {
 		return nil
 	}
 	if err := s.Catalog.BeginReplacingWitnesses(ctx, g.Number, old, next); err != nil {

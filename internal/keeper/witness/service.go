@@ -33,7 +33,8 @@ type Service struct {
 	contacts map[identity.ID]*contact
 	answered chan struct{} // closed, and replaced, when any call ends
 
-	pages chargePages
+	pages  chargePages
+	signer markSigner
 
 	chosen, chargesDue time.Duration // steady times; only the tick uses them
 }
@@ -56,14 +57,15 @@ func (s *Service) Record(ctx context.Context) error {
 }
 
 func (s *Service) isSavedBy(ctx context.Context, list, former group.Holders) bool {
-	return len(list) > 0 && s.saveMark(ctx, list) && s.tellFormer(ctx, former)
+	return len(list) > 0 && s.saveMark(ctx, list, true) && s.tellFormer(ctx, former)
 }
 
-func (s *Service) saveMark(ctx context.Context, list group.Holders) bool {
+// saveMark has a quorum save the catalog's mark. For few, see [poll].
+func (s *Service) saveMark(ctx context.Context, list group.Holders, few bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 	defer cancel()
 	mark := s.Catalog.Mark()
-	return s.poll(ctx, poll{list: list, quorum: s.quorumOf(list).Write, save: true,
+	return s.poll(ctx, poll{list: list, quorum: s.quorumOf(list).Write, save: true, few: few,
 		counts: func(_ *view.Host, c *contact) bool { return c.saved.Compare(mark) >= 0 }})
 }
 
