@@ -34,6 +34,8 @@ type OfferRequest struct {
 	Alone bool `cbor:"6,keyasint,omitempty"`
 	// NoGuests insists on avoiding every guest, as well as the hosts in Avoid. If the invited hosts cannot fill a group, the earliest guests do.
 	NoGuests bool `cbor:"7,keyasint,omitempty"`
+	// Patient has the keeper wait for the proofs of a host that is silent, since the store has given up on such hosts before.
+	Patient bool `cbor:"17,keyasint,omitempty"`
 	// BatchFailed means that the file was in a batch of this client's that came to nothing, so it need not wait for that.
 	BatchFailed bool `cbor:"70,keyasint,omitempty"`
 	// Advance comes with a new version of a name. Without it a version is taken only as a further copy.
@@ -90,6 +92,14 @@ var ErrOverloaded = &rpc.Error{Code: rpc.Busy, Cause: "overloaded", RetryAfter: 
 // Stored reports whether the swarm has every file that was offered.
 func (r OfferReply) Stored() bool {
 	return len(r.Outcomes) > 0 && !slices.ContainsFunc(r.Outcomes, func(o Outcome) bool { return o != Stored })
+}
+
+// SlotsSentAgain is how many of the ticket's slots it costs to give up on one host.
+func (r OfferReply) SlotsSentAgain() int {
+	if r.Alone {
+		return 1
+	}
+	return len(r.Hosts)
 }
 
 // MustWait reports whether every file must be offered again.

@@ -58,7 +58,7 @@ func (s *store) confirm(ctx context.Context, c api.Copy) map[int]error {
 	asked := challengesOf(c, false)
 	failed := map[int]error{}
 	for range maxConfirmRounds {
-		if slow := s.confirmRound(ctx, c, false, asked, failed); !slow || ctx.Err() != nil {
+		if slow := s.confirmRound(ctx, c, false, s.patienceFor(c, len(c.Hosts)), asked, failed); !slow || ctx.Err() != nil {
 			break
 		}
 		maps.DeleteFunc(asked, func(i int, _ api.Confirmation) bool { return !errors.Is(failed[i], context.DeadlineExceeded) })
@@ -67,7 +67,7 @@ func (s *store) confirm(ctx context.Context, c api.Copy) map[int]error {
 }
 
 // confirmRound asks some of a copy's hosts, and brings failed up to date. It reports whether a good proof came slowly.
-func (s *store) confirmRound(ctx context.Context, c api.Copy, sample bool, asked map[int]api.Confirmation, failed map[int]error) (slow bool) {
+func (s *store) confirmRound(ctx context.Context, c api.Copy, sample bool, patience time.Duration, asked map[int]api.Confirmation, failed map[int]error) (slow bool) {
 	began, reading := time.Now(), time.Duration(0)
 	if !sample {
 		reading = core.CheckTime(c.Places.Span())
@@ -76,21 +76,26 @@ func (s *store) confirmRound(ctx context.Context, c api.Copy, sample bool, asked
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	awaited := maps.Clone(asked)
-	go s.countIfHeldUp(ctx, len(c.Hosts), len(c.Places), func() (hosts []rpc.Peer) {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, i := range slices.Sorted(maps.Keys(awaited)) {
-			hosts = append(hosts, c.Hosts[i])
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	round := s.core.Pinger.NewRound(c.Hosts)
+	go func() {
+		s.uploader.watchProofs(ctx, round, len(c.Places), patience)
+		giveUp(errProofSilent)
+	}()
+	for i := range c.Hosts {
+		q, ok := asked[i]
+		if !ok {
+			round.End(i)
+			continue
 		}
-		return hosts
-	})
-	for i, q := range asked {
 		calls.Go(func() {
 			err := s.uploader.confirmHost(ctx, c.Hosts[i], q)
+			if round.End(i); errors.Is(err, context.Canceled) {
+				err = cmp.Or(context.Cause(ctx), err)
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			delete(awaited, i)
 			if failed[i] = err; err == nil {
 				delete(failed, i)
 				slow = slow || time.Since(began) > s.timing.Brief+reading
@@ -221,6 +226,9 @@ func (s *store) unproved(keeper rpc.Peer, hosts []rpc.Peer, failed map[int]error
 			continue
 		}
 		err := errs.Because(failed[i], rpc.Busy, "host %s did not prove its slot", host.Addr)
+		if errors.Is(failed[i], errProofSilent) {
+			s.quickGiveUps++
+		}
 		if s.challengeFailed {
 			return s.doubt(keeper, err)
 		}

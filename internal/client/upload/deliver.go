@@ -139,7 +139,8 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	}
 	d.challenged = true
 	suspects, others := d.splitBySuspicion(sent)
-	if failed := d.confirmSuspects(ctx, sent, suspects); len(failed) > 0 {
+	patience := d.patienceFor(sent, d.offer.SlotsSentAgain())
+	if failed := d.confirmSuspects(ctx, sent, patience, suspects); len(failed) > 0 {
 		d.spoiled = true
 		return failed, ctx.Err()
 	}
@@ -147,8 +148,8 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	defer cancel()
 	unconfirmed := make(chan map[int]error, 1)
 	if !d.offer.Alone {
-		go func() { unconfirmed <- d.confirmSent(confirming, sent, others) }()
-	} else if failed := d.confirmSent(ctx, sent, others); len(failed) > 0 {
+		go func() { unconfirmed <- d.confirmSent(confirming, sent, patience, others) }()
+	} else if failed := d.confirmSent(ctx, sent, patience, others); len(failed) > 0 {
 		d.spoiled = true
 		return failed, ctx.Err()
 	} else {

@@ -18,7 +18,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	if _, err := s.core.Welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
+	req := api.OfferRequest{SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter, Patient: s.isPatient()}
 	req.Avoid, req.Insist = s.bad.forOffer(s.core.Pinger.SilentHosts(), func(host identity.ID) bool { return s.core.Pinger.SilentFor(host, s.timing.SlowHost) })
 	req.Following, req.Advance = s.options.Following()+s.options.Spare, s.advance()
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()

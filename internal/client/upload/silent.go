@@ -5,22 +5,34 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // A [stallWatch] must be patient, since a slow host and a silent one look alike to a sender. A ping tells them apart
-// in under a second. This is done only while slots are being sent: hosts keep what they have proved, so
-// a try that was given up any later would leave a copy.
+// in under a second. Hosts keep what they have proved, so a try that is given up after the upload leaves
+// a copy. The store then waits a little longer: see [api.ProofPatience].
 
 // maxQuickGiveUps is how many times a store gives up on hosts for their pings. After that it waits
 // for them, as there may be no others. Those tries do not count among its [maxTickets].
 const maxQuickGiveUps = 3
 
+// maxSpareCopies is how many copies a store leaves before it waits for the proofs of hosts that are silent.
+const maxSpareCopies = 2
+
+// isPatient reports whether the store has given up too often to do so again for a host's silence.
+func (s *store) isPatient() bool {
+	return s.quickGiveUps >= maxQuickGiveUps || s.copiesLeft >= maxSpareCopies
+}
+
 // pingGap is for how long an answer spares a slow host the next ping.
 const pingGap = 300 * time.Millisecond
 
-var errHostSilent = errors.New("it has gone silent")
+var (
+	errHostSilent = errors.New("it has gone silent")
+	// errProofSilent is not [errHostSilent], since a try that ends so has left a copy.
+	errProofSilent = errors.New("it went silent")
+)
 
 // noteUnanswered takes the hosts that have proved a file to a keeper, and those of them that failed the client's
 // challenge. If one is silent, the store's next offer is not to be given that copy, and the same wait, again.
@@ -32,27 +44,28 @@ func (s *store) noteUnanswered(hosts []rpc.Peer, failed map[int]error) {
 	}
 }
 
-// HeldUp returns how many files' stores are waiting for a silent host to prove its slot. That can take
-// half a minute, in which they use no link, so a caller that limits its stores need not count them.
+// HeldUp returns how many files' stores are waiting for a silent host to prove its slot. They use
+// no link meanwhile, so a caller that limits its stores need not count them.
 func (u *Uploader) HeldUp() int { return int(u.heldUp.Load()) }
 
-// countIfHeldUp counts a store among those that are [Uploader.HeldUp], from when one of the last few
-// hosts that it awaits is silent until ctx ends.
-func (s *store) countIfHeldUp(ctx context.Context, n, files int, awaited func() []rpc.Peer) {
-	for pause.For(ctx, pingGap+4*s.core.RPC.Latency().RoundTrip()) {
-		hosts := awaited()
-		if len(hosts) > mostStragglers(n) {
-			continue
-		}
-		for _, host := range hosts {
-			if s.core.Pinger.Ping(host); s.core.Pinger.Silent(host.ID) {
-				s.uploader.heldUp.Add(int64(files))
-				<-ctx.Done()
-				s.uploader.heldUp.Add(-int64(files))
-				return
-			}
-		}
+// watchProofs returns once ctx has ended, or, unless the patience is zero, once a round of challenges has waited that long for silent hosts alone.
+func (u *Uploader) watchProofs(ctx context.Context, round *api.Round, files int, patience time.Duration) {
+	if !round.AwaitSilence(ctx, 0) {
+		return
 	}
+	u.heldUp.Add(int64(files))
+	defer u.heldUp.Add(-int64(files))
+	if patience == 0 || !round.AwaitSilence(ctx, patience) {
+		<-ctx.Done()
+	}
+}
+
+// patienceFor returns the patience for [Uploader.watchProofs].
+func (s *store) patienceFor(c api.Copy, slotsSentAgain int) time.Duration {
+	if s.isPatient() {
+		return 0
+	}
+	return api.ProofPatience(c.Places, slotsSentAgain)
 }
 
 // silentSlots pings the hosts that hold up an attempt, and returns the indexes of those to give up on.

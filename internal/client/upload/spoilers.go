@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 )
@@ -27,13 +28,13 @@ func (d *delivery) splitBySuspicion(sent api.Copy) (suspects, others map[int]api
 }
 
 // confirmSuspects challenges fewer than k hosts at a time, and stops at a failure. Otherwise k could pass beside one that fails, and keep a copy.
-func (d *delivery) confirmSuspects(ctx context.Context, sent api.Copy, suspects map[int]api.Confirmation) map[int]error {
+func (d *delivery) confirmSuspects(ctx context.Context, sent api.Copy, patience time.Duration, suspects map[int]api.Confirmation) map[int]error {
 	for indexes := range slices.Chunk(slices.Sorted(maps.Keys(suspects)), max(1, d.files[0].entry.Code.K-1)) {
 		asked := map[int]api.Confirmation{}
 		for _, i := range indexes {
 			asked[i] = suspects[i]
 		}
-		if failed := d.confirmSent(ctx, sent, asked); len(failed) > 0 {
+		if failed := d.confirmSent(ctx, sent, patience, asked); len(failed) > 0 {
 			return failed
 		}
 	}
@@ -41,9 +42,9 @@ func (d *delivery) confirmSuspects(ctx context.Context, sent api.Copy, suspects 
 }
 
 // confirmSent puts some challenges to the hosts that have just been sent their slots, and remembers those that fail.
-func (d *delivery) confirmSent(ctx context.Context, sent api.Copy, asked map[int]api.Confirmation) map[int]error {
+func (d *delivery) confirmSent(ctx context.Context, sent api.Copy, patience time.Duration, asked map[int]api.Confirmation) map[int]error {
 	failed := map[int]error{}
-	if d.confirmRound(ctx, sent, true, asked, failed); ctx.Err() == nil {
+	if d.confirmRound(ctx, sent, true, patience, asked, failed); ctx.Err() == nil {
 		for _, i := range d.hostsAtFault(failed) {
 			d.bad.note(sent.Hosts[i].ID, hostSpoiled, d.afterDeadline())
 		}

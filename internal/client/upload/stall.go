@@ -2,6 +2,8 @@ package upload
 
 import (
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 const (
@@ -105,9 +107,6 @@ func (w *stallWatch) draining() time.Duration {
 	return time.Duration(float64(w.shared) * float64(min(w.furthest, hiddenBytes)+1) / float64(w.furthest+1))
 }
 
-// mostStragglers is how many of n hosts may be taken for silent together. With more, the fault may be in our own link.
-func mostStragglers(n int) int { return max(1, n/4) }
-
 // stragglers returns the slots that all the others wait for, if those are few, and one of the others.
 func (w *stallWatch) stragglers() (indexes []int, other int) {
 	for i, s := range w.slots {
@@ -117,7 +116,7 @@ func (w *stallWatch) stragglers() (indexes []int, other int) {
 			other = i
 		}
 	}
-	if len(indexes) > mostStragglers(len(w.slots)) {
+	if len(indexes) > api.MostStragglers(len(w.slots)) {
 		return nil, 0
 	}
 	return indexes, other

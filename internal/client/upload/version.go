@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
@@ -76,19 +75,25 @@ func (s *store) saveCommitNote(ctx context.Context, keeper rpc.Peer, c api.Copy)
 	note, enough := slot.SignCommit(s.core.RPC.Self(), place.Entry.Root), place.Entry.Code.N-place.Entry.Code.K+1
 	ctx, cancel := context.WithTimeout(ctx, max(s.timing.Limit, s.timing.SlowHost))
 	defer cancel()
-	saved, failed := 0, map[int]error{}
+	saved, failed, round := 0, map[int]error{}, s.core.Pinger.NewRound(c.Hosts)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for i, host := range c.Hosts {
 		calls.Go(func() {
 			req := api.NoteToSave{Shelf: group.ShelfID{Group: c.Group, Index: i}, Offset: place.Offset, Note: note}
 			_, err := core.CallWhileBusy(ctx, s.core, api.SaveCommitNote, host, req)
+			round.End(i)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				failed[i] = err
 			} else if saved++; saved == enough {
-				time.AfterFunc(s.timing.Brief, cancel)
+				go func() { // The others are waited for briefly, and only while they answer.
+					defer cancel()
+					briefly, stop := context.WithTimeout(ctx, s.timing.Brief)
+					defer stop()
+					round.AwaitSilence(briefly, 0)
+				}()
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -42,7 +43,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 		return api.CommitReply{}, err
 	}
 	s.table.beginCommit(t)
-	if failed, mismatch := s.proveFiles(ctx, proved, places, true); failed != nil || mismatch != nil {
+	if failed, mismatch := s.proveFiles(ctx, proved, places, true, time.Duration(t.patience.Load())); failed != nil || mismatch != nil {
 		t.noteMismatch(proved, mismatch)
 		_, err := s.table.renew(from.ID, id, s.Deadline.CallTimeout())
 		return api.CommitReply{Failed: failed, Mismatch: mismatch}, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -54,7 +55,7 @@ func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files [
 	}
 	ids := slices.SortedFunc(maps.Keys(places), func(a, b group.ID) int { return slices.Compare(a[:], b[:]) })
 	copies := make([]api.Copy, len(ids))
-	task.Each(len(ids), func(i int) { copies[i], _ = s.wholeCopy(ctx, ids[i], inOrder(places[ids[i]]), !req.SkipProof) })
+	task.Each(len(ids), func(i int) { copies[i], _ = s.wholeCopy(ctx, ids[i], inOrder(places[ids[i]]), req) })
 	avoided := func(host rpc.Peer) bool { return req.Insist && !req.SkipProof && slices.Contains(req.Avoid, host.ID) }
 	copies = slices.DeleteFunc(copies, func(c api.Copy) bool { return c.Hosts == nil || slices.ContainsFunc(c.Hosts, avoided) })
 	for _, f := range files {
@@ -89,15 +90,26 @@ func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
 // wholeCopy returns where some files of a group are, if they seem whole and, if
 // asked, prove it. A listed file need not have been committed: hosts keep the slots of a store that
 // was refused, and those join the list. So its encoding is checked too, unless that has been done.
-func (s *Service) wholeCopy(ctx context.Context, id group.ID, places group.List, prove bool) (api.Copy, bool) {
+func (s *Service) wholeCopy(ctx context.Context, id group.ID, places group.List, req api.OfferRequest) (api.Copy, bool) {
 	rec, ok := s.Catalog.Group(id)
 	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(rec, p) }) {
 		return api.Copy{}, false
 	}
-	if unchecked := !s.encodingChecked(rec, places); prove || unchecked {
-		if failed, mismatch := s.proveFiles(ctx, rec, places, unchecked); failed != nil || mismatch != nil {
+	if unchecked := !s.encodingChecked(rec, places); !req.SkipProof || unchecked {
+		if failed, mismatch := s.proveFiles(ctx, rec, places, unchecked, s.patienceForCopy(rec, places, req)); failed != nil || mismatch != nil {
 			return api.Copy{}, false
 		}
 	}
 	return api.Copy{Group: id, Hosts: s.PeersOf(rec), Places: places}, true
+}
+
+// patienceForCopy is the patience for [Service.proveFiles]. One missed ping is enough if the client has already waited for one of the hosts.
+func (s *Service) patienceForCopy(rec *group.Record, places group.List, req api.OfferRequest) time.Duration {
+	switch {
+	case req.Patient:
+		return 0
+	case !req.SkipProof && slices.ContainsFunc(s.PeersOf(rec), func(host rpc.Peer) bool { return slices.Contains(req.Avoid, host.ID) }):
+		return time.Nanosecond
+	}
+	return api.ProofPatience(places, rec.Code.N)
 }

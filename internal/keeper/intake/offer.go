@@ -206,6 +206,9 @@ func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, re
 	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
 	reply.Provisional, reply.Queued = t.admission.kind == provisional, t.queued
 	reply.Contested = reply.Provisional || s.table.contested(t)
+	if !req.Patient {
+		t.patience.Store(int64(api.ProofPatience(t.places, reply.SlotsSentAgain())))
+	}
 	s.ping(reply.Hosts...) // If one is silent, the keeper knows by the time that the client offers again.
 	return nil
 }

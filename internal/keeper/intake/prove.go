@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -24,7 +25,9 @@ import (
 //
 // With checkEncoding it also asks for fingerprints, and returns them if all were given and they
 // disagree. That counts against no host either, or an operator could frame one with a wrong slot.
-func (s *Service) proveFiles(ctx context.Context, rec *group.Record, places group.List, checkEncoding bool) (failed []int, _ *api.Mismatch) {
+//
+// Unless the patience is zero, it gives up on the last few hosts once they have been silent for that long.
+func (s *Service) proveFiles(ctx context.Context, rec *group.Record, places group.List, checkEncoding bool, patience time.Duration) (failed []int, _ *api.Mismatch) {
 	var seed slot.Seed
 	within := s.Deadline.CallTimeout()
 	if checkEncoding {
@@ -34,7 +37,15 @@ func (s *Service) proveFiles(ctx context.Context, rec *group.Record, places grou
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	passed, short, fingerprints := make([]bool, len(rec.Seats)), make([]bool, len(rec.Seats)), make([][]byte, len(rec.Seats))
+	round := s.pings.NewRound(s.PeersOf(rec))
+	if patience > 0 {
+		go func() {
+			defer cancel()
+			round.AwaitSilence(ctx, patience)
+		}()
+	}
 	task.Each(len(rec.Seats), func(i int) {
+		defer round.End(i)
 		if h, ok := s.Catalog.Host(rec.Seats[i].Host); ok {
 			q := challenge.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places)
 			q.Fingerprint = seed

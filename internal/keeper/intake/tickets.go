@@ -65,11 +65,12 @@ type ticket struct {
 	placed    time.Time // zero until it has a place
 	expires   time.Time
 	admission admission
-	sentAs    uint64 // its number among those that have come to their commit
-	yields    bool   // it has one file, of which the swarm had no copy, so it ends if another store makes one
-	swapping  bool   // it has asked for a host to be replaced
-	proving   bool   // its commit has begun
-	queued    bool   // it has had to wait for processors
+	sentAs    uint64       // its number among those that have come to their commit
+	yields    bool         // it has one file, of which the swarm had no copy, so it ends if another store makes one
+	swapping  bool         // it has asked for a host to be replaced
+	proving   bool         // its commit has begun
+	queued    bool         // it has had to wait for processors
+	patience  atomic.Int64 // a duration; see [Service.proveFiles]
 	advance   advance
 	done      chan struct{}
 
