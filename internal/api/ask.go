@@ -56,14 +56,33 @@ var ErrOneDenial = rpc.Errorf(rpc.Unavailable, "one keeper knows of no such file
 // set has no such member. A commit needs most members, so one of them is running. They are asked in a new order
 // each time, or one that refuses could stop a caller for good.
 func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) error {
-	set := k.client.Self().Trust().Set()
-	witnesses := slices.DeleteFunc(slices.Clone(set.Keepers[:set.Members]), func(id identity.ID) bool { return id == keeper })
-	if len(witnesses) == 0 {
+	peers, needed := k.witnessesFor(keeper)
+	if !needed {
 		return nil
 	}
-	peers := slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) })
 	_, err := ask(ctx, k, peers, Witness, c, 1, hedgeAfter)
 	return err
+}
+
+// AskWitnessAhead is [AskWitness] for a copy whose commit is under way, and reports whether one member has confirmed it. It asks nobody
+// if keepers are so near that the round trip which this saves is not worth the wait at the witness.
+func AskWitnessAhead(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) bool {
+	peers, _ := k.witnessesFor(keeper)
+	if len(peers) == 0 || k.client.Latency().RoundTripTo(keeper) < 2*WitnessPoll {
+		return false
+	}
+	c.Coming = true
+	_, err := Witness.Do(ctx, k.client, peers[0], c)
+	return err == nil
+}
+
+// WitnessPoll is how often a witness looks for a copy that is [Copy.Coming].
+const WitnessPoll = 10 * time.Millisecond
+
+func (k *Keepers) witnessesFor(keeper identity.ID) (_ []rpc.Peer, needed bool) {
+	set := k.client.Self().Trust().Set()
+	witnesses := slices.DeleteFunc(slices.Clone(set.Keepers[:set.Members]), func(id identity.ID) bool { return id == keeper })
+	return slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) }), len(witnesses) > 0
 }
 
 // ErrNoSuchCopy is a witness's refusal.

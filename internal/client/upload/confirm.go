@@ -163,7 +163,7 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 	var err error
 	for i, c := range copies {
 		if len(failed[i]) == 0 {
-			err = cmp.Or(err, s.accept(ctx, keeper, c, false))
+			err = cmp.Or(err, s.accept(ctx, keeper, c, acceptance{}))
 		} else if err == nil {
 			err = s.unconfirmed(keeper, c.Hosts, failed[i])
 		}
@@ -174,17 +174,26 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 	return err
 }
 
+// acceptance is what is known of a copy that is to be accepted.
+type acceptance struct {
+	sent      bool // by this store
+	witnessed bool // a second keeper has said that it has this very copy
+}
+
 // accept counts a copy whose hosts have passed the challenge, once a second keeper has it in its catalog.
 // The hosts may all belong to whoever has the first keeper's key. Only then does a version get its commit note, which cannot be taken back.
-func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, sent bool) error {
+func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, how acceptance) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timing.Call)
 	defer cancel()
-	if err := api.AskWitness(ctx, s.core.Keepers, keeper.ID, c); err != nil {
-		return s.doubt(keeper, errs.Because(err, rpc.Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
-	} else if err := s.saveCommitNote(ctx, keeper, c); err != nil {
+	if !how.witnessed {
+		if err := api.AskWitness(ctx, s.core.Keepers, keeper.ID, c); err != nil {
+			return s.doubt(keeper, errs.Because(err, rpc.Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
+		}
+	}
+	if err := s.saveCommitNote(ctx, keeper, c); err != nil {
 		return err
 	}
-	s.confirmed.add(c, sent)
+	s.confirmed.add(c, how.sent)
 	return nil
 }
 

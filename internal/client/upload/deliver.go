@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -123,7 +124,7 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 	}
 }
 
-// commit challenges the hosts while the keeper does, so that it adds no round trip.
+// commit challenges the hosts while the keeper does, and asks the second keeper meanwhile, so that neither adds a round trip.
 // It is no part of the upload, since a host keeps for good what it has proved. In a group of one
 // file the client's challenge comes first, as a host can be replaced only before the commit.
 func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
@@ -155,6 +156,8 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	} else {
 		unconfirmed <- nil
 	}
+	var witnessed atomic.Bool
+	go func() { witnessed.Store(api.AskWitnessAhead(confirming, d.core.Keepers, d.keeper.ID, sent)) }()
 	reply, err := callKeeper(ctx, d.store, d.keeper, api.Commit, d.offer.ID)
 	if err != nil {
 		return nil, err
@@ -163,7 +166,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		failed := <-unconfirmed
 		d.noteUnanswered(sent.Hosts, failed)
 		if err = d.unconfirmed(d.keeper, sent.Hosts, failed); err == nil {
-			err = d.accept(ctx, d.keeper, sent, true)
+			err = d.accept(ctx, d.keeper, sent, acceptance{sent: true, witnessed: witnessed.Load()})
 		}
 		return nil, err
 	} else if reply.Mismatch != nil {

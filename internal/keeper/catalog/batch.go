@@ -10,9 +10,13 @@ import (
 func submit[T any](ctx context.Context, queue chan<- T, request T, done <-chan error) error {
 	select {
 	case queue <- request:
+		return await(ctx, done)
 	case <-ctx.Done():
 		return noQuorum(ctx.Err())
 	}
+}
+
+func await(ctx context.Context, done <-chan error) error {
 	select {
 	case err := <-done:
 		return err

@@ -93,7 +93,7 @@ type Catalog struct {
 
 	reload     chan struct{} // asks the mirror to start afresh
 	syncs      chan chan<- error
-	commits    chan *commit
+	commits    chan []*commit
 	enrolments chan enrolment
 	race       enrolmentRace
 	writes     chan *queuedWrite
@@ -125,7 +125,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 		state:      mirror,
 		reload:     make(chan struct{}, 1),
 		syncs:      make(chan chan<- error),
-		commits:    make(chan *commit),
+		commits:    make(chan []*commit),
 		enrolments: make(chan enrolment),
 		writes:     make(chan *queuedWrite),
 	}

@@ -49,13 +49,36 @@ func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Pla
 	return c.CommitVersion(ctx, rec, place, operator, nil)
 }
 
-func (c *Catalog) serveCommits(ctx context.Context) {
-	for batch := range batches(ctx, c.commits, maxCommits) {
-		if len(batch) > maxWithSwaps && slices.ContainsFunc(batch, (*commit).swaps) {
-			c.commitTogether(ctx, batch[:maxWithSwaps])
-			batch = batch[maxWithSwaps:]
+// CommitAll is [Catalog.CommitVersion] for some places of one group, and returns the outcome of each. They
+// take one write to etcd, if they fit. Sent one by one, the first would go alone, and the others wait for it.
+func (c *Catalog) CommitAll(ctx context.Context, rec *group.Record, places group.List, operator Operator, swap *HeadSwap) []error {
+	requests := make([]*commit, len(places))
+	for i, place := range places {
+		if !belongs(place, rec) {
+			return slices.Repeat([]error{fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)}, len(places))
 		}
-		c.commitTogether(ctx, batch)
+		requests[i] = &commit{rec: rec, place: place, operator: operator, swap: swap, done: make(chan error, 1)}
+	}
+	errs := make([]error, len(places))
+	for i, request := range requests {
+		if i == 0 {
+			errs[i] = submit(ctx, c.commits, requests, request.done)
+		} else {
+			errs[i] = await(ctx, request.done)
+		}
+	}
+	return errs
+}
+
+func (c *Catalog) serveCommits(ctx context.Context) {
+	for calls := range batches(ctx, c.commits, maxCommits) {
+		waiting, most := slices.Concat(calls...), maxCommits
+		if slices.ContainsFunc(waiting, (*commit).swaps) {
+			most = maxWithSwaps
+		}
+		for batch := range slices.Chunk(waiting, most) {
+			c.commitTogether(ctx, batch)
+		}
 	}
 }
 

@@ -99,11 +99,7 @@ func (c *Catalog) NamesWith(match func(NameHead) bool) (names []slot.Name) {
 
 // CommitVersion is [Catalog.Commit], and in the same transaction makes the version its name's head, unless swap is nil.
 func (c *Catalog) CommitVersion(ctx context.Context, rec *group.Record, place group.Place, operator Operator, swap *HeadSwap) error {
-	if !belongs(place, rec) {
-		return fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)
-	}
-	request := &commit{rec: rec, place: place, operator: operator, swap: swap, done: make(chan error, 1)}
-	return submit(ctx, c.commits, request, request.done)
+	return c.CommitAll(ctx, rec, group.List{place}, operator, swap)[0]
 }
 
 func headKey(name slot.Name) string { return kindHead + string(name.Owner[:]) + name.Label }

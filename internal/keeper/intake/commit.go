@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -27,6 +28,13 @@ func (s *Service) renew(_ context.Context, from rpc.Caller, id api.TicketID) (rp
 func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) (api.CommitReply, error) {
 	t, err := s.table.renew(from.ID, id, s.Deadline.CommitLease())
 	if err != nil {
+		return api.CommitReply{}, err
+	}
+	if err = s.awaitCatchUp(ctx, t.read, from); err == node.ErrNoQuorum { // An election may have ended since.
+		err = s.awaitCatchUp(ctx, s.beginCatchUp(), from)
+	}
+	if err != nil {
+		s.table.release(t)
 		return api.CommitReply{}, err
 	}
 	if t.group.alone { // so that the hosts that are proved are those that stay
@@ -53,15 +61,15 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	// The slots are kept from now on, so the operator may not hang up to avoid the charge.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.CallTimeout())
 	defer cancel()
-	errs := make([]error, len(places))
-	task.Each(len(places), func(i int) {
-		if errs[i] = s.enter(ctx, s.payerOf(t, from), proved, places[i], t.advance.swap); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
+	errs := s.enter(ctx, s.payerOf(t, from), proved, places, t.advance.swap)
+	for i, err := range errs {
+		if err != errGroupChanged && !errors.Is(err, catalog.ErrOverQuota) {
 			s.table.charged(t.group, places[i])
 		}
-		if errs[i] == nil {
+		if err == nil {
 			s.noteStored(from.ID, places[i].Entry)
 		}
-	})
+	}
 	if err = cmp.Or(errs...); err == nil {
 		s.table.committed(t, proved.ChosenBy == nil)
 		err = s.witnesses.Record(ctx)
@@ -70,27 +78,37 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 	return api.CommitReply{Stored: err == nil, Contended: contended}, err
 }
 
-// enter commits a place, if its group still has the hosts that proved it.
-func (s *Service) enter(ctx context.Context, payer catalog.Operator, proved *group.Record, place group.Place, swap *catalog.HeadSwap) error {
+// enter commits some places together, if their group still has the hosts that proved them. It returns the outcome of each.
+func (s *Service) enter(ctx context.Context, payer catalog.Operator, proved *group.Record, places group.List, swap *catalog.HeadSwap) []error {
 	if s.CheckSet() != nil { // The keeper is about to leave etcd, and this catalog may be a second one.
-		return s.Unavailable()
+		return slices.Repeat([]error{s.Unavailable()}, len(places))
 	}
+	errs := slices.Repeat([]error{errGroupChanged}, len(places))
 	if s.View().HasStandIn(proved) { // An invitation has been revoked since the ticket.
-		return errGroupChanged
+		return errs
 	}
-	for rec := proved; ; {
-		err := s.Catalog.CommitVersion(ctx, rec, place, payer, swap)
-		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
-			return err
-		} else if !errors.Is(err, catalog.ErrConflict) {
-			return s.Unavailable()
+	for rec, left := proved, indexes(len(places)); ; {
+		var tried group.List
+		for _, i := range left {
+			tried = append(tried, places[i])
+		}
+		var conflicts []int
+		for j, err := range s.Catalog.CommitAll(ctx, rec, tried, payer, swap) {
+			switch i := left[j]; {
+			case err == nil || errors.Is(err, catalog.ErrOverQuota):
+				errs[i] = err
+			case errors.Is(err, catalog.ErrConflict):
+				conflicts = append(conflicts, i)
+			default:
+				errs[i] = s.Unavailable()
+			}
 		}
 		// A late challenge changes the record too, and that need not undo a store.
 		newer, ok := s.Catalog.Group(rec.ID)
-		if !ok || newer.Version == rec.Version || newer.Stage != group.Open || !slices.Equal(newer.Seats, proved.Seats) || groups.Damaged(newer) {
-			return errGroupChanged
+		if conflicts == nil || !ok || newer.Version == rec.Version || newer.Stage != group.Open || !slices.Equal(newer.Seats, proved.Seats) || groups.Damaged(newer) {
+			return errs
 		}
-		rec = newer
+		rec, left = newer, conflicts
 	}
 }
 

@@ -25,14 +25,21 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 		at := slices.IndexFunc(v.Keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
 		return api.OfferReply{Keeper: &v.Keepers[at].Peer}, nil
 	}
-	// Another keeper may just have revoked this key, or charged its quota.
-	if s.Catalog.Sync(ctx) != nil {
-		return api.OfferReply{}, node.ErrNoQuorum
+	ahead, read := s.mayGoAhead(v, from, req), s.beginCatchUp()
+	if ahead && s.checkKey(from) == nil {
+		// A refusal that only asks for another try cannot be wrong for long, and may have waited already.
+		if reply, err := s.answer(ctx, v, from, req, read); reply.Hosts != nil || rpc.CodeOf(err) == rpc.Busy {
+			return reply, err
+		}
 	}
-	if s.trust.SyncRevocations(); s.Self.Trust().Revoked(from.ID) {
-		return api.OfferReply{}, errRevoked
+	if err := s.awaitCatchUp(ctx, read, from); err != nil {
+		return api.OfferReply{}, err
 	}
+	return s.answer(ctx, v, from, req, read)
+}
 
+// answer answers an offer from the mirror as it is. A ticket's commit waits for the given read.
+func (s *Service) answer(ctx context.Context, v *view.View, from rpc.Caller, req api.OfferRequest, read *catchUp) (api.OfferReply, error) {
 	for _, entry := range req.Files {
 		s.GenuineRoots(s.Catalog.Find(entry.CID)) // A store that is never committed may be listed too.
 		s.noteStored(from.ID, entry)
@@ -57,6 +64,7 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 		unreserve := s.reserveElsewhere(ctx, v, from.ID, files)
 		t, otherSender, err := s.claim(v, from, files, req.Following, unreserve)
 		if t != nil {
+			t.read = read
 			err = s.issue(ctx, t, req, &reply)
 		} else {
 			unreserve()

@@ -47,6 +47,7 @@ type Service struct {
 	table       ticketTable
 	hostChecks  hostChecks
 	pings       pings
+	catchUps    catchUps
 	processor   cpu.Meter
 	rivals      rivals
 	firstProofs recent.Times[api.TicketID]     // when each lately stored file was proved

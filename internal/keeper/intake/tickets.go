@@ -71,6 +71,7 @@ type ticket struct {
 	proving   bool         // its commit has begun
 	queued    bool         // it has had to wait for processors
 	patience  atomic.Int64 // a duration; see [Service.proveFiles]
+	read      *catchUp     // of etcd, begun at its offer
 	advance   advance
 	done      chan struct{}
 

@@ -3,19 +3,27 @@ package intake
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // witness tells a client whether the copy that another keeper has named is in the catalog. A keeper's
 // key could otherwise name hosts of its own, of which no other keeper has heard.
 func (s *Service) witness(ctx context.Context, _ rpc.Caller, c api.Copy) (rpc.None, error) {
-	switch {
-	case len(c.Places) == 0 || len(c.Places) > api.MaxBatch:
+	if len(c.Places) == 0 || len(c.Places) > api.MaxBatch {
 		return rpc.None{}, rpc.Errorf(rpc.Usage, "a store has 1 to %d files", api.MaxBatch)
+	}
+	for giveUp := time.Now().Add(s.Deadline.Retry()); c.Coming && !s.hasCopy(c); {
+		if time.Now().After(giveUp) || !pause.For(ctx, api.WitnessPoll) {
+			return rpc.None{}, api.ErrNoSuchCopy
+		}
+	}
+	switch {
 	case s.CheckSet() != nil: // This catalog may be a second one.
 		return rpc.None{}, s.Unavailable()
 	case s.hasCopy(c):
