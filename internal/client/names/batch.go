@@ -29,6 +29,8 @@ const (
 	maxInlineRows = 64 << 10
 	// maxRemovalRows is the bytes of rows in a version that is stored beyond the quota. With 35 or more for each, they fit [listing.MaxSize] and [codec.MaxElements].
 	maxRemovalRows = 3 << 20
+	// maxAtRisk is the most changes whose nodes are stored without a turn.
+	maxAtRisk = 256
 	// maxOvertaken is how often a batch with no deadline is made again for other writers' versions.
 	maxOvertaken = 64
 	// smallFilesAtOnce is how many packs or nodes a batch stores together.
@@ -43,14 +45,17 @@ type versionBatch struct {
 	removes  bool // see [api.Advance]
 	packsAll bool // no small file is to lie in the version itself
 
-	turn    *turn // nil until it needs one
-	version uint64
-	giveWay time.Duration // for which no further version should be begun, so that another writer gets one in
+	turn      *turn // nil until it needs one
+	unopposed bool  // its queue has just made a version, and met no other writer
+	opposed   bool  // this one has met another
+	version   uint64
+	giveWay   time.Duration // for which no further version should be begun, so that another writer gets one in
 }
 
 // commit returns nil once each write is either acknowledged or has its condition's error. It builds on the last
 // head that it knows, without asking: the commit is conditional on that, so a lone write costs one store.
-// A batch that has lost a race, or would pay for its nodes again if it did, first waits for a turn.
+// A batch that has lost a race, or would pay for its nodes again if it did, first waits for a turn. A small one that
+// has no reason to expect a race takes that risk once, as a turn takes two round trips.
 func (b *versionBatch) commit(ctx context.Context) (err error) {
 	n := b.name
 	_, bounded := ctx.Deadline()
@@ -77,11 +82,13 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 		next, err := b.draft(ctx, base, changes)
 		if err != nil {
 			return err
-		} else if (b.turn == nil || b.turn.ctx.Err() != nil) && (raced || next.hasNodes()) {
+		} else if (b.turn == nil || b.turn.ctx.Err() != nil) && (raced || next.hasNodes() && !(b.unopposed && !b.opposed && len(changes) <= maxAtRisk)) {
 			b.turn = n.takeTurn(ctx, b.writer, b.turn)
 			defer b.turn.end()
 		} else if err := b.store(ctx, next); !errors.Is(err, api.ErrOvertaken) {
 			return err
+		} else {
+			b.opposed = true
 		}
 		raced = fresh
 	}
@@ -211,6 +218,7 @@ func (b *versionBatch) store(ctx context.Context, next draft) error {
 	if b.version = next.number; errs.CodeOf(err) == rpc.Denied && !commit.tried {
 		b.version = 0 // It cannot take effect, and the empty version that would settle a doubt would be refused too.
 	} else if commit.contended {
+		b.opposed = true
 		// The other writer must read the head and this version, and then offer its own. That takes no more round trips than two stores.
 		b.giveWay = min(2*time.Since(began), b.name.names.core.Timing().Brief)
 	}

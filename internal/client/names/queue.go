@@ -153,13 +153,17 @@ func (q *writeQueue) next() (batch []*write) {
 	return batch
 }
 
-// serveWrites makes one version after another. It never waits to fill a batch: those who come during one version share the next.
+// serveWrites makes one version after another. Those who come during one version share the next.
 func (n *Name) serveWrites(q *writeQueue) {
+	unopposed := false
 	for batch := q.next(); len(batch) > 0; batch = q.next() {
 		ctx, cancel := contextOfAll(n.names.core.Life, batch)
-		b := &versionBatch{name: n, writer: q.writer, removes: q.removes, writes: batch}
+		b := &versionBatch{name: n, writer: q.writer, removes: q.removes, writes: batch, unopposed: unopposed}
+		began := time.Now()
 		err := guard.Do(func() error { return b.commit(ctx) })
 		cancel()
+		unopposed = err == nil && !b.opposed
+		writers := q.length() + len(batch)
 		for _, w := range batch {
 			if err != nil && w.err == nil && b.version > 0 {
 				w.version, w.err = b.version, err
@@ -170,8 +174,30 @@ func (n *Name) serveWrites(q *writeQueue) {
 			}
 			close(w.done)
 		}
-		pause.For(n.names.core.Life, b.giveWay)
+		if pause.For(n.names.core.Life, b.giveWay); err == nil && writers > 1 {
+			q.linger(n.names.core.Life, writers, min(time.Since(began)/16, maxLinger))
+		}
 	}
+}
+
+// maxLinger bounds the wait for more writes after a slow version.
+const maxLinger = 50 * time.Millisecond
+
+// linger waits a little for some writes. Callers who have just been answered are likely to write again
+// at once. They would miss the next version by a moment, and so each write would wait for two.
+func (q *writeQueue) linger(ctx context.Context, writers int, most time.Duration) {
+	const looks = 8
+	for range looks {
+		if q.length() >= writers || !pause.For(ctx, most/looks) {
+			return
+		}
+	}
+}
+
+func (q *writeQueue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
 }
 
 // contextOfAll returns a context that lasts for as long as that of any write does.
