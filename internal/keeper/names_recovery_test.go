@@ -71,6 +71,7 @@ func (s *swarm) rollBackBriefly(writes func()) {
 	for i, h := range s.hosts {
 		h.stop()
 		s.must(disk.WriteFile(h.files(), "memory", memories[i]))
+		s.must(disk.WriteFile(h.files(), "mark", nil))
 		s.start(h)
 	}
 	restore()

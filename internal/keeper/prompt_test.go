@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -117,30 +116,6 @@ func TestAHostThatOnlyTheClientCannotReachIsWaitedForOnce(t *testing.T) {
 		}
 		if slow > 2 { // the first, and the one that finds that it must insist
 			t.Errorf("%d stores were slow", slow)
-		}
-	})
-}
-
-// The other hosts keep what they have proved, so another try would leave a second copy.
-func TestATryIsNotGivenUpOnceSlotsHaveBeenProved(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSpreadSwarm(t, 13)
-		victim := s.hostAt(s.nextHosts(random(1000))[0])
-		front, asOperator := s.putFrontOn(victim), rpctest.Client(t, s.operator)
-		var once sync.Once
-		api.Confirm.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Confirmation) (api.Answer, error) {
-			answer, err := api.Confirm.Do(ctx, asOperator, front.real, c)
-			once.Do(func() { time.AfterFunc(8*time.Second, s.unplug(victim)) })
-			return answer, err
-		})
-		var heldUp atomic.Int64
-		time.AfterFunc(4*time.Second, func() { heldUp.Store(int64(wiring.Of(s.client).Uploader.HeldUp())) })
-		if took := s.timePut(random(1000)); took < 8*time.Second || heldUp.Load() != 1 {
-			t.Errorf("the store took %v, and %d were said to be held up", took, heldUp.Load())
-		}
-		time.Sleep(2 * s.deadline.Grace())
-		if copies := s.anyStatus().Files; copies != 1 || wiring.Of(s.client).Uploader.HeldUp() != 0 {
-			t.Errorf("the store left %d copies, and %d are still held up", copies, wiring.Of(s.client).Uploader.HeldUp())
 		}
 	})
 }

@@ -462,3 +462,17 @@ func TestUncommittedSlotsAreChargedAndCounted(t *testing.T) {
 		t.Errorf("after a file and the three slots of another, usage is %d and the hosts hold %d", used, held)
 	}
 }
+
+func TestPlacesThatAreCommittedTogetherTakeOneWriteAndFailOneByOne(t *testing.T) {
+	a, _ := twoKeepers(t)
+	rec, list := a.open(), files(20)
+	before := a.Mark().Revision
+	errs := a.CommitAll(t.Context(), rec, list, catalog.Operator{ID: operator.ID, Quota: 19 * fileCost}, nil)
+	if must(t, errors.Join(errs[:19]...)); errs[19] != catalog.ErrOverQuota {
+		t.Errorf("the last ended with %v", errs[19])
+	}
+	a.wantFiles(rec.ID, list[:19])
+	if writes := a.Mark().Revision - before; writes != 1 {
+		t.Errorf("they took %d writes", writes)
+	}
+}
