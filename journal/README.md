@@ -171,6 +171,10 @@ An entry describes the code as it was then, so it may name files that have since
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
 | [Stores pass over silent hosts after a ping](stores-pass-over-silent-hosts.md) | No host loses a seat for it, and no operator chooses hosts by it. |
 | [In a flood, offers wait at the keeper](a-flood-of-stores.md) | Tickets are given out no faster than hosts' links can take them. |
+| [Stores give way to processors](stores-give-way-to-processors.md) | Nodes time their own wait for a processor, and keepers then keep few tickets at work. |
+| [The slowest store](the-slowest-store.md) | A host that goes silent at its proof costs a second and a spare copy, not 30 s. |
+| [Marks in place](marks-in-place.md) | A witness writes each mark over the older of two, and a store calls a quorum and two. |
+| [Fewer round trips](fewer-round-trips.md) | The read of etcd runs beside the upload, and the second keeper is asked beside the commit. |
 | [When a client gives up on a slow host or keeper](when-a-client-stops-waiting.md) | Telling slow from dead. |
 | [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
 | [A host's memory](a-hosts-memory.md) | Readers wait their turn, so that a crowd cannot exhaust a host. |

@@ -57,6 +57,7 @@ Once clients left a silent keeper in a second, two more waits showed.
 - **A file that it had reserved for a batch waited 30 seconds,** since the batch had gone on to another keeper and so had not failed. The client now says that it has.
 
 ## What is left
+The first and the last of these were [mended later](the-slowest-store.md).
 - A store whose host goes silent between taking its slot and proving it still waits 30 seconds. That is about a fifth of a second of each store. In a run of a hundred stores it can be the p99. At one store a second, it struck one in 4 of 18 runs.
   Traces show that all 30 are the keeper's wait for that one first proof. The next try then takes about a second. We weighed four cures, and built none:
   - *End the wait after a few missed pings.* The other hosts have proved their slots, so a host that was away for seconds would cost a spare copy of each such file.

@@ -1,6 +1,6 @@
-# B1705: on machines that are short of processor, a storm can heal late, and a flood of stores slows fetches
+# B1705: on machines that were short of processor, a flood of stores was queued, and starved fetches and repair
 
-Status: open. Effect: repair. Not reproduced.
+Status: fixed.
 
 ## How it showed
 In drills whose hosts all shared a few cores. [Storms](../a-storm-of-small-files.md#the-straggler) took up to 1.33 deadlines, and in [a flood on two cores](../a-flood-of-stores.md#when-the-processor-is-short) fetches failed.
@@ -14,8 +14,11 @@ The forecast and the pace of tickets go by hosts' links and disks, with no term 
 In a flood, a keeper gave out tickets ever more slowly while most of its hosts answered pings late ([the patch](../unmerged/b1705-attempt.patch)). On three cores that made the slowest fetches about three times quicker, though still over the bar.
 But it [failed plain stores while the keeper's own link lagged](b2161-a-lagging-link-failed-plain-stores.md). Two milder forms lost much of the gain. [The journal](../a-flood-of-stores.md#why-the-pause-was-undone) has the figures.
 
-## What is left
-The forecast has no term for processors, and none was built: a host that is idle in the calm cannot tell how much processor its neighbours will leave it in a storm.
+## Fix
+Each node times its own wait for a processor, and keepers keep few tickets at work while they or most of a group's invited hosts wait. An offer that has queued for a second is `busy`,
+and the gateway and the S3 front refuse at once behind a long queue. [The journal](../stores-give-way-to-processors.md) has the figures, and the cost: a flood stores fewer files.
+A storm that is short of processor with no stores at all is [B3170](b3170-the-forecast-ignores-processors.md).
 
-## Known issue
-Keepers do not know when hosts are short of processor. Do not run many hosts on a few cores.
+## Tests
+`TestFewTicketsAreAtWorkOnlyWhileProcessorsAreShort` in `internal/keeper/intake`, `TestFilesThatAnOverloadedSwarmRefusesStayInBatchesAndEndAsBusy` in `internal/client/upload`,
+and `TestAStoreIsRefusedAtOnceBehindAQueueThatIsLongOrStands` in `internal/app/gateway`. `drill peak --cases flood` shows it on real processes.

@@ -9,7 +9,7 @@ A model that checked the fix of [B1705](b1705-admission-ignores-processors.md) f
 The keeper took late pings and 16 waiting offers for a flood, and gave out one ticket in 8 s. An offer waits 15 s at most.
 
 ## Fix
-That pause is undone, so B1705 is open again. [The journal](../a-flood-of-stores.md#why-the-pause-was-undone) has the cost, and two milder forms that were tried.
+That pause is undone, and B1705 was mended in another way. [The journal](../a-flood-of-stores.md#why-the-pause-was-undone) has the cost, and two milder forms that were tried.
 
 ## Tests
 `TestOneBusyClientIsNotTakenForAFloodWhileTheKeepersLinkLags` in `internal/keeper`.

@@ -43,7 +43,7 @@ func (u *Uploader) noteAnswer(reply api.OfferReply, err error) {
 	now := time.Now().UnixNano()
 	u.offered.Store(now)
 	if err == nil && reply.Hosts != nil {
-		u.ticketed.Store(now)
+		u.tickets.Add(1)
 	}
 	if reply.Queued || errors.Is(err, api.ErrOverloaded) {
 		u.limiter.queued.Store(now)
@@ -51,8 +51,9 @@ func (u *Uploader) noteAnswer(reply api.OfferReply, err error) {
 }
 
 // refusedAs says how an offer that failed counts for the [retryPolicy].
-func (u *Uploader) refusedAs(err error) ending {
-	if errors.Is(err, api.ErrOverloaded) && since(&u.ticketed) < u.core.Timing().Limit {
+func (s *store) refusedAs(err error) ending {
+	tickets, before := s.uploader.tickets.Load(), s.ticketsSeen
+	if s.ticketsSeen = tickets; tickets > before && errors.Is(err, api.ErrOverloaded) {
 		return othersHadTurns
 	}
 	return offerRefused

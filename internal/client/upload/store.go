@@ -44,6 +44,7 @@ type store struct {
 	doubted        []identity.ID // keepers whose word did not hold, the latest last
 	readBackFailed bool          // a copy that had passed its challenge could not be read
 	quickGiveUps   int           // see [maxQuickGiveUps]
+	ticketsSeen    int64         // the uploader's count, at this store's start or its latest refusal
 	admitted       bool          // by the limiter
 	queued         bool          // it was still waiting for the limiter when its time ran out
 	lastErr        error         // the latest reason why the file is not stored yet
@@ -60,7 +61,7 @@ type history struct {
 }
 
 func (u *Uploader) newStore(o Options) *store {
-	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}, bad: badHosts{shared: &u.bad}}
+	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}, bad: badHosts{shared: &u.bad}, ticketsSeen: u.tickets.Load()}
 }
 
 func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.ContentID, error) {
@@ -187,7 +188,7 @@ func (s *store) try(ctx context.Context) (tryResult, error) {
 	keeper, reply, err := s.offerToAny(ctx)
 	switch {
 	case err != nil:
-		ended = s.uploader.refusedAs(err)
+		ended = s.refusedAs(err)
 	case len(s.recodings) > 0:
 		ended, err = offerRefused, errRecode
 	case reply.MustWait():

@@ -61,7 +61,7 @@ type Uploader struct {
 	keeperWatch keeperWatch
 	heldUp      atomic.Int64 // see [Uploader.HeldUp]
 	offered     atomic.Int64 // when a keeper last answered an offer, in Unix nanoseconds
-	ticketed    atomic.Int64 // when one last gave a ticket
+	tickets     atomic.Int64 // how many keepers have given
 }
 
 func since(unixNano *atomic.Int64) time.Duration { return time.Since(time.Unix(0, unixNano.Load())) }
