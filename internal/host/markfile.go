@@ -58,7 +58,9 @@ var errNoUpdate = errors.New("too much has changed")
 func (w *markWriter) write(now state) error {
 	next := w.latest
 	next.Mark, next.Charges = now.Mark, maps.Clone(now.Charges)
-	maps.DeleteFunc(next.Charges, func(number uint8, page identity.Signed[api.ChargePage]) bool { return samePage(page, w.charges[number]) })
+	maps.DeleteFunc(next.Charges, func(number uint8, page identity.Signed[api.ChargePage]) bool {
+		return samePage(page, w.charges[number])
+	})
 	if !bytes.Equal(now.withoutMark(), w.rest) {
 		return errNoUpdate
 	} else if next.Mark == w.latest.Mark && maps.EqualFunc(next.Charges, w.latest.Charges, samePage) {
