@@ -39,7 +39,7 @@ that fails, unless it is a store of the flood that is refused as busy.
 					return fmt.Errorf("there is no case %q; choose from %v", name, peak.Cases())
 				}
 			}
-			if min(p.Swarm.Hosts, p.Operators, p.Pauses) < 1 || p.Size < 1 || p.For <= 0 || p.Fetches <= 0 || p.Peak < 0 || p.RoundTrip < 0 || p.Operators > 200 {
+			if min(p.Swarm.Hosts, p.Operators, p.Pauses) < 1 || p.Size < 1 || p.For <= 0 || p.Fetches <= 0 || p.Peak < 0 || p.Plain < 0 || p.RoundTrip < 0 || p.Operators > 200 {
 				return errors.New("sizes, counts, rates and times must be above zero, and --operators at most 200")
 			}
 			network, err := netns.Enter()
@@ -55,6 +55,7 @@ that fails, unless it is a store of the flood that is refused as busy.
 	f.SortFlags = false
 	f.StringSliceVar(&p.Cases, "cases", []string{"flood", "hosts", "leader", "follower"}, "which to run")
 	f.IntVar(&p.Swarm.Hosts, "hosts", 40, "number of hosts")
+	f.IntVar(&p.Plain, "plain", 0, "number of plain keepers, besides the three members")
 	f.DurationVar(&p.RoundTrip, "round-trip", 0, "between any two machines; hosts then have links of 100 Mbit/s")
 	f.Var(&p.Size, "size", "of each file, but in trips")
 	f.DurationVar(&p.For, "for", 15*time.Second, "how long each phase of the flood lasts, and each part of trips")

@@ -23,6 +23,7 @@ import (
 // Params are the flags of `drill peak`.
 type Params struct {
 	Swarm     swarm.Options
+	Plain     int // keepers, besides the members
 	RoundTrip time.Duration
 	Seed      uint64
 	Cases     []string
@@ -77,7 +78,7 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) e
 		if err != nil {
 			return err
 		}
-		if p.RoundTrip > 0 && !delayed { // Every case's hosts have the same addresses.
+		if err = addPlainKeepers(ctx, started, p.Swarm.Keepers, p.Plain); err == nil && p.RoundTrip > 0 && !delayed { // Every case's hosts have the same addresses.
 			delayed, err = true, delay(network, started, p.RoundTrip)
 		}
 		if err == nil {
@@ -88,6 +89,16 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) e
 		}
 	}
 	return nil
+}
+
+func addPlainKeepers(ctx context.Context, s *swarm.Swarm, members, plain int) error {
+	for i := range plain {
+		if _, err := s.StartPlainKeeper(ctx, members+1+i); err != nil {
+			return err
+		}
+	}
+	const settling = 15 * time.Second // Three beats, in which they take over their hosts.
+	return load.Sleep(ctx, time.Duration(min(plain, 1))*settling)
 }
 
 func delay(network *netns.Network, s *swarm.Swarm, roundTrip time.Duration) error {

@@ -152,7 +152,22 @@ func (s *Swarm) StartClient(ctx context.Context, name string, argv ...string) (*
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, name), Argv: append(argv, "--listen", addr.String())}
+	return s.startAdded(ctx, &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, name), Argv: append(argv, "--listen", addr.String())})
+}
+
+// StartPlainKeeper signs the network's next keeper into its set, and starts it. They are numbered from 1.
+func (s *Swarm) StartPlainKeeper(ctx context.Context, number int) (*Node, error) {
+	addr, err := FreePort(netip.AddrFrom4([4]byte{127, 254, byte(number), 1}))
+	if err != nil {
+		return nil, err
+	} else if _, err := Run(s.Command(ctx, "keeper", "add", "--dir", s.Admin, addr.String())); err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(s.Admin, fmt.Sprint("keeper-", number))
+	return s.startAdded(ctx, &Node{Role: Keeper, Addr: addr, Dir: dir, Argv: []string{s.Holdfast, "keeper", "--dir", dir}})
+}
+
+func (s *Swarm) startAdded(ctx context.Context, n *Node) (*Node, error) {
 	if err := n.Restart(); err != nil {
 		return nil, err
 	}
