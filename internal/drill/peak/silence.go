@@ -68,7 +68,7 @@ func (s *stage) pauseUnderLoad(ctx context.Context, choose func() *swarm.Node) e
 		repeat(ctx, 2*writers, pauseFor+restFor, func(i int) {
 			kind, store, one := &stores, gateway.Store, stored{s.newFile(s.Size), gateway.Fetch}
 			if i >= writers {
-				kind, store, one = &puts, bucket.put, stored{s.newFile(s.Size / writers), bucket.get}
+				kind, store, one = &puts, bucket.put, stored{s.newFile(s.Size), bucket.get}
 			}
 			if kind.time(ctx, store, one.file) {
 				mu.Lock()
