@@ -8,6 +8,7 @@ require (
 	github.com/aws/aws-sdk-go-v2 v1.49.0
 	github.com/aws/aws-sdk-go-v2/service/s3 v1.117.1
 	github.com/gofiber/fiber/v3 v3.7.0
+	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/valyala/fasthttp v1.81.0
 	github.com/versity/versitygw v1.12.0
 	golang.org/x/sync v0.25.0

@@ -8,9 +8,8 @@ import (
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/valyala/fasthttp"
-
-	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 const (
@@ -27,7 +26,12 @@ var laterAttempt = regexp.MustCompile(`\battempt=([2-9]|[1-9][0-9])`)
 
 // attempts remembers when writes were first tried. A retry is signed anew, but has the bytes that its sender read then.
 type attempts struct {
-	first recent.Times[[sha256.Size]byte]
+	first *lru.Cache[[sha256.Size]byte, time.Time]
+}
+
+func newAttempts() *attempts {
+	first, _ := lru.New[[sha256.Size]byte, time.Time](1 << 16) // 12 MiB. It fails only for no room.
+	return &attempts{first}
 }
 
 type firstAttemptKey struct{}
@@ -44,13 +48,13 @@ func (a *attempts) startOf(r *fasthttp.RequestCtx) time.Time {
 	start, id := startOf(r), r.Request.Header.Peek(invocationHeader)
 	key := sha256.Sum256(id)
 	if laterAttempt.Match(r.Request.Header.Peek(attemptHeader)) {
-		if first := a.first.Get(key); !first.IsZero() {
+		if first, seen := a.first.Get(key); seen {
 			return first
 		}
 		start = start.Add(-unseenAttempts)
 	}
 	if len(id) > 0 && r.Time().Sub(startOf(r)) <= maxSignatureAge {
-		a.first.SetAt(key, start)
+		a.first.Add(key, start)
 	}
 	return start
 }
