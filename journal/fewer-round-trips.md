@@ -10,6 +10,8 @@
 - **A ticket's files go to etcd in one write.** The first used to go alone, and the others waited for it.
 - **A name's next version lingers** for a sixteenth of the last one's time, until as many writes wait as were under way. A lone writer never lingers.
 - **A small batch stores its nodes without a turn,** if its queue has just made a version and met no other writer. If it loses the race, it pays for those nodes twice, once.
+- **Plain keepers move to etcd's leader,** but only if a follower has added 20 ms to every read that they have timed, and at most once round the members in a term (`quorum/toleader.go`).
+  Members in one place gain nothing by it, and the leader would serve every keeper's watch.
 
 ## Figures
 `drill peak --cases trips --round-trip 60ms`, on four cores that also ran tests, in single runs.
@@ -20,8 +22,15 @@
 | the first three, and [marks in place](marks-in-place.md) | 405; 466 | 27 | 996 |
 | and the two for names | 413; 472 | 42 | 583 |
 
+With `--plain 3`, where plain keepers take all stores, moving to the leader took a store from 575 to 471 ms, and PUTs from 36 to 42 a second.
+When the leader is paused they must all find another member: the slowest call of three pauses took 5.1 s, against 4.7 s in four without. That was not tried with many keepers.
+
 Six trips are 360 ms. The rest is four syncs in series, and 24 hosts' work on shared cores.
 
 ## What it costs
 A key that another keeper revoked within the last round trip gets a ticket, and its commit is refused. Its hosts may keep those slots, as they would under a ticket from a moment earlier.
 Likewise a keeper that has just lost its quorum gives tickets for half a second more.
+
+## Not built
+To drop `100 Continue` would save a trip for slots of over 60 KB, so for no small store. But a host that has no room refuses before it reads, and a body that is already on its way
+crosses its full link in vain, and can turn the refusal into a reset, for which the client avoids the host. We did not measure that.

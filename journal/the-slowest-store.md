@@ -26,4 +26,7 @@ On fake time, with a host cut off at each step, a store ends within 3 s, or 5 if
 | etcd's leader | 3.3; 3.2 s | 4.6; 3.6 s |
 | another keeper | not run; 2.7 s | not run; 2.3 s |
 
+With one plain keeper, no delay, and stores that arrive at random, as in the study that had found PUTs of 9.3 s, the slowest PUT of four pauses of the leader took 3.5 s. We did not trace those 9.3 s.
+With three plain keepers at 60 ms the slowest call took 4.7 to 5.1 s, which is at the bar.
+
 So few pauses did not catch a store at its proof before the change. The PUTs gained mostly by [waiting for one version, not two](fewer-round-trips.md). With the leader paused, the election takes 1.5 to 3 s of the wait.

@@ -78,8 +78,11 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) e
 		if err != nil {
 			return err
 		}
-		if err = addPlainKeepers(ctx, started, p.Swarm.Keepers, p.Plain); err == nil && p.RoundTrip > 0 && !delayed { // Every case's hosts have the same addresses.
+		if p.RoundTrip > 0 && !delayed { // Every case's hosts have the same addresses.
 			delayed, err = true, delay(network, started, p.RoundTrip)
+		}
+		if err == nil {
+			err = addPlainKeepers(ctx, started, p.Swarm.Keepers, p.Plain)
 		}
 		if err == nil {
 			err = t.run(&stage{Params: p, swarm: started, out: out, name: t.name}, ctx)

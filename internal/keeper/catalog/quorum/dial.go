@@ -56,6 +56,8 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	go l.watchProgress(probing, client.KV)
 	if node != nil {
 		go l.returnHome(client.Ctx(), client.ActiveConnection())
+	} else if len(cfg.Members) > 1 {
+		go l.followLeader(probing, client)
 	}
 	return client, nil
 }
@@ -68,7 +70,7 @@ type clientConn struct {
 	next  atomic.Uint32 // counts tries, to go round the members
 	conn  atomic.Pointer[watchedConn]
 
-	calls sync.RWMutex              // held for reading by each call, so that [clientConn.returnHome] fails none
+	calls sync.RWMutex              // held for reading by each call, so that [clientConn.leaveIfIdle] fails none
 	ledAt atomic.Pointer[time.Time] // when a transaction, if only a probe, last succeeded
 
 	warnOfVersion sync.Once
@@ -178,14 +180,23 @@ func (l *clientConn) call(ctx context.Context, method string, req, reply any, cc
 // under way. Keepers that started together could otherwise all hang on the member that was first.
 func (l *clientConn) returnHome(ctx context.Context, cc *grpc.ClientConn) {
 	for pause.For(ctx, l.cfg.tick()) {
-		if c := l.conn.Load(); c != nil && !c.home && l.homeIsLed() && l.calls.TryLock() {
-			l.hangUp(c)
-			noticed, cancel := context.WithTimeout(ctx, l.cfg.tick())
-			cc.WaitForStateChange(noticed, connectivity.Ready)
-			cancel()
-			l.calls.Unlock()
+		if c := l.conn.Load(); c != nil && !c.home && l.homeIsLed() {
+			l.leaveIfIdle(ctx, c, cc)
 		}
 	}
+}
+
+// leaveIfIdle hangs up unless a call is under way, and reports whether it has.
+func (l *clientConn) leaveIfIdle(ctx context.Context, c *watchedConn, cc *grpc.ClientConn) bool {
+	if !l.calls.TryLock() {
+		return false
+	}
+	defer l.calls.Unlock()
+	l.hangUp(c)
+	noticed, cancel := context.WithTimeout(ctx, l.cfg.tick())
+	defer cancel()
+	cc.WaitForStateChange(noticed, connectivity.Ready)
+	return true
 }
 
 // watch hangs up on a member that has been no use for the time of an election.
