@@ -42,6 +42,8 @@ type OfferRequest struct {
 	Advance *Advance `cbor:"60,keyasint,omitempty"`
 	// TriedEarlierCode means that the client has found no copy under the earlier code that it was told to try.
 	TriedEarlierCode bool `cbor:"30,keyasint,omitempty"`
+	// Relay asks for a ticket that has [Relays]. A keeper need not grant it.
+	Relay bool `cbor:"80,keyasint,omitempty"`
 }
 
 // MaxBatch is the most files in an offer, and so on a ticket.
@@ -119,6 +121,7 @@ type Ticket struct {
 	Group    group.ID    `cbor:"1,keyasint"`
 	Places   group.List  `cbor:"2,keyasint"`
 	Operator identity.ID `cbor:"3,keyasint"`
+	Relays   *Relays     `cbor:"4,keyasint,omitempty"` // nil if each slot must come from the operator
 }
 
 // Purpose implements [identity.Statement].

@@ -202,6 +202,7 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 
 // issue finds a ticket its places, and signs it into a reply. If that fails, the ticket ends.
 func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, reply *api.OfferReply) error {
+	t.relayed = s.mayRelay(req)
 	rec, err := s.place(ctx, t, req)
 	if s.Self.Trust().Revoked(t.operator) { // A host may have said so while the keeper waited for enough of them.
 		err = errRevoked
@@ -210,7 +211,7 @@ func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, re
 		s.table.release(t)
 		return err
 	}
-	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator})
+	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator, Relays: s.relaysFor(t, rec)})
 	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
 	reply.Provisional, reply.Queued = t.admission.kind == provisional, t.queued
 	reply.Contested = reply.Provisional || s.table.contested(t)

@@ -34,9 +34,12 @@ const (
 
 // seatRate returns the bytes a second that one seat of all this keeper's groups can take, or zero if links are not
 // known. In a small swarm, some hosts are in every keeper's group.
-func seatRate(v *view.View, code erasure.Code) float64 {
-	groupsApart := max(1, float64(v.Pool.Len())/float64(2*code.N))
-	return float64(v.DownLink) * min(groupsApart/float64(max(1, len(v.Working))), maxShared)
+func seatRate(v *view.View, code erasure.Code, relayed bool) float64 {
+	groupsApart, link := max(1, float64(v.Pool.Len())/float64(2*code.N)), float64(v.DownLink)
+	if relayed {
+		link = relayedRate(code, float64(v.Link), link)
+	}
+	return link * min(groupsApart/float64(max(1, len(v.Working))), maxShared)
 }
 
 // sendQueue is the tickets whose slots may be on their way to hosts, and those that wait to join them. It is safe for concurrent use.
@@ -54,6 +57,7 @@ type sendQueue struct {
 type queued struct {
 	ticket *ticket
 	span   int64
+	rate   float64       // its own [seatRate]
 	since  time.Time     // when it started
 	turn   chan struct{} // closed then
 }
@@ -62,7 +66,7 @@ type queued struct {
 func (q *sendQueue) join(t *ticket, rate float64) <-chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	entry := queued{ticket: t, span: t.places.Span(), turn: make(chan struct{})}
+	entry := queued{ticket: t, span: t.places.Span(), rate: rate, turn: make(chan struct{})}
 	q.rate, q.waiting = rate, append(q.waiting, entry)
 	q.admit()
 	return entry.turn
@@ -104,7 +108,7 @@ func (q *sendQueue) admit() {
 			return
 		}
 		// Time in which no ticket was wanted is made up for, a little, so that a few which come together need not wait.
-		gap := time.Duration(float64(e.span) / (storeShare * q.rate) * float64(time.Second))
+		gap := time.Duration(float64(e.span) / (storeShare * e.rate) * float64(time.Second))
 		q.next = now.Add(max(q.next.Sub(now), -maxGap/4) + min(gap, maxGap))
 		e.since = now
 		count(e)
@@ -138,7 +142,7 @@ func (q *sendQueue) admitAgainIn(wait time.Duration) {
 
 // awaitRoomOnLinks returns once a ticket may be given out. If that fails, the caller must release it.
 func (s *Service) awaitRoomOnLinks(ctx context.Context, t *ticket) error {
-	rate := seatRate(s.View(), t.places[0].Entry.Code)
+	rate := seatRate(s.View(), t.places[0].Entry.Code, t.relayed)
 	if rate == 0 {
 		return nil
 	}

@@ -72,6 +72,7 @@ type ticket struct {
 	queued    bool         // it has had to wait for processors
 	patience  atomic.Int64 // a duration; see [Service.proveFiles]
 	read      *catchUp     // of etcd, begun at its offer
+	relayed   bool         // its hosts may pass its blocks on to each other
 	advance   advance
 	done      chan struct{}
 
