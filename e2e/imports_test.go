@@ -12,13 +12,13 @@ import (
 var order = strings.Fields(`
 	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
 	secrets
-	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns system/recent
+	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns system/recent system/buffers
 	rpc/latency rpc api config gather
 
-	client/errs client/streams client/core client/locate client/fetch client/upload client/verify client/names client/wiring
+	client/errs client/streams client/core client/locate client/fetch client/scatter client/upload client/verify client/names client/wiring
 	client
 
-	host/link host/traffic host/nat host/shelf host/rebuild host
+	host/link host/traffic host/nat host/shelf host/rebuild host/relay host
 
 	keeper/placement keeper/judge keeper/seats keeper/shelves keeper/forecast keeper/repair/planner keeper/belief
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view

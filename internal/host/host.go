@@ -5,7 +5,7 @@
 // shelf is the disk, rebuild runs rebuilds, link shares out the network link, nat finds the host's address,
 // and traffic counts its bytes.
 //
-//	store     upload.go, confirm.go, fingerprint.go, orders.go
+//	store     upload.go, relaying.go, confirm.go, fingerprint.go, orders.go
 //	prove     prove.go, prooflimit.go, verify.go, check.go, scrub.go
 //	read      read.go, and for readers who reach no keeper locate.go, roster.go
 //	repair    rebuild.go
@@ -105,6 +105,7 @@ type Host struct {
 	proofs     atomic.Int32 // challenges being answered
 	reads      atomic.Int32 // reads being served to readers
 	helps      atomic.Int32 // reads being served to rebuilders
+	relayHolds atomic.Int32 // what relaying has taken of uploads, besides the slots themselves
 	readers    servedMeter
 	rebuilders servedMeter
 	complaints chan api.Complaint
@@ -214,6 +215,7 @@ func (h *Host) route() {
 	api.ShowCommitNotes.Handle(h.server, h.showCommitNotes)
 	api.OpenShelf.Handle(h.server, h.openShelf)
 	api.PutSlot.Handle(h.server, h.putSlot)
+	h.routeRelaying()
 	api.DiscardSlot.Handle(h.server, h.discardSlot)
 	api.SealShelf.Handle(h.server, h.sealShelf)
 	api.DropShelf.Handle(h.server, h.dropShelf)

@@ -10,7 +10,7 @@ import "github.com/ferrowood/holdfast/internal/rpc"
 //	long reads                 48 turns × 560 KiB        26
 //	short reads                24 turns × 260 KiB         6
 //	reads for rebuilders       64 turns × 430 KiB        27
-//	large uploads              maxUploads/3 × 1.1 MiB    30
+//	uploads, and relaying      maxUploads/3 × 1.1 MiB    30
 //	answers to keepers         2 × maxProving × 10 KiB   15
 //	rebuilds                   see package rebuild       24
 //	connections to others      2 × maxIdle × 50 KiB      19

@@ -21,7 +21,7 @@ type Readings struct {
 // Readings may be called at any time.
 func (h *Host) Readings() Readings {
 	shelves, _ := h.store.Shelves() // A disk that cannot be listed shows as empty, which is alarm enough.
-	r := Readings{Status: h.Status(), Used: h.store.Used(), Shelves: len(shelves), Reads: int(h.reads.Load() + h.helps.Load()), Uploads: h.uploads.count()}
+	r := Readings{Status: h.Status(), Used: h.store.Used(), Shelves: len(shelves), Reads: int(h.reads.Load() + h.helps.Load()), Uploads: max(0, h.uploads.count()-int(h.relayHolds.Load()))}
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
 	r.Standing = h.contact.news.Standing

@@ -15,32 +15,39 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-const (
-	// uploadWait is how long an upload waits for a turn. Outlasting a burst is cheaper than having the client
-	// send all n slots again.
-	uploadWait = time.Second
-	// minStallTimeout keeps a short deadline from cutting off healthy clients.
-	minStallTimeout = 5 * time.Second
-)
+// uploadWait is how long an upload waits for a turn. Outlasting a burst is cheaper than having the client
+// send all n slots again.
+const uploadWait = time.Second
 
-// stallTimeout is how long an upload may stall before it loses its turn and its space.
-func (h *Host) stallTimeout() time.Duration { return max(h.deadline().Grace(), minStallTimeout) }
+func (h *Host) stallTimeout() time.Duration { return h.deadline().UploadStall() }
 
 func (h *Host) putSlot(ctx context.Context, from rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
 	ticket, err := h.openTicket(req, from)
 	if err != nil {
 		return rpc.None{}, err
 	}
-	turns := turnsFor(ticket.Places)
-	if !h.uploads.take(ctx, from.ID, turns, uploadWait) {
-		return rpc.None{}, &rpc.Error{Code: rpc.Busy, Message: "the host has too many uploads; try again", RetryAfter: uploadWait}
+	return rpc.None{}, h.putOnShelf(ctx, ticket, req.Index, body)
+}
+
+// putOnShelf stores the slots of a ticket that has been checked, whether they come from the client or from relays.
+func (h *Host) putOnShelf(ctx context.Context, ticket api.Ticket, index int, body io.Reader) error {
+	end, err := h.takeUploadTurns(ctx, ticket.Operator, turnsFor(ticket.Places))
+	if err != nil {
+		return err
 	}
-	defer h.uploads.end(from.ID, turns)
-	id := group.ShelfID{Group: ticket.Group, Index: req.Index}
+	defer end()
+	id := group.ShelfID{Group: ticket.Group, Index: index}
 	if slices.Contains(h.rebuilder.Building(), id) { // Its group is sealed, though the shelf is not yet.
-		return rpc.None{}, errBeingRebuilt
+		return errBeingRebuilt
 	}
-	return rpc.None{}, uploadRefusal(h.receive(id, ticket.Places, body))
+	return uploadRefusal(h.receive(id, ticket.Places, body))
+}
+
+func (h *Host) takeUploadTurns(ctx context.Context, operator identity.ID, turns int) (end func(), _ error) {
+	if !h.uploads.take(ctx, operator, turns, uploadWait) {
+		return nil, &rpc.Error{Code: rpc.Busy, Message: "the host has too many uploads; try again", RetryAfter: uploadWait}
+	}
+	return func() { h.uploads.end(operator, turns) }, nil
 }
 
 func (h *Host) discardSlot(_ context.Context, from rpc.Caller, req api.SlotUpload) (rpc.None, error) {

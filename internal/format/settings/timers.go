@@ -278,3 +278,6 @@ func (d Deadline) LossLimit() time.Duration { return time.Duration(d) / 12 * 11 
 
 // VerdictLimit is how long a host may be silent, and not gone, before people are warned.
 func (d Deadline) VerdictLimit() time.Duration { return d.Grace() * 3 / 2 }
+
+// UploadStall is how long an upload may stall before it loses its turn and its space. Its floor keeps a short deadline from cutting off healthy clients.
+func (d Deadline) UploadStall() time.Duration { return max(d.Grace(), 5*time.Second) }
