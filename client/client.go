@@ -85,8 +85,8 @@ func WithHosts(addrs ...string) Option {
 // that checks the keepers, whose faults would otherwise be hidden. See journal/reads-without-keepers.md.
 func WithKeepersOnly() Option { return func(o *options) { o.KeepersOnly = true } }
 
-// WithRate limits the bytes a second that all stores together send (slots, so
-// 3.84 times the files' size by default), and that all fetches together
+// WithRate limits the bytes a second that all stores together send (about the files' size
+// where hosts relay them, and otherwise 3.84 times that by default), and that all fetches together
 // receive. Zero is no limit.
 func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.Rate = bytesPerSecond } }
 

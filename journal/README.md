@@ -167,6 +167,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Small files share a ticket](small-files-share-a-ticket.md) | One upload, sync and challenge for many files. |
 | [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |
 | [Stores near the floor](stores-near-the-floor.md) | Several stripes and parts at once, writing behind, and batches across keepers. |
+| [Hosts encode, so a store sends each byte once](hosts-encode.md) | Relays that can lose a block but not change one, and how a client chooses its way. |
 | [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
 | [Stores pass over silent hosts after a ping](stores-pass-over-silent-hosts.md) | No host loses a seat for it, and no operator chooses hosts by it. |

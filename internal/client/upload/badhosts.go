@@ -29,6 +29,8 @@ const (
 	hostSpoiled
 	// guestsLied is for [anyGuest], once guests have kept a store from ending with false fingerprints.
 	guestsLied
+	// relayLostBlocks has a host sent no stripes to relay. That is all that it costs the host, which may not have been at fault.
+	relayLostBlocks
 
 	reasonCount
 )
@@ -47,6 +49,7 @@ var reasons = [reasonCount]struct {
 	hostMayBeCutOff: {shared: true, most: 1},
 	hostSpoiled:     {shared: true, most: 1024},
 	guestsLied:      {shared: true, most: 1},
+	relayLostBlocks: {shared: true, most: 256},
 }
 
 // badHosts is all that a store remembers against hosts: who, why, and until when. It is safe for concurrent use.

@@ -76,7 +76,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 	}
 	for attempts := 1; ; attempts++ {
 		d.tried, d.spoiled = slices.Clone(d.offer.Hosts), false
-		failed, err = d.send(ticket, indexes)
+		failed, err = d.sendQuickest(ticket, indexes, attempts == 1)
 		if ticket.Err() != nil {
 			return nil, context.Cause(ticket)
 		}

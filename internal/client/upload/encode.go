@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
-	"sync"
 
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/buffers"
 )
 
 const (
@@ -34,24 +33,10 @@ type encodedFile struct {
 	spare  *spareStripes
 }
 
-// buffers are reused, by powers of two: left to the garbage collector, a run of
-// small files takes several times the memory that it holds.
-var buffers [bits.UintSize]sync.Pool
-
-func borrow(size int) *[]byte {
-	class := bits.Len(uint(max(size-1, 0)))
-	if buffer, ok := buffers[class].Get().(*[]byte); ok {
-		return buffer
-	}
-	return new(make([]byte, 1<<class))
-}
-
-func giveBack(buffer *[]byte) { buffers[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
-
 // release gives the file's memory back. No feed may still be reading it.
 func (c *encodedFile) release() {
 	if c.buffer != nil {
-		giveBack(c.buffer)
+		buffers.GiveBack(c.buffer)
 	}
 }
 
@@ -89,7 +74,7 @@ func encodeFile(ctx context.Context, encode encoder, entry slot.Entry, file io.R
 	c, code := &encodedFile{entry: entry, file: file, spare: spare}, entry.Code
 	if isSmall(c.entry) {
 		body := int(c.entry.Layout().Body())
-		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
+		c.bodies, c.buffer = make([][]byte, code.N), buffers.Borrow(code.N*body)
 		for i := range c.bodies {
 			c.bodies[i] = (*c.buffer)[i*body:][:body]
 		}
@@ -117,8 +102,8 @@ func encodeFile(ctx context.Context, encode encoder, entry slot.Entry, file io.R
 // bodiesAreContent checks a small file's slots against its content ID, as a replay does for a large one.
 func (c *encodedFile) bodiesAreContent(ctx context.Context) bool {
 	verifier, err := slot.NewVerifier(c.entry, c.tree)
-	room := borrow(c.entry.Code.Padded(int(min(c.entry.Size, erasure.StripeSize))))
-	defer giveBack(room)
+	room := buffers.Borrow(c.entry.Code.Padded(int(min(c.entry.Size, erasure.StripeSize))))
+	defer buffers.GiveBack(room)
 	var next int64
 	return err == nil && c.replay(ctx, func(blocks [][]byte) error {
 		stripe, err := c.entry.Layout().Decode(*room, next, blocks)

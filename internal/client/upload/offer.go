@@ -22,9 +22,8 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	req.Avoid, req.Insist = s.bad.forOffer(s.core.Pinger.SilentHosts(), func(host identity.ID) bool { return s.core.Pinger.SilentFor(host, s.timing.SlowHost) })
 	req.Following, req.Advance = s.options.Following()+s.options.Spare, s.advance()
 	req.TriedEarlierCode, req.NoGuests = s.triedEarlierCode, s.avoidsGuests()
-	for _, file := range s.files {
-		req.Files = append(req.Files, file.entry)
-	}
+	req.Files = entriesOf(s.files)
+	req.Relay = s.uploader.relays.Wants(req.Files)
 	err = rpc.Errorf(rpc.Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); err == nil {

@@ -20,7 +20,7 @@ const (
 	// partsAtOnce keep the processor, the link and the hosts' disks busy together.
 	partsAtOnce = 4
 	// A part has the next begin beside it if it has sent one in quickShare of its bytes within quickStart,
-	// which takes about 200 Mbit/s. A slower link is full with one, and more would only be more to lose in a kill.
+	// which takes about 200 Mbit/s, or 55 through relays. A slower link is full with one, and more would only be more to lose in a kill.
 	quickShare, quickStart = 8, 5 * time.Second
 )
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/buffers"
 )
 
 // Put stores the first size bytes of r, and returns their content ID once they are acknowledged.
@@ -49,8 +50,8 @@ func (u *Uploader) PutStream(ctx context.Context, r io.Reader, o Options) (slot.
 		return slot.ContentID{}, 0, err
 	}
 	r = u.SearchStream(streams.UntilDone(ctx, r), o)
-	buffer := borrow(spoolInMemory + bytes.MinRead)
-	defer giveBack(buffer)
+	buffer := buffers.Borrow(spoolInMemory + bytes.MinRead)
+	defer buffers.GiveBack(buffer)
 	start := bytes.NewBuffer((*buffer)[:0])
 	size, err := start.ReadFrom(io.LimitReader(r, spoolInMemory))
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/buffers"
 )
 
 // putInParts is [Uploader.Put] for a file that is larger than a part. Parts that were each at rest while they were stored may together
@@ -65,8 +66,8 @@ func hashFile(ctx context.Context, r io.ReaderAt, size, partSize int64) (slot.Co
 // hashPart returns the ID of one part of a file.
 func hashPart(ctx context.Context, r io.ReaderAt, start, size int64) (slot.ContentID, error) {
 	const step = 1 << 20 // a power of two, so each step is a whole subtree
-	buffer, part := borrow(step), streams.UntilDone(ctx, io.NewSectionReader(r, start, size))
-	defer giveBack(buffer)
+	buffer, part := buffers.Borrow(step), streams.UntilDone(ctx, io.NewSectionReader(r, start, size))
+	defer buffers.GiveBack(buffer)
 	var nodes []byte
 	for at := int64(0); at < size; at += step {
 		data := (*buffer)[:min(step, size-at)]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/buffers"
 )
 
 // putSpooled stores a stream through temporary files, each of which holds one part at a time.
@@ -107,8 +108,8 @@ func spoolFailure(err error) error { return StreamFailure("spool the file (TMPDI
 
 // spoolPart copies up to limit bytes to the start of a spool, and reports whether they were the stream's last.
 func spoolPart(ctx context.Context, spool io.WriterAt, r *bufio.Reader, limit int64) (size int64, last bool, err error) {
-	buffer := borrow(spoolInMemory)
-	defer giveBack(buffer)
+	buffer := buffers.Borrow(spoolInMemory)
+	defer buffers.GiveBack(buffer)
 	size, err = io.CopyBuffer(io.NewOffsetWriter(spool, 0), io.LimitReader(streams.UntilDone(ctx, r), limit), *buffer)
 	if err == nil && size == limit {
 		_, err = r.Peek(1)

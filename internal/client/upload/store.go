@@ -65,6 +65,7 @@ func (u *Uploader) newStore(o Options) *store {
 }
 
 func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.ContentID, error) {
+	defer s.uploader.relays.Join(size)()
 	network, err := s.network(ctx)
 	if err != nil {
 		return slot.ContentID{}, err

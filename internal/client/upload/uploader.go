@@ -3,7 +3,7 @@
 //
 //	one store           put.go, store.go, offer.go, retry.go, badhosts.go
 //	one ticket          deliver.go, confirm.go
-//	its slots' bytes    encode.go, send.go, feed.go, stall.go
+//	its slots' bytes    encode.go, send.go, feed.go, stall.go, relayed.go
 //	small files         batch.go
 //	large files         putparts.go, partwriter.go, spool.go
 //	a name's version    version.go
@@ -20,6 +20,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
+	"github.com/ferrowood/holdfast/internal/client/scatter"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
@@ -56,6 +57,7 @@ type Uploader struct {
 	inParts      partsQueue
 	limiter      *ticketLimiter
 	uplink       *uplink
+	relays       *scatter.Sender
 
 	bad         badHosts // the rows that stores share
 	keeperWatch keeperWatch
@@ -71,7 +73,7 @@ func New(c *core.Core, finder Finder, roots Roots, spareSpools *semaphore.Weight
 	return &Uploader{
 		core: c, finder: finder, roots: roots, allowSecrets: allowSecrets,
 		memory: semaphore.NewWeighted(memoryBudget), spareSpools: spareSpools, limiter: newTicketLimiter(cpu.Overloaded), uplink: newUplink(),
-		keeperWatch: keeperWatch{core: c},
+		keeperWatch: keeperWatch{core: c}, relays: scatter.New(c),
 	}
 }
 

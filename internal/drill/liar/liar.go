@@ -32,6 +32,17 @@ const (
 	Swallow       // confirms slots that it has thrown away
 	Sabotage      // sends wrong bytes to rebuilders alone
 	Dawdle        // reports progress on every rebuild, and never that it is done
+
+	// These are honest but for the stripes that they are to relay.
+	RelayWrongly // passes wrong blocks on
+	RelayNothing // says that it has passed them on
+	RelaySome    // passes on only every other block
+	RelayNever   // takes no byte of a stripe, and never answers
+	RelayLate    // takes the stripe, and passes it on seconds later
+
+	// These are honest but for their reports on a slot that is being relayed.
+	ReportSlowly // owns up to one block every three seconds
+	ReportLess   // owns up to blocks, and then takes that back
 )
 
 // Conduct is how a host behaves. The zero Conduct passes everything on.
@@ -61,8 +72,11 @@ type Host struct {
 	real     rpc.Peer
 	server   *rpc.Server
 	stranger *rpc.Client
+	itself   *rpc.Client
 	clients  map[identity.ID]*rpc.Client
 	conduct  atomic.Pointer[Conduct]
+
+	relayLies atomic.Int64
 }
 
 // New returns a host that is honest until it is told otherwise.
@@ -72,6 +86,7 @@ func New(config Config) *Host {
 		real:     rpc.Peer{ID: config.Self.ID(), Addr: config.Real},
 		server:   rpc.NewServer(config.Self, rpc.ServerOptions{}),
 		stranger: rpc.NewClient(identity.NewAnyone(config.Self.Network()), rpc.ClientOptions{Dial: config.Dial}),
+		itself:   rpc.NewClient(config.Self, rpc.ClientOptions{Dial: config.Dial}),
 		clients:  map[identity.ID]*rpc.Client{},
 	}
 	for _, caller := range config.Callers {
@@ -119,6 +134,7 @@ func New(config Config) *Host {
 	api.Rebuild.Handle(h.server, h.rebuild)
 	api.PutSlot.Handle(h.server, h.upload)
 	api.ReadShelf.Handle(h.server, h.download)
+	h.routeRelaying()
 	return h
 }
 
@@ -131,6 +147,7 @@ func (h *Host) Server() *rpc.Server { return h.server }
 // Serve answers calls until ctx ends.
 func (h *Host) Serve(ctx context.Context, listener net.Listener) error {
 	defer h.stranger.Close()
+	defer h.itself.Close()
 	for _, client := range h.clients {
 		defer client.Close()
 	}
