@@ -122,6 +122,11 @@ var Kinds = []Kind{
 	{Name: "intruder", Text: "stores and orders come with no key, a wrong one, a spent one and a revoked one", inject: intrude, lasts: 1},
 	{Name: "flood", Text: "far too many stores arrive, in three waves", inject: flood, lasts: 0.8},
 
+	{Name: "relay-liars", Text: "up to n-k relays spoil, drop, delay or sit on the stripes that they are sent", inject: badRelays, lasts: 0.5, extra: true, added: true},
+	{Name: "relay-cut", Text: "some hosts cannot reach the others while stripes are relayed", inject: relaysCutOff, lasts: 0.3, needs: cuts, extra: true, added: true},
+	{Name: "relay-dies", Text: "a host is killed while it relays", inject: relayDies, lasts: 0.5, extra: true, added: true},
+	{Name: "relay-misled", Text: "a client has hosts relay noise to each other, and asks for the commit", inject: clientLiesToRelays, lasts: 0.5, extra: true, added: true},
+
 	{Name: "operator-overlap", Text: "tickets are given back, and used all the same", inject: operatorOverlap, lasts: 0.3, extra: true},
 	{Name: "operator-uncommitted", Text: "some hosts are made to keep a file that is never committed", inject: operatorUncommitted, lasts: 2, extra: true},
 	{Name: "operator-quota", Text: "all hosts are made to keep such a file, by an operator with a quota", inject: operatorQuota, lasts: 0.4, extra: true},

@@ -59,7 +59,7 @@ func (c *Client) Offer(ctx context.Context, p Encoded, avoid ...identity.ID) (Ti
 	}
 	var errs []error
 	for _, keeper := range c.keepers.Ranked(p.CID[:]) {
-		reply, err := api.Offer.Do(ctx, c.Client, keeper, api.OfferRequest{Files: []slot.Entry{p.Entry}, Avoid: avoid, Insist: len(avoid) > 0})
+		reply, err := api.Offer.Do(ctx, c.Client, keeper, api.OfferRequest{Files: []slot.Entry{p.Entry}, Avoid: avoid, Insist: len(avoid) > 0, Relay: true})
 		if err == nil && len(reply.Hosts) == p.Code.N {
 			return Ticket{reply, keeper}, nil
 		} else if err == nil {
