@@ -46,7 +46,7 @@ class Stories(Teller):
             os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
         writer = self.record.spawn(change)
-        _, out = self.cli("put", "--json", "--rate", "40mbit", "file", folder=folder, graces=6)
+        _, out = self.cli("put", "--json", "--rate", "13mbit", "file", folder=folder, graces=6)
         writer.join()
         acknowledged = [line["cid"] for line in lines(out) if "code" not in line]
         self.expect(ONE_STATE, acknowledged, [], *([state.cid] for state in states))
@@ -54,7 +54,7 @@ class Stories(Teller):
     def overtake_put(self, r: random.Random, folder: str) -> None:
         """The file is replaced while one run sends it, and a second run stores the new one."""
         path, newer = File(r.randbytes(PART)).write(os.path.join(folder, "file")), File(r.randbytes(300))
-        slow = self.record.spawn(lambda: self.cli("put", "--json", "--list", "list", "--rate", "2mbit", "file", folder=folder))
+        slow = self.record.spawn(lambda: self.cli("put", "--json", "--list", "list", "--rate", "1500kbit", "file", folder=folder))
         time.sleep(1)
         os.replace(newer.write(path + ".new"), path)
         call, _ = self.cli("put", "--json", "--list", "list", "file", folder=folder)
@@ -92,7 +92,7 @@ class Stories(Teller):
     def read_after_tries(self, r: random.Random) -> None:
         data = r.randbytes(PART)
         for _ in range(4):
-            need(not succeeded(self.put(data, "--rate", "2mbit", graces=1 / self.chaos.grace)[0]), "a try was not cut off")
+            need(not succeeded(self.put(data, "--rate", "1500kbit", graces=1 / self.chaos.grace)[0]), "a try was not cut off")
         self.must_put(data)
         self.chaos.wait(1)  # for every host to have the list of hosts
         with self.chaos.away(self.chaos.keepers, "kill"):

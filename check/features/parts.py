@@ -18,9 +18,9 @@ class Clients:
     def store(self, r: random.Random, folder: str) -> None:
         file = File(r.randbytes(r.choice([PART + 1, 2 * PART, 3 * PART - 1, r.randrange(PART + 1, 5 * PART)])))
         file.write(folder + "/f")
-        seconds = len(file.data) * 8 * 3 / 80e6
+        seconds = len(file.data) * 8 / 27e6  # Hosts relay it.
         for _ in range(r.randint(0, 2)):
-            self.load.put({"f": file}, folder, ["--rate", "80mbit", "f"], meddle=(r.uniform(.1, seconds), "kill"))
+            self.load.put({"f": file}, folder, ["--rate", "27mbit", "f"], meddle=(r.uniform(.1, seconds), "kill"))
             with scratch(self.chaos) as other:
                 self.load.get(file, r, other)
         how = r.choice(["path", "path", "pipe", "gateway"])

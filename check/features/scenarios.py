@@ -7,8 +7,8 @@ from typing import Callable
 
 import judge as usual
 from faults import Faults
-from features import (admin, budgets, folders, lone_keeper, mirrors, names, names_judge, objects, objects_judge, old_catalogs, parts, rewrites, seats,
-                      sides, standbys, stories, upgrade, upgrade_judge)
+from features import (admin, budgets, folders, lone_keeper, mirrors, names, names_judge, objects, objects_judge, old_catalogs, parts, relays, rewrites,
+                      seats, sides, standbys, stories, upgrade, upgrade_judge)
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -47,6 +47,7 @@ SCENARIOS = {
     "revocations": story(admin.revocations, [admin.REVOKED]),
     "wider-code": story(admin.wider_code, [admin.SPREAD], code="rs", k=4, hosts=48, regions=8, shelf_size="64KiB"),
     "missing-disk": story(admin.missing_disk, [admin.NOT_SAFE]),
+    "relays": story(relays.play, relays.RULES),
     "sides": story(sides.play, sides.RULES, hosts=7, guests=10, shelf_size="256KiB"),
     "standbys": story(standbys.play, standbys.RULES),
 }
