@@ -956,3 +956,6 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 ## Sides
 `sides` kept every promise on seeds 2 and 3. On seed 1 its first draft demanded `busy` of a store while a side was away, and got `unavailable`, since that side also had half of the witnesses (P28). It now takes either refusal.
 `upgrade` from ba470c3f kept every promise on seed 1, with the fix of [B2880](bugs/b2880-a-lost-catalog-forgets-an-invitation.md).
+
+## Mirrors
+`mirrors` kept every promise on seed 1 at d80043ea, over 509 calls and 16 faults, on three busy cores.
