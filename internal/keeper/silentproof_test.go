@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -51,9 +52,9 @@ func TestAHostThatGoesSilentBeforeItsFirstProofFailsNoStore(t *testing.T) {
 }
 
 // beforeCall has a front run a function before it passes on a call.
-func beforeCall[Req, Reply any](f front, as *rpc.Client, call rpc.Call[Req, Reply], before func()) {
+func beforeCall[Req, Reply any](f front, as *rpc.Client, call rpc.Call[Req, Reply], before func(Req)) {
 	call.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, req Req) (Reply, error) {
-		before()
+		before(req)
 		return call.Do(ctx, as, f.real, req)
 	})
 }
@@ -71,11 +72,15 @@ func (s *swarm) atStep(step string, strike func(*node)) (struck *atomic.Pointer[
 		}
 		switch step {
 		case "proof":
-			beforeCall(front, front.client, api.Prove, before)
+			beforeCall(front, front.client, api.Prove, func(c api.Challenge) {
+				if c.Fingerprint != (slot.Seed{}) { // not a routine one
+					before()
+				}
+			})
 		case "challenge":
-			beforeCall(front, asOperator, api.Confirm, before)
+			beforeCall(front, asOperator, api.Confirm, func(api.Confirmation) { before() })
 		case "note":
-			beforeCall(front, asOperator, api.SaveCommitNote, before)
+			beforeCall(front, asOperator, api.SaveCommitNote, func(api.NoteToSave) { before() })
 		}
 	}
 	return struck
