@@ -99,6 +99,10 @@ func TestAHostThatGoesSilentAfterTakingItsSlotCostsAStoreSecondsAndOneCopyAndKee
 	} {
 		simtest.RunNamed(t, fmt.Sprint(c), func(t *testing.T) {
 			s := newSpreadSwarm(t, 13)
+			s.keeper.stop()
+			s.keeper.dial = s.dialFrom(keeperIP)
+			s.start(s.keeper)
+			time.Sleep(time.Minute)
 			earlier := s.put(1000)
 			holders := s.awaitWhole(earlier)
 			from := map[string][]netip.Addr{"keeper": {keeperIP}, "client": {simtest.Loopback}}[c.cutFrom]
