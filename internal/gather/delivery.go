@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // errWrong marks a reply that no honest host would send.
@@ -73,7 +72,7 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	defer r.inflow.requests.Add(-1)
 	defer r.scores.with(host.ID, func(h *hostScore) { h.asked-- })
 
-	ctx = rpc.WhenQueued(ctx, func() { d.queued.Store(int64(maxQueueWait)) })
+	ctx = r.network.whenQueued(ctx, func() { d.queued.Store(int64(maxQueueWait)) })
 	body, err := r.network.read(ctx, host, r.message(q, d.source, stripes))
 	if err != nil {
 		return err

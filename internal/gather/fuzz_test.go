@@ -104,3 +104,5 @@ func FuzzReply(f *testing.F) {
 		}
 	})
 }
+
+func (canned) whenQueued(ctx context.Context, _ func()) context.Context { return ctx }

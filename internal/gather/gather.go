@@ -123,6 +123,8 @@ func (g *Gatherer) Latency() time.Duration {
 // network is all that a gatherer asks of hosts.
 type network interface {
 	read(context.Context, rpc.Peer, api.ReadRequest) (io.ReadCloser, error)
+	// whenQueued is [rpc.WhenQueued].
+	whenQueued(ctx context.Context, f func()) context.Context
 	// awaitRoom returns when our own link has room for a reply of some bytes.
 	awaitRoom(ctx context.Context, reply int64) (done func(), _ error)
 	load(context.Context, rpc.Peer) (api.Load, error)
@@ -138,6 +140,8 @@ func (w wired) name() identity.Network { return w.client.Self().Network() }
 func (w wired) read(ctx context.Context, host rpc.Peer, req api.ReadRequest) (io.ReadCloser, error) {
 	return api.ReadShelf.Do(ctx, w.client, host, req)
 }
+
+func (wired) whenQueued(ctx context.Context, f func()) context.Context { return rpc.WhenQueued(ctx, f) }
 
 func (w wired) awaitRoom(ctx context.Context, reply int64) (func(), error) {
 	return w.client.AwaitRoom(ctx, reply)

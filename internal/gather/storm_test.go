@@ -27,18 +27,18 @@ import (
 
 // stormCase describes a storm. [stormCase.bind] says what its fields mean.
 type stormCase struct {
-	k, n, d, hosts, files, mib, shelves, atOnce, piece int
-	mbit, gone, seeks, busy                            float64
-	long                                               int64
-	told                                               bool
-	grace                                              time.Duration
+	k, n, d, hosts, files, mib, shelves, atOnce, piece, turns int
+	mbit, gone, seeks, busy                                   float64
+	long                                                      int64
+	told                                                      bool
+	grace                                                     time.Duration
 }
 
 var (
-	quickStorm = stormCase{k: 8, n: 24, d: 16, hosts: 40, mbit: 1.5, files: 3, mib: 1, shelves: 9, told: true, atOnce: 3, piece: burst, long: disk.Sweep}
+	quickStorm = stormCase{k: 8, n: 24, d: 16, hosts: 40, mbit: 1.5, files: 3, mib: 1, shelves: 9, told: true, atOnce: 3, piece: burst, turns: 48, long: disk.Sweep}
 	// targetStorm has the target's rates and sizes. Its links are what repair gets of 100 Mbit/s.
 	targetStorm = stormCase{
-		k: 8, n: 24, d: 16, hosts: 40, mbit: 84, files: 3, mib: 160, shelves: 8, gone: 0.05, atOnce: 2, piece: 64 << 10,
+		k: 8, n: 24, d: 16, hosts: 40, mbit: 84, files: 3, mib: 160, shelves: 8, gone: 0.05, atOnce: 2, piece: 64 << 10, turns: 48,
 		seeks: harddisk.Usual.Seeks, busy: 0.27, long: disk.Sweep, grace: 5 * time.Minute,
 	}
 	flaggedStorm = quickStorm.bind()
@@ -62,6 +62,7 @@ func (c stormCase) bind() *stormCase {
 	flag.BoolVar(&c.told, "storm.told", c.told, "slow hosts know that they are")
 	flag.IntVar(&c.atOnce, "storm.atonce", c.atOnce, "rebuilds that a host runs at once")
 	flag.IntVar(&c.piece, "storm.piece", c.piece, "bytes that a host sends in one turn")
+	flag.IntVar(&c.turns, "storm.turns", c.turns, "reads that a host serves at once; the others are queued")
 	flag.Float64Var(&c.seeks, "storm.seeks", c.seeks, "seeks a second of each hard disk; 0 is a disk that takes no time")
 	flag.Float64Var(&c.busy, "storm.busy", c.busy, "share of a hard disk's time that proofs and other work take, in bursts")
 	flag.Int64Var(&c.long, "storm.long", c.long, "bytes that one seek reads or writes")
@@ -81,7 +82,8 @@ type peer struct {
 	storm    *storm
 	self     *identity.Self
 	up, down link
-	reads    atomic.Int32
+	reads    atomic.Int32 // being served, or queued
+	turns    chan struct{}
 	sent     atomic.Int64
 	saidUp   int64
 	disk     *stormDisk
@@ -134,6 +136,24 @@ func (*peer) name() identity.Network { return identity.Network{} }
 
 func (*peer) awaitRoom(context.Context, int64) (func(), error) { return func() {}, nil }
 
+func (p *peer) whenQueued(ctx context.Context, f func()) context.Context {
+	return p.storm.whenQueued(ctx, f)
+}
+
+// awaitTurn is the server's queue for rebuilders.
+func (p *peer) awaitTurn(ctx context.Context) (done func(), _ error) {
+	if p.reads.Add(1); len(p.turns) == cap(p.turns) {
+		sayQueued(ctx)
+	}
+	select {
+	case p.turns <- struct{}{}:
+		return func() { p.reads.Add(-1); <-p.turns }, nil
+	case <-ctx.Done():
+		p.reads.Add(-1)
+		return nil, ctx.Err()
+	}
+}
+
 func (p *peer) answers(context.Context, rpc.Peer) bool { return true }
 
 func (p *peer) ownLoad() api.Load { return api.NewLoad(int(p.reads.Load()), p.saidUp) }
@@ -154,6 +174,10 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 	if err != nil {
 		return nil, err
 	}
+	done, err := helper.awaitTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
 	load, chunks := helper.ownLoad(), slices.Collect(slices.Chunk(reply.body, p.storm.shape.piece))
 	if req.Form == api.Shares {
 		last := &chunks[len(chunks)-1]
@@ -165,8 +189,6 @@ func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.R
 		chunks[0] = slices.Concat(load[:], chunks[0])
 	}
 	p.storm.readBytes.Add(reply.read)
-	helper.reads.Add(1)
-	done := sync.OnceFunc(func() { helper.reads.Add(-1) })
 	sent := make(chan []byte, len(chunks)) // the sockets' buffers
 	go func() {
 		defer close(sent)
@@ -244,7 +266,7 @@ func newStorm(c stormCase, files *swarm) (s *storm, ids []identity.ID, links flo
 		if i%20 == 0 {
 			rate /= 5
 		}
-		p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: newStormDisk(c)}
+		p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: newStormDisk(c), turns: make(chan struct{}, c.turns)}
 		if p.saidUp = int64(rate); !c.told {
 			p.saidUp = int64(c.mbit * mbit)
 		}

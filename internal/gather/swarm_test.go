@@ -67,6 +67,8 @@ type host struct {
 	lag time.Duration
 	// sharesLag is added to that of a reply of shares, as by a queue of rebuilders.
 	sharesLag time.Duration
+	// turnWait is how long it keeps a request for shares queued, and says so.
+	turnWait time.Duration
 	// diskWait passes between its answer and the first piece of a long reply.
 	diskWait time.Duration
 	// lie may change a piece, or return nil to withhold it.
@@ -270,6 +272,14 @@ func (s *swarm) reach(ctx context.Context, h *host) error {
 
 func (*swarm) name() identity.Network { return identity.Network{} }
 
+type whenQueuedKey struct{}
+
+func (*swarm) whenQueued(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, whenQueuedKey{}, f)
+}
+
+func sayQueued(ctx context.Context) { ctx.Value(whenQueuedKey{}).(func())() }
+
 func (s *swarm) awaitRoom(ctx context.Context, _ int64) (func(), error) {
 	s.mu.Lock()
 	wait := max(time.Until(s.roomAt), 0) + s.roomEvery
@@ -304,6 +314,11 @@ func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (i
 		return nil, err
 	} else if req.Form == api.Shares && h.sharesLag > 0 && sleep(ctx, h.sharesLag) != nil {
 		return nil, ctx.Err()
+	}
+	if req.Form == api.Shares && h.turnWait > 0 {
+		if sayQueued(ctx); sleep(ctx, h.turnWait) != nil {
+			return nil, ctx.Err()
+		}
 	}
 	if h.shelf == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "no such shelf")
