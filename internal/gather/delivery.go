@@ -122,7 +122,11 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 	}
 	d.begun = time.Now()
 	d.answered.Store(true)
-	r.inflow.answered(time.Since(d.started), load)
+	took := time.Since(d.started)
+	if !r.reader && d.queued.Load() > 0 { // A helper's queue is no latency, which would excuse the silence of all.
+		took = r.inflow.estimate().latency
+	}
+	r.inflow.answered(took, load)
 	r.scores.noteLoad(d.source.Peer.ID, load, time.Now())
 	return nil
 }

@@ -75,6 +75,7 @@ func (c *race) score(q *request, now time.Time, link linkEstimate) {
 	} else if !q.running() {
 		c.scores.noteTime(host, min(c.slowness(q, now, link), c.mostSlowness(host)), now)
 	}
+	c.scoreHelper(q, now)
 	if q.withheld != nil {
 		c.scores.penalize(host, costLacking, now)
 	}
@@ -83,7 +84,7 @@ func (c *race) score(q *request, now time.Time, link linkEstimate) {
 // slowness returns how many times its due a request took, or would have taken.
 func (c *race) slowness(q *request, now time.Time, link linkEstimate) float64 {
 	peers := c.peersOf(q, now)
-	waited, p := c.apartFromDisk(q, q.progress(now), peers, link)
+	waited, _, p := c.silences(q, q.progress(now), peers, link)
 	if waited > 0 && p.got == 0 {
 		return waited
 	}

@@ -65,7 +65,8 @@ type Gatherer struct {
 
 	readAheads chan struct{} // has an element for each fetch that counts against MaxReadAhead
 
-	windows atomic.Int64 // that are open
+	windows   atomic.Int64 // that are open
+	shareTime atomic.Int64 // nanoseconds that replies of shares under the lane code have lately taken
 
 	fastFetch atomic.Pointer[fetch] // the fetch that may read further ahead; see fastLookahead
 

@@ -13,8 +13,12 @@ import (
 // Under the lane code a helper of another class reads only the lane that it sends. One of the target's own class can
 // stand in for it, but reads all d of its lanes. This file keeps both kinds of read down. See journal/what-helpers-read.md.
 
-// costOfStandIn is log2(lateBy): a helper keeps its lane unless it is expected to be late beside the others.
+// costOfStandIn is log2(lateBy): a helper keeps its lane unless it is expected to be late beside the others. That goes by its
+// queue and its link, as it reports them, and by its record. See journal/stand-ins-by-queue.md.
 const costOfStandIn = 1.6
+
+// queueWeight has a queue of twice the median count as that much.
+const queueWeight = costOfStandIn
 
 // standInSeeks is how many times a helper's seeks a stand-in needs: seven for a tile, where a lane takes two.
 const standInSeeks = 3.5
@@ -24,35 +28,61 @@ func (r *run) byLanes(q query) bool { return q.form == api.Shares && r.code.Shar
 
 func (c *race) forLanes() bool { return c.byLanes(c.query) }
 
-// reachedHelper reports whether a request for such shares has been answered. A host does that before it goes to its disk.
+// reachedHelper reports whether the host of a request for such shares has answered it, or has said that it is queued. It does so before it goes to its disk.
 func (c *race) reachedHelper(q *request) bool {
-	return c.forLanes() && q.answered.Load() && q.candidate.Index != c.target
+	return c.forLanes() && (q.answered.Load() || q.queued.Load() > 0) && q.candidate.Index != c.target
 }
 
-// apartFromDisk returns how many times its due a request has waited for its host's disk, and its progress apart from that.
-// The wait is the longest silence of a helper that has answered. It comes once, so it says nothing of the pace of the rest.
-// If it did, full disks would make their hosts late, and each stand-in for one would fill another.
-func (c *race) apartFromDisk(q *request, p progress, peers []progress, link linkEstimate) (waited float64, rest progress) {
+// silences returns a helper's longest silence and its present one, as multiples of what it may need for a turn and for its disk.
+// It also returns the request's progress apart from the longest. That comes once, so it says nothing of the pace of the rest. If it
+// did, full disks would make their hosts late, and each stand-in for one would fill another.
+//
+// The measure is how long other replies have taken, in this race or lately. So nothing that a helper says of its queue earns it time.
+func (c *race) silences(q *request, p progress, peers []progress, link linkEstimate) (longest, present float64, rest progress) {
 	if !c.reachedHelper(q) {
-		return 0, p
+		return 0, 0, p
+	}
+	begun := slices.DeleteFunc(slices.Clone(peers), func(p progress) bool { return p.got == 0 })
+	due := max(p.dueByPeers(begun), max(time.Duration(c.shareTime.Load()), longSilence).Seconds())
+	if _, hasLane := c.code.Lane(q.candidate.Index, c.target); !hasLane {
+		due *= standInSeeks
 	}
 	wait := max(max(time.Duration(q.pause.Load()), p.quiet)-link.startUp(), 0)
-	// Our link limits this due too. But a disk is no quicker for a short batch, or once our other requests have ended.
-	byLink := 1.5 * float64(max(c.laneBatch.Load(), minLaneBatch)) / float64(c.need) * float64(max(q.crowd, 1)) / max(c.inflow.rate(), minLinkRate)
-	waited = wait.Seconds() / min(p.dueByPeers(peers), math.Ldexp(byLink, p.wave))
-	if _, hasLane := c.code.Lane(q.candidate.Index, c.target); !hasLane {
-		waited /= standInSeeks
-	}
-	return waited, p.after(wait)
+	return wait.Seconds() / due, (p.quiet - link.startUp()).Seconds() / due, p.after(wait)
+}
+
+// withholds reports whether a helper's present silence, as [race.silences] gives it, is too long to wait out. One that has done
+// that before gets no longer than others take, or each batch would wait for it again.
+func (c *race) withholds(q *request, p progress, silence float64, link linkEstimate) bool {
+	again := c.scores.stalledLately(q.candidate.Peer.ID)
+	return c.reachedHelper(q) && (silence >= 2*lateBy || again && silence >= 1 || p.timedOut(c.silenceTimeout+c.paused, link))
 }
 
 // lateBefore returns what a late helper's record multiplies its lateness by. One long wait may be chance, but
-// a helper that answers and then withholds its lane must not be waited for in every batch.
+// a helper that is slow and does not know it must not be tried again and again.
 func (c *race) lateBefore(host identity.ID) float64 {
 	if !c.forLanes() {
 		return 1
 	}
 	return math.Exp2(c.peers.Slowness(host))
+}
+
+// scoreHelper records how a request for such shares ended. A helper that sent nothing until a spare had done its work goes behind the stand-ins.
+func (c *race) scoreHelper(q *request, now time.Time) {
+	switch {
+	case !c.forLanes():
+	case !q.running():
+		c.noteShareTime(q.ended.Sub(q.started))
+	case q.lateness >= stalledBy && c.reachedHelper(q):
+		c.scores.penalize(q.candidate.Peer.ID, costStalled, now)
+	case q.lateness >= lateBy && c.reachedHelper(q) && q.got.Load() < signOfLife:
+		c.scores.penalize(q.candidate.Peer.ID, costFailed, now)
+	}
+}
+
+// noteShareTime records how long a whole reply of shares took. A sample that is lost to another does no harm.
+func (g *Gatherer) noteShareTime(took time.Duration) {
+	g.shareTime.Store(int64(decay*float64(g.shareTime.Load()) + (1-decay)*float64(took)))
 }
 
 // mostSlowness returns the most that a race may hold against a host. A rebuild asks one host for a head, so it has no
@@ -70,6 +100,7 @@ func (c *race) favourLanes() {
 	if !c.forLanes() || len(c.rows) == 0 {
 		return
 	}
+	c.weighQueues()
 	var lanes []float64
 	var standIns []*candidate
 	best := math.Inf(1)
@@ -86,6 +117,22 @@ func (c *race) favourLanes() {
 	slices.Sort(lanes)
 	for _, candidate := range standIns {
 		candidate.cost += costOfStandIn + max(lanes[len(lanes)/2]-best, 0)
+	}
+}
+
+// weighQueues has a queue count only by how much longer it is than the median one. A short queue is worth nothing: other rebuilders
+// have heard of it too, and would all turn to a host with a slow link at once. Nor does a host then gain by saying that it is idle.
+func (c *race) weighQueues() {
+	now, queues := time.Now(), make([]float64, len(c.candidates))
+	for i, candidate := range c.candidates {
+		c.scores.with(candidate.Peer.ID, func(h *hostScore) { queues[i] = h.queueCost(now) })
+	}
+	if len(queues) == 0 {
+		return
+	}
+	median := slices.Sorted(slices.Values(queues))[len(queues)/2]
+	for i, candidate := range c.candidates {
+		candidate.cost += queueWeight*max(queues[i]-median, 0) - queues[i]
 	}
 }
 

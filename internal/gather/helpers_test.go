@@ -42,6 +42,22 @@ func TestAnIdleHostStandsInOnlyForAHelperThatIsFarBusierThanTheRest(t *testing.T
 	})
 }
 
+func TestAShortQueueDoesNotMakeUpForASlowLink(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{4 * mib}, func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts {
+			h.load, h.saidUp = 40, 100*mbit
+		}
+		const standIn, helper = 3, 12
+		for _, i := range []int{standIn, helper} {
+			s.hosts[i].load, s.hosts[i].saidUp = 0, 20*mbit
+		}
+		s.wantGaps(s.rebuild(0), nil, nil)
+		if s.runsAsked(standIn) != nil || s.runsAsked(helper) != nil {
+			t.Errorf("the slow hosts were asked for %v and %v stripes", s.runsAsked(standIn), s.runsAsked(helper))
+		}
+	})
+}
+
 func TestNoHostStandsInForHelpersThatWaitForFullDisks(t *testing.T) {
 	simulateUnder(t, laneShapes, []int{33 * mib}, func(t *testing.T, s *swarm) {
 		for i, h := range s.hosts {
@@ -72,6 +88,80 @@ func TestHelpersThatAnswerAndThenWithholdAreSoonLeftOut(t *testing.T) {
 			r := s.rebuild(0)
 			if s.wantGaps(r, nil, nil); r.took > time.Duration(2+bad)*usual {
 				t.Errorf("%d helpers that withhold made a rebuild of %v take %v", bad, usual, r.took)
+			}
+		}
+	})
+}
+
+func TestNoHostStandsInForHelpersThatKeepRequestsQueuedForAWhile(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{33 * mib}, func(t *testing.T, s *swarm) {
+		for i, h := range s.hosts {
+			h.diskWait, h.turnWait = time.Second, time.Duration(i%4/3)*time.Second
+		}
+		for range 2 { // The second knows its link.
+			s.recount()
+			if s.wantGaps(s.rebuild(0), nil, nil); s.standIns() != 0 {
+				t.Errorf("%d hosts stood in", s.standIns())
+			}
+		}
+	})
+}
+
+// queueLies are what a host can say of its queue. The honest ones of these tests say that they have 20 reads.
+var queueLies = map[string]func(*host){
+	"that it is like the rest": func(*host) {},
+	"that it is idle":          func(h *host) { h.load, h.saidUp = 0, 1<<40 },
+	"that it is crowded":       func(h *host) { h.load, h.full = 127, true },
+	"that the read is queued":  func(h *host) { h.turnWait = h.diskWait },
+}
+
+// rebuildAmong returns how long a rebuild takes if the last few hosts misbehave.
+func (s *swarm) rebuildAmong(bad int, grace time.Duration, faults ...func(*host)) time.Duration {
+	s.forget()
+	for i, h := range s.hosts {
+		h.load, h.saidUp, h.full, h.turnWait, h.diskWait, h.up.rate = 20, 100*mbit, false, 0, 100*time.Millisecond, 100*mbit
+		for _, fault := range faults {
+			if i >= s.code.N-bad {
+				fault(h)
+			}
+		}
+	}
+	job, began := s.job(new(memShelf)), time.Now()
+	job.Shelf, job.Grace = checkingShelf{}, grace
+	if gaps, err := s.Rebuild(s.t.Context(), job); err != nil || gaps.Holes != nil {
+		s.t.Fatalf("%+v, %v", gaps, err)
+	}
+	return time.Since(began)
+}
+
+func withhold(h *host) { h.diskWait = time.Hour }
+
+func TestAHelperThatWithholdsGainsNoTimeByWhatItSaysOfItsQueue(t *testing.T) {
+	simulateUnder(t, laneShapes, []int{9 * mib}, func(t *testing.T, s *swarm) {
+		for bad, most := range map[int]time.Duration{1: 5 * time.Second, s.code.N - s.code.K - 1: 15 * time.Second} {
+			for name, lie := range queueLies {
+				if took := s.rebuildAmong(bad, 0, withhold, lie); took > most {
+					t.Errorf("%d helpers that each said %s made a rebuild take %v", bad, name, took)
+				}
+			}
+		}
+	})
+}
+
+// The shelf is a sixteenth of the target's, and so is the time that it may take, which is half of the default deadline.
+func TestAllButKHelpersCannotMakeARebuildLate(t *testing.T) {
+	const most = 15 * time.Minute / 16
+	simulateUnder(t, laneShapes, []int{32 * mib}, func(t *testing.T, s *swarm) {
+		s.places, s.delay, s.down.rate = slices.Repeat(s.places, 3), 60*time.Millisecond, 100*mbit
+		for conduct, fault := range map[string]func(*host){
+			"withheld":            withhold,
+			"answered in 5 s":     func(h *host) { h.diskWait = 5 * time.Second },
+			"sent 40 KB a second": func(h *host) { h.up.rate = 40e3 },
+		} {
+			for name, lie := range queueLies {
+				if took := s.rebuildAmong(s.code.N-s.code.K-1, 5*time.Minute, fault, lie); took > most {
+					t.Errorf("helpers that %s, and each said %s, made a rebuild take %v", conduct, name, took)
+				}
 			}
 		}
 	})

@@ -21,8 +21,9 @@ import (
 //	cut off    rebuilds   silent, far beyond its longest pause so far        a helper that dies doubles a rebuild's time
 //	watchdog   rebuilds   what a stalled rebuild waits for; see [watchdog]   one dead helper has every other asked
 //	crawling   rebuilds   doubtful, and slower than k whole blocks           the last of d helpers sets the pace
+//	withholds  rebuilds   a helper's, silent for six times what others take  those that withhold cost 20 s, or more if "queued"
 //
-// A helper that is waiting for its disk is spared some of this; see [race.apartFromDisk].
+// A helper that is waiting for a turn or for its disk is spared some of this; see [race.silences].
 const (
 	// A request is late once it is on course for lateBy times its due. On a full
 	// link of our own, the last of k equal replies takes twice the median.
@@ -58,7 +59,7 @@ func (c *race) lateness(q *request, now time.Time, link linkEstimate) float64 {
 		link.latency = min(link.latency, maxLatency)
 		due = min(due, p.dueByPeers(c.inflow.startedAfter(q.started)))
 	}
-	waited, sending := c.apartFromDisk(q, p, peers, link)
+	waited, silence, sending := c.silences(q, p, peers, link)
 	times := waited + sending.projected(link)/due
 
 	long := link.longSilence(p.wave)
@@ -67,7 +68,7 @@ func (c *race) lateness(q *request, now time.Time, link linkEstimate) float64 {
 	deadCopy := p.quiet > long && q.candidate.Index == c.target && !q.answered.Load()
 	cutOff := !c.reader && p.cutOff(long, due)
 	switch {
-	case c.hasFallback && q.candidate.Doubtful && p.crawling(peers):
+	case c.hasFallback && q.candidate.Doubtful && p.crawling(peers), c.withholds(q, p, silence, link):
 		return max(times, stalledBy)
 	case straggler, c.forReader() && c.unanswered(q, now, link), idleLink, deadCopy, cutOff, c.watchdog.waitsFor(p, c.paused):
 		return max(times, lateBy)

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -38,8 +37,6 @@ type run struct {
 	mu       sync.Mutex
 	liars    map[identity.ID]bool // may serve only what can be checked
 	timedOut map[identity.ID]bool // not asked again in this run
-
-	laneBatch atomic.Int64 // the latest [window.batchSize]
 
 	strict bool // see [api.ReadRequest.Strict]
 }

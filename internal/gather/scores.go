@@ -18,6 +18,7 @@ const (
 	costLacking = 1                   // it lacked a piece
 	costSlowest = latency.MaxSlowness // the most for mere slowness
 	costFailed  = 8                   // it refused, or fell silent
+	costStalled = 15                  // it held up a rebuild: more than any host can seem to cost by what others say of their queues and links
 	costLied    = 16                  // it sent wrong bytes
 )
 
@@ -46,6 +47,11 @@ type hostScore struct {
 	logUp      float64                  // log2 of its reported upload rate; zero if unknown
 	asked      int                      // our own requests to it, not yet ended
 	complained [api.Wrong + 1]time.Time // by finding
+}
+
+// queueCost returns the part of a host's cost that is for its queue.
+func (h *hostScore) queueCost(now time.Time) float64 {
+	return math.Log2(1 + max(h.load.read(now, loadHalfLife), float64(h.asked))/loadPerDouble)
 }
 
 // scores holds each host's score from one read to the next. Who is slow or silent is left to peers, which learns that from other calls too.
@@ -96,8 +102,7 @@ func (m *scores) costs(sources []api.Source, now time.Time) []float64 {
 		if h == nil {
 			continue
 		}
-		load := max(h.load.read(now, loadHalfLife), float64(h.asked))
-		costs[i] = max(costs[i], h.cost.read(now, costHalfLife)) + math.Log2(1+load/loadPerDouble)
+		costs[i] = max(costs[i], h.cost.read(now, costHalfLife)) + h.queueCost(now)
 		if h.logUp > 0 {
 			// Only a link below the median counts, so a host gains nothing by overstating its link.
 			costs[i] += min(max(links[len(links)/2]-h.logUp, 0), costSlowest)
@@ -127,6 +132,12 @@ func (m *scores) penalize(id identity.ID, cost float64, now time.Time) {
 // misbehaved reports whether a host has lately failed, lied or lacked a piece.
 func (m *scores) misbehaved(id identity.ID) (lately bool) {
 	m.with(id, func(h *hostScore) { lately = h.cost.read(time.Now(), costHalfLife) > costLacking/2. })
+	return lately
+}
+
+// stalledLately reports whether a host has lately held up a rebuild, or done worse.
+func (m *scores) stalledLately(id identity.ID) (lately bool) {
+	m.with(id, func(h *hostScore) { lately = h.cost.read(time.Now(), costHalfLife) > costFailed })
 	return lately
 }
 

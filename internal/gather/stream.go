@@ -44,10 +44,7 @@ func (m *rebuild) readInWindow(ctx context.Context, stripes iter.Seq[stripe], re
 	return func(yield func([]made) bool) {
 		w := m.openWindow()
 		defer w.close()
-		batches := laneBatches(stripes, func() int64 {
-			m.laneBatch.Store(w.batchSize())
-			return m.laneBatch.Load()
-		})
+		batches := laneBatches(stripes, w.batchSize)
 		var sizes []int64 // of the batches that it holds, in order
 		admit := func(batch []stripe, underWay int) bool {
 			var bytes int64

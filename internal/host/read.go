@@ -88,12 +88,12 @@ func (h *Host) askLoad(context.Context, rpc.Caller, rpc.None) (api.Load, error) 
 
 // load returns how many reads a new one of some class would share the link with. Rebuilders do not count
 // against a reader, who goes ahead of them: otherwise readers would be steered to slow hosts, which look
-// idle.
+// idle. A rebuilder is also told of those that wait for a turn, or all full helpers would look alike.
 func (h *Host) load(class rpc.Class) api.Load {
 	up, _ := h.link.Rates()
 	others := h.reads.Load()
 	if isRepair(class) {
-		others += h.helps.Load()
+		others += h.helps.Load() + int32(h.server.Waiting(rpc.Queue{Class: class}))
 	}
 	load := api.NewLoad(int(others), up)
 	if busy, _ := h.link.Busy(); busy > fullShare || h.helps.Load() >= busyRebuilders {

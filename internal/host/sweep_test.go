@@ -115,3 +115,27 @@ func TestAStandInReadsATileInOneSweepAndNobodyWaitsBehindTwo(t *testing.T) {
 		}
 	})
 }
+
+func TestARebuilderIsToldOfTheReadsThatWaitForATurn(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 24*time.Hour)
+		s := r.stockUnderLanes(32 << 20)
+		ctx, cancel := context.WithCancel(rpc.WithClass(context.Background(), rpc.Repair))
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		defer cancel()
+		for range readTurns[rpc.Queue{Class: rpc.Repair}] + 1 {
+			reading.Go(func() {
+				if body, err := api.ReadShelf.Do(ctx, r.asOperator, r.peer, api.ReadRequest{Shelf: s.ID, Form: api.Blocks, Spans: wholeSpans(s.Slots...)}); err == nil {
+					<-ctx.Done()
+					body.Close()
+				}
+			})
+		}
+		time.Sleep(time.Second / 2)
+		load, err := api.AskLoad.Do(t.Context(), r.asOperator, r.peer, rpc.None{})
+		if served := int(r.host.helps.Load()); err != nil || served == 0 || load.Reads() <= served {
+			t.Errorf("it told of %d reads while it served %d: %v", load.Reads(), served, err)
+		}
+	})
+}

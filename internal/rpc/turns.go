@@ -60,6 +60,17 @@ func newTurns(sizes map[Queue]int) map[Queue]*turns {
 	return all
 }
 
+// Waiting returns how many downloads are waiting for a turn in a queue.
+func (s *Server) Waiting(queue Queue) int {
+	q := s.turns[queue]
+	if q == nil {
+		return 0
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
 // awaitTurn returns once a download may be served. Keepers do not wait, since they judge a host by its reads.
 func (x *exchange) awaitTurn(request any) (end func(), _ error) {
 	q := x.server.turns[queueOf(x.caller.Class, request)]
