@@ -50,6 +50,12 @@
 //   - aws-cli: by aws s3 cp with its defaults, through holdfast-s3, which must lie beside holdfast.
 //   - bad-relay: by put, to 24 hosts of which one is cut off from the other 23.
 //
+// These read as an operator who has met nobody, and check every byte:
+//
+//   - get-big: one file of --big bytes, by get, through a gateway, and by the Go package.
+//   - get-small: --bulk bytes of files of 64 to 256 KiB, by get --list.
+//   - damaged: 16 files at once through a gateway, with n-k or n-k+1 slots of each overwritten, while a tenth of the hosts send 4 Mbit/s, 450 ms late.
+//
 // # The crowd
 //
 // One file in parts is stored, and the swarm starts again on capped links. Readers, each a process with an address

@@ -51,7 +51,7 @@ its own. cmd/drill/doc.go has the cases.`,
 	usual := []string{"restore", "store", "duplicate", "trips", "dying", "slow"}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringSliceVar(&p.Cases, "cases", usual, "which to run; there are also silent-hosts, silent-keeper, paused-keeper, unreachable, flood, big, big-pipe, big-gateway, big-package, aws-cli, bad-relay, and popular, for which one machine needs a slow --link")
+	f.StringSliceVar(&p.Cases, "cases", usual, "which to run; there are also silent-hosts, silent-keeper, paused-keeper, unreachable, flood, damaged, get-big, get-small, big, big-pipe, big-gateway, big-package, aws-cli, bad-relay, and popular, for which one machine needs a slow --link")
 	f.IntVar(&p.Swarm.Hosts, "hosts", 40, "number of hosts")
 	f.Var(&p.Swarm.Link, "link", "of each host and operator, both ways")
 	f.Var(&p.OperatorLink, "operator-link", "of each operator, if it differs")
@@ -60,8 +60,8 @@ its own. cmd/drill/doc.go has the cases.`,
 	f.StringVar(&p.Swarm.Code, "code", "", "rs, msr or lanes (default: the product's)")
 	f.DurationVar(&p.Calm, "calm", 30*time.Second, "how long a case with a silent machine or a flood measures before it begins")
 	f.DurationVar(&p.For, "for", 100*time.Second, "and how long after")
-	f.Var(&p.Bulk, "bulk", "of files in the bulk store; the restore has three times as much")
-	f.Var(&p.Big, "big", "size of the file in the cases that store one")
+	f.Var(&p.Bulk, "bulk", "of files in the bulk store and in get-small; the restore has three times as much")
+	f.Var(&p.Big, "big", "size of the file in the cases that store or get one")
 	f.IntVar(&p.Samples, "samples", 200, "files behind each p99 with slow hosts")
 	f.IntVar(&p.Readers, "readers", 100, "operators who want the popular file")
 	f.Var(&p.Popular, "popular", "size of that file")

@@ -21,14 +21,10 @@ func (s *stage) restore(ctx context.Context) error {
 	if err := s.fill(ctx, files); err != nil {
 		return err
 	}
-	var list strings.Builder
-	for _, f := range files {
-		fmt.Fprintf(&list, "%s  %[1]s\n", f.CID)
-	}
 	dir := filepath.Join(s.swarm.Dir, "restored")
 	defer os.RemoveAll(dir)
 	get := s.swarm.Command(ctx, "get", "--list", "-", "--into", dir)
-	get.Stdin = strings.NewReader(list.String())
+	get.Stdin = strings.NewReader(listOf(files))
 	var usage swarm.Usage
 	took, sent, err := s.traffic(s.hostIPs(), netns.Addrs{commandsIP}, func() (err error) { usage, err = swarm.Run(get); return err })
 	if err != nil {

@@ -50,6 +50,8 @@ type trial struct {
 
 var trials = []trial{
 	{name: "restore", run: (*stage).restore},
+	{name: "get-big", run: (*stage).getBig},
+	{name: "get-small", run: (*stage).getSmall},
 	{name: "store", run: (*stage).store},
 	{name: "duplicate", run: (*stage).duplicate},
 	{name: "trips", run: (*stage).roundTrips},
@@ -60,6 +62,7 @@ var trials = []trial{
 	{"silent-keeper", (*stage).silentKeeper, threeKeepers},
 	{"paused-keeper", (*stage).pausedKeeper, threeKeepers},
 	{"unreachable", (*stage).unreachableHost, threeKeepers},
+	{"damaged", (*stage).damaged, asGiven},
 	{"flood", (*stage).flood, slowHostLinks},
 	{"big", (*stage).big, asGiven},
 	{"big-pipe", (*stage).bigByPipe, asGiven},
