@@ -91,7 +91,7 @@ func WithKeepersOnly() Option { return func(o *options) { o.KeepersOnly = true }
 func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.Rate = bytesPerSecond } }
 
 // WithMaxReadAhead lets only so many fetches at once read ahead of their writers, which takes 6 MiB
-// each. The others are slower, and take a tenth of that. Zero is no limit.
+// each, and on a fast link 32 MiB more among them. The others are slower, and take 0.6 MiB. Zero is no limit.
 func WithMaxReadAhead(fetches int) Option {
 	return func(o *options) { o.MaxReadAhead = max(fetches, 0) }
 }

@@ -107,8 +107,7 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 			}
 		}()
 	}
-	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
-	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), upTo[[]stripe](f.width), f.readBatch) {
+	for batch := range f.readInWindow(ctx, from/erasure.StripeSize, (to-1)/erasure.StripeSize+1) {
 		for _, data := range batch.stripes {
 			skip := (from + written) % erasure.StripeSize
 			n, err := w.Write((*data)[skip:min(int64(len(*data)), skip+to-from-written)])
@@ -135,13 +134,13 @@ func (f *fetch) widen() {
 	}
 }
 
-// width returns how many batches to have under way.
+// width returns how many batches to have under way without borrowing.
 func (f *fetch) width() int {
 	if f.narrow {
 		f.widen() // for the next batch
 		return 1
 	}
-	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > fastRate && (f.fastFetch.CompareAndSwap(nil, f) || f.fastFetch.Load() == f) {
+	if f.file.Entry.Size > MaxMemory && f.inflow.processorBound() && (f.fastFetch.CompareAndSwap(nil, f) || f.fastFetch.Load() == f) {
 		return fastLookahead
 	}
 	return lookahead
@@ -205,7 +204,7 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 		for _, w := range rows {
 			i := w.number - first
 			if !q.satisfies(w) && (try == 1 || try == 0 && f.liarsCaught() == 0) {
-				return result(fmt.Errorf("%w: %d of the %d blocks needed for stripe %d", ErrTooFew, w.has.count(), q.need, w.number))
+				return result(f.tooFew(w))
 			}
 			data, err := f.decode(w)
 			switch {
@@ -237,6 +236,15 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 		}
 	}
 	return result(nil)
+}
+
+// tooFew returns the error for a row that a race could not fill.
+func (f *fetch) tooFew(w *row) error {
+	err := fmt.Errorf("%w: %d of the %d blocks needed for stripe %d", ErrTooFew, w.has.count(), f.code.K, w.number)
+	if w.lacking && !f.gaveUp() {
+		return fmt.Errorf("%w; %w", err, ErrLacking)
+	}
+	return err
 }
 
 // decodeMiscoded returns the stripe that some k of a row's proved blocks give. If it finds

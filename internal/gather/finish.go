@@ -20,7 +20,7 @@ const worthFinishing = 8 << 10
 // fail takes a request's source out of the race.
 func (c *race) fail(q *request, err error) {
 	host, row := q.candidate.Peer.ID, c.rows[q.rows[q.next]]
-	q.candidate.failed = true
+	q.candidate.failed, q.candidate.unheard = true, !errors.Is(err, errWrong)
 	q.cancel()
 	if !c.data {
 		c.scores.penalize(host, costFailed, time.Now())

@@ -33,6 +33,9 @@ var (
 	// ErrLate accompanies [ErrTooFew] if a fetch gave up on a host that was silent or slow. The fetch may
 	// succeed with [WithSilenceTimeout].
 	ErrLate = errors.New("some were too slow")
+	// ErrLacking accompanies [ErrTooFew] if so many hosts answered without a good block that the others could not make up for them.
+	// No trouble on our own link explains that, and only a repair will change it.
+	ErrLacking = errors.New("too many lack theirs")
 	// ErrFalse means that an entry's slots match its root, but are not the
 	// content that it names. Another entry for that content ID may be true.
 	ErrFalse = errors.New("the stored file is not the content that its ID names")
@@ -63,7 +66,8 @@ type Gatherer struct {
 	scores  scores
 	inflow  *inflow
 
-	readAheads chan struct{} // has an element for each fetch that counts against MaxReadAhead
+	readAheads  chan struct{} // has an element for each fetch that counts against MaxReadAhead
+	readWindows readWindows
 
 	windows   atomic.Int64 // that are open
 	shareTime atomic.Int64 // nanoseconds that replies of shares under the lane code have lately taken

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,8 @@ type measures struct {
 	full           float64 // the part of recent replies that came from a full link
 	hostByteTime   float64 // as in [linkEstimate]
 	latest         *recentRequests
+	waits          [16]time.Duration // of the latest replies, until they began
+	distance       time.Duration
 }
 
 // recentRequests are the latest requests to have had all their replies, oldest first.
@@ -49,7 +52,8 @@ type recentRequests struct {
 
 func newInflow() *inflow {
 	f, seconds := &inflow{born: time.Now()}, guessedLatency.Seconds()
-	f.measured.Store(&measures{bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency, latest: new(recentRequests)})
+	f.measured.Store(&measures{bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency, latest: new(recentRequests),
+		waits: [16]time.Duration(slices.Repeat([]time.Duration{guessedLatency}, 16)), distance: guessedLatency})
 	return f
 }
 
@@ -75,10 +79,25 @@ func (f *inflow) answered(after time.Duration, load api.Load) {
 		if m.hostByteTime *= decay; load.LogUp() > 0 {
 			m.hostByteTime += (1 - decay) / max(math.Exp2(load.LogUp()), minLinkRate)
 		}
+		m.noteWait(after)
 		sample := min(after, worstJump*m.latency+jitter)
 		m.latency = time.Duration(decay*float64(m.latency) + (1-decay)*float64(sample))
 	})
 }
+
+// noteWait keeps the distance at the least time in which a quarter of the latest replies have begun. So neither a queue
+// of our own making nor one host next door moves it. It creeps up, in case the route has changed.
+func (m *measures) noteWait(wait time.Duration) {
+	m.waits[copy(m.waits[:], m.waits[1:])] = wait
+	if m.distance = min(m.distance+m.distance/1024, guessedLatency); wait < m.distance {
+		sorted := m.waits
+		slices.Sort(sorted[:])
+		m.distance = min(m.distance, sorted[len(sorted)/4])
+	}
+}
+
+// distance returns the round trip to the hosts over an idle link, up to guessedLatency.
+func (f *inflow) distance() time.Duration { return f.measured.Load().distance }
 
 // finished records what arrived, from all sources, in the life of one request.
 func (f *inflow) finished(d *delivery) {

@@ -43,9 +43,10 @@ type race struct {
 // candidate is a source in a race.
 type candidate struct {
 	api.Source
-	cost   float64
-	failed bool       // it failed, and is asked no more
-	asked  []*request // by row; nil where it has not been asked
+	cost    float64
+	failed  bool       // it failed, and is asked no more
+	unheard bool       // and not by a wrong reply, so it may yet have the pieces
+	asked   []*request // by row; nil where it has not been asked
 }
 
 // race returns a row for each stripe, as full as the sources could make it. It
@@ -99,7 +100,7 @@ func (r *run) fill(ctx context.Context, q query, rows []*row) {
 }
 
 func (c *race) costOf(s api.Source, remembered float64) float64 {
-	chance, spread := rand.Float64(), c.sourceOrder != nil && c.inflow.rate() < fastRate
+	chance, spread := rand.Float64(), c.sourceOrder != nil && !c.inflow.processorBound()
 	if spread {
 		chance = float64(c.sourceOrder[s.Index]) / float64(c.code.N)
 	}
@@ -146,6 +147,7 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 		}
 		sure, possible := c.prospects(i)
 		if w.hopeless = !c.worthWaiting(w, &possible); w.hopeless {
+			w.lacking = !c.enough(c.withUnheard(possible))
 			continue
 		}
 		open = true
@@ -215,6 +217,16 @@ func (c *race) prospects(row int) (sure, possible indexes) {
 		}
 	}
 	return sure, possible
+}
+
+// withUnheard adds to some indexes those of the sources that failed without showing what they have.
+func (c *race) withUnheard(have indexes) *indexes {
+	for _, candidate := range c.candidates {
+		if candidate.unheard {
+			have.add(candidate.Index)
+		}
+	}
+	return &have
 }
 
 // apply records an event, and reports whether the rows' prospects must be judged again: after a setback,

@@ -68,7 +68,7 @@ func (r *run) batchSize() int {
 		return 0
 	} else if r.options.Rate > 0 {
 		return int(min(r.options.Rate/2, batchBytes)) // A host sends its share of a batch at once.
-	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
+	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.processorBound() {
 		return slot.DataWindow * erasure.StripeSize
 	}
 	return batchBytes
@@ -158,6 +158,7 @@ type row struct {
 	from     []*delivery // by index
 	has      indexes
 	hopeless bool // the race could not fill it
+	lacking  bool // nor could it if every host that failed to answer had done so
 }
 
 func newRow(s stripe, n int) *row {

@@ -31,7 +31,7 @@ func (f *file) maxTrim() int {
 
 // nextTrim returns the trim for a race's next request. On a very fast link the processor is the limit, so there is none.
 func (c *race) nextTrim() int {
-	if nth := len(c.requests); c.plainRead() && !c.data && nth <= c.rows[0].file.maxTrim() && c.inflow.rate() < fastRate {
+	if nth := len(c.requests); c.plainRead() && !c.data && nth <= c.rows[0].file.maxTrim() && !c.inflow.processorBound() {
 		return nth
 	}
 	return 0
@@ -45,7 +45,7 @@ func dataLanes(c erasure.Code) query {
 
 // raceUnproved is [run.race] for a fetch's first try at a batch.
 func (f *fetch) raceUnproved(ctx context.Context, batch []stripe) []*row {
-	if f.code.MaxTrim() == 0 || f.inflow.rate() < fastRate || f.dataFailed.Load() || !f.dataHostsWillDo() {
+	if f.code.MaxTrim() == 0 || !f.inflow.processorBound() || f.dataFailed.Load() || !f.dataHostsWillDo() {
 		return f.race(ctx, blocks(f.code), batch)
 	}
 	q := dataLanes(f.code)

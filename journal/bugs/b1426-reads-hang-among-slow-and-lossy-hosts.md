@@ -1,6 +1,6 @@
 # B1426: with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf
 
-Status: open. Effect: requests. Not reproduced.
+Status: partly fixed. Effect: requests. Not reproduced.
 
 ## How it showed
 Seen in one run on real processes. About n−k of a file's slots were overwritten, and a tenth of the hosts were slow and lossy. Four reads through the gateway gave neither bytes nor an error in a third of the deadline, and a slow, sound host lost a shelf (P2, P3, P8).
@@ -43,7 +43,26 @@ On real processes, with 30 hosts, the default code and a deadline of 120 s, we o
 So the long reads show, and repair is late too. But such a link hardly carries a slot: of 20 plain TCP transfers of 375 kB with 20% lost, 15 took from 5 to 73 s, and five had not ended after 130 s.
 A file that is down to k slots cannot be read without those hosts. We built no fix, since a limit on a read's time would have failed reads that all ended with the right bytes.
 
+## The reads that gave no error
+`drill links --hosts 60 --cases damaged --seed 553245849` shows these. A log of each try gave two causes, and reading the code a third.
+- The first try failed within about a second, as 17 hosts had shown that they lacked the block. The search still made another pass, in case a connection had dropped. By then its complaints had begun a repair,
+  and the second try took 41 to 57 s. We take it that it waited for slow hosts whose links that repair had filled.
+- A pass that took over ten seconds beside other reads was put down to our own link, and repeated up to ten times. A gateway always has other reads.
+- Two copies of one root took turns, each of which began afresh, and were read together only once both had failed by themselves.
+
+A fetch now says whether the hosts that it did not hear could have made up k (`gather.ErrLacking`). If not, the pass is never put down to our link, and is repeated only for a caller with a deadline.
+Copies of one root that outlast a turn go on as one location. The cost: a read with no deadline no longer waits three seconds for a repair.
+
+| one run of each, on three busy cores | before | after |
+|---|---|---|
+| eight files with 17 slots lost: the error | 71 to 85 s | 0.6 to 1.0 s |
+| six of up to 3 MiB with 16 lost: all bytes | 0.8 to 46 s | 0.7 to 2.9 s |
+| two of 8 MiB with 16 lost: all bytes | 64 and 80 s | 67 and 72 s |
+
+The tests are `TestCopiesOnSlowHostsAreReadTogetherAndNotByTurns` and `TestOtherReadsDoNotProlongOneWhoseHostsHaveAnswered`, in `internal/client/locate`.
+The last row remains: such a read needs a slow host, and gets a small share of its link. So does a read that begins once that link is full. No Go test shows that, or the lost shelf.
+
 ## Known issue
-When about n−k of a file's slots are damaged and other holders are slow, a read can take over ten minutes with no error. Give it a `--timeout`, and try again once repair has caught up.
+When about n−k of a file's slots are damaged and other holders are slow, a read that needs one of those, and shares its link with the repair, can take minutes. Give it a `--timeout`, and try again once repair has caught up.
 
 At 6cd66393, on four cores of a machine with other work, seed 33013 broke `readable`, `repaired`, `not-robbed` and `liars-caught`. The drill's timers were up to 1.9 s late.

@@ -13,8 +13,14 @@ import (
 )
 
 const (
-	// restoreWidth is the most fetches in flight.
+	// restoreWidth is the most fetches in flight, unless small files are coming quickly. No more large files than that ever are.
 	restoreWidth = 16
+	// widestRestore is the most while they are. At 60 ms that many files of 150 kB fill 1 Gbit/s.
+	widestRestore = 128
+	// smallFile is the most that is read when a file is found, and so what each place beyond restoreWidth may hold.
+	smallFile = 1 << 20
+	// roomyPace is the bytes a second at which a small file mostly waited for round trips, so that the link has room for another.
+	roomyPace = 256 << 10
 	// idleLink is the bytes a second under which the fetches are waiting for something other than our link.
 	idleLink = 2 << 10
 	// fetchShare is the bytes a second that each fetch should have: a few packets for each of its k or more
@@ -46,6 +52,8 @@ type fetchWindow struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	width    int
+	extra    int           // places beyond the width; see [fetchWindow.notePace]
+	large    chan struct{} // has an element for each large file that is being copied
 	inFlight int
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
@@ -71,7 +79,7 @@ type finding struct {
 // newFetchWindow returns a window that opens fully in the second half of ctx's time if its fetches are stuck,
 // so that a wrong guess about the link keeps no file from being tried. While they keep ending, more would only crowd them.
 func newFetchWindow(ctx context.Context) *fetchWindow {
-	w := &fetchWindow{width: narrowest}
+	w := &fetchWindow{width: narrowest, large: make(chan struct{}, restoreWidth)}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout := time.Until(deadline)
 		w.halfTime, w.stuck = deadline.Add(-timeout/2), timeout/8
@@ -182,7 +190,7 @@ func (w *fetchWindow) giveWay() {
 // through runs fetch when there is room.
 func (w *fetchWindow) through(fetch func() error) error {
 	w.mu.Lock()
-	for w.inFlight >= w.width {
+	for w.inFlight >= w.width+w.extra {
 		w.changed.Wait()
 	}
 	began := time.Now()
@@ -201,6 +209,33 @@ func (w *fetchWindow) through(fetch func() error) error {
 		w.width, w.quick = min(w.width+1, restoreWidth), true
 	}
 	return err
+}
+
+// notePace adds a place for each small file that came at a [roomyPace], and takes one away for any other fetch.
+func (w *fetchWindow) notePace(size int64, took time.Duration, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && size <= smallFile && float64(size) > roomyPace*max(took, queueDelay).Seconds() {
+		w.extra = min(w.extra+1, widestRestore-restoreWidth)
+	} else {
+		w.extra = max(w.extra-1, 0)
+	}
+}
+
+// places returns how many files a round should be trying at once.
+func (w *fetchWindow) places() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return restoreWidth + w.extra
+}
+
+// copying waits until there is memory to copy a file that has been found. Large files get it in the order in which they ask.
+func (w *fetchWindow) copying(size int64) (done func()) {
+	if size <= smallFile {
+		return func() {}
+	}
+	w.large <- struct{}{}
+	return func() { <-w.large }
 }
 
 // findOrGiveWay runs find, which has a place in the window. It returns [errGaveWay] if that place is needed for another file.
@@ -223,4 +258,22 @@ func (w *fetchWindow) findOrGiveWay(ctx context.Context, find func(context.Conte
 		err = errGaveWay
 	}
 	return file, err
+}
+
+// eachWithin is [each] for a width that changes as jobs end.
+func eachWithin[Job any](jobs []Job, width func() int, do func(Job)) {
+	running, ended := 0, make(chan struct{})
+	for _, job := range jobs {
+		for ; running >= width(); running-- {
+			<-ended
+		}
+		running++
+		go func() {
+			do(job)
+			ended <- struct{}{}
+		}()
+	}
+	for range running {
+		<-ended
+	}
 }

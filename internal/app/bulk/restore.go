@@ -137,7 +137,7 @@ func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, s
 	if r.Expect != nil {
 		defer r.Expect(cids)()
 	}
-	each(files, restoreWidth, func(*download) { // Each call ends one file's try, so the queue is never empty here.
+	eachWithin(files, r.window.places, func(*download) { // Each call ends one file's try, so the queue is never empty here.
 		d := <-queue
 		for !r.try(ctx, root, d) {
 			queue <- d
@@ -227,7 +227,8 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	} else if info, err := root.Stat(d.name); err == nil && info.IsDir() {
 		return 0, false, errFolderInTheWay // Other paths of the list may lead through it.
 	}
-	err = r.window.through(func() error {
+	err = r.window.through(func() (err error) {
+		defer func(began time.Time) { r.window.notePace(size, time.Since(began), err) }(time.Now())
 		file, err := r.find(ctx, d)
 		if err != nil {
 			return err
@@ -236,6 +237,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 			return fmt.Errorf("make its folder: %w", err)
 		}
 		size = file.Size()
+		defer r.window.copying(size)()
 		return p.fetch(ctx, file)
 	})
 	if err == errInTheWay && d.before == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -30,7 +31,7 @@ type pass struct {
 	patience *patience
 
 	tried        []api.Location // those that failed where the reader now stands
-	pooled       int            // how many had, when they were last tried together
+	pooled       int            // how many copies had, when they were last tried together
 	failedRounds int
 
 	// What the keepers have said.
@@ -44,6 +45,7 @@ type pass struct {
 	readErr  error // the latest
 	late     bool  // one failed for want of a host that was slow
 	tooFew   bool  // or for want of any host
+	unheard  bool  // and perhaps only because some were not heard
 	advanced bool  // one got the reader further, and then failed
 }
 
@@ -111,22 +113,48 @@ func (p *pass) untried(found []api.Location) []api.Location {
 	})
 }
 
-// tryAll gives locations ever longer turns, until one has served or all have failed.
+// tryAll gives locations ever longer turns, until one has served or all have failed. Copies of one root that are
+// slow go on as one location: each turn begins afresh, so by turns they would only throw each other's work away.
 func (p *pass) tryAll(ctx context.Context, queue []api.Location) (served bool) {
 	for doublings := 0; len(queue) > 0 && !served && ctx.Err() == nil; doublings++ {
 		queue, served = p.takeTurns(ctx, queue, doublings, false)
+		queue = p.joinCopies(queue)
 	}
 	return served
 }
 
 // tryPooled reads from the copies that have failed apart, taking together those that have one root.
 func (p *pass) tryPooled(ctx context.Context) (served bool) {
-	if len(p.tried) == p.pooled {
-		return false
+	return p.tryAll(ctx, p.newPools())
+}
+
+// newPools returns the pools of the copies that have been tried, unless there are no more of those than the last time.
+func (p *pass) newPools() []api.Location {
+	copies := slices.DeleteFunc(slices.Clone(p.tried), isPooled)
+	if len(copies) == p.pooled {
+		return nil
 	}
-	served = p.tryAll(ctx, pool(p.tried))
-	p.pooled = len(p.tried)
-	return served
+	p.pooled = len(copies)
+	return pool(copies)
+}
+
+// joinCopies replaces those of some locations that have another copy, among them or among the failed, with their pools.
+func (p *pass) joinCopies(queue []api.Location) (joined []api.Location) {
+	shared := map[slot.Entry]bool{}
+	for _, loc := range pool(slices.Concat(p.tried, queue)) {
+		shared[loc.Place.Entry] = true
+	}
+	for _, loc := range queue {
+		if shared[loc.Place.Entry] && !isPooled(loc) {
+			p.tried = append(p.tried, loc)
+		} else {
+			joined = append(joined, loc)
+		}
+	}
+	if len(joined) == len(queue) {
+		return queue
+	}
+	return append(joined, p.newPools()...)
 }
 
 // takeTurns gives each location a turn, and returns those that ran out of time. One
@@ -150,6 +178,7 @@ func (p *pass) takeTurns(ctx context.Context, queue []api.Location, doublings in
 			p.tried = append(p.tried, queue[i])
 		}
 		p.late, p.tooFew = p.late || errors.Is(err, gather.ErrLate), p.tooFew || errors.Is(err, gather.ErrTooFew)
+		p.unheard = p.unheard || wantsAnswers(err)
 		if p.readErr = err; overtime {
 			again = append(again, queue[i])
 		}

@@ -74,6 +74,7 @@ type patience struct {
 	began   time.Time
 	hurried bool // see [core.WithoutRetries]
 
+	hasDeadline    bool
 	mayWaitForLate bool          // no pass has waited for a late host yet, and one may
 	lateHostWait   time.Duration // how long passes now wait for one; zero for the gatherer's usual time
 	crowdedOut     int           // passes repeated because of our other reads
@@ -83,12 +84,13 @@ type patience struct {
 func newPatience(ctx context.Context, c *core.Core) *patience {
 	_, hasDeadline := ctx.Deadline()
 	hurried := core.IsHurried(ctx)
-	return &patience{core: c, began: time.Now(), hurried: hurried, mayWaitForLate: hasDeadline || !hurried}
+	return &patience{core: c, began: time.Now(), hurried: hurried, hasDeadline: hasDeadline, mayWaitForLate: hasDeadline || !hurried}
 }
 
 // allowsAnother may pause before it reports true. With no host to spare, one dropped connection fails a location,
 // so passes are repeated for a while. And a host keeps its seats if it answers within the grace, so a pass that
-// gave up on a host is followed by one that waits as long as a keeper does.
+// gave up on a host is followed by one that waits as long as a keeper does. Hosts that have shown that they lack a
+// block are asked again only for a caller that has said how long it will wait, since the repair that follows fills the slowest links.
 func (w *patience) allowsAnother(ctx context.Context, failed *pass, crowded bool) bool {
 	if w.pauseForHosts == nil || failed.advanced {
 		w.pauseForHosts, w.crowdedOut = core.UnlessHurried(ctx, w.core.Timing().ForHosts(ctx)), 0
@@ -97,9 +99,9 @@ func (w *patience) allowsAnother(ctx context.Context, failed *pass, crowded bool
 	case failed.late && w.mayWaitForLate:
 		w.lateHostWait, w.mayWaitForLate = w.core.Timing().LateHost, false
 		return true
-	case !failed.tooFew:
+	case !failed.tooFew || !failed.unheard && !w.hasDeadline:
 		return false
-	case crowded && !w.hurried && w.crowdedOut < maxCrowdedOut && slices.ContainsFunc(failed.tried, hostsAnswer):
+	case crowded && failed.unheard && !w.hurried && w.crowdedOut < maxCrowdedOut && slices.ContainsFunc(failed.tried, hostsAnswer):
 		w.crowdedOut++
 		return true
 	}
@@ -122,6 +124,11 @@ func (f *Finder) watchLink() (crowded func() bool) {
 	}
 }
 
+// wantsAnswers reports whether a read might have succeeded if more of its hosts had been heard.
+func wantsAnswers(err error) bool {
+	return errors.Is(err, gather.ErrTooFew) && !errors.Is(err, gather.ErrLacking)
+}
+
 // hostsAnswer reports whether enough of a location's hosts answer their keepers for it to be read.
 func hostsAnswer(loc api.Location) bool {
 	answering := slices.DeleteFunc(slices.Clone(loc.Sources), func(s api.Source) bool { return s.Silent })
@@ -134,7 +141,7 @@ func (f *Finder) ReadInCrowd(read func() error) error {
 	defer f.searches.Add(-1)
 	for repeats := 0; ; repeats++ {
 		crowded := f.watchLink()
-		if err := read(); !errors.Is(err, gather.ErrTooFew) || repeats == maxCrowdedOut || !crowded() {
+		if err := read(); !wantsAnswers(err) || repeats == maxCrowdedOut || !crowded() {
 			return err
 		}
 	}
