@@ -18,9 +18,9 @@ const (
 	// maxBorrowedBatches is the most for one fetch. Under the default code each of its hosts then owes 1.5 MiB,
 	// which is two round trips of 60 ms at 100 Mbit/s.
 	maxBorrowedBatches = 16
-	// readBudget is the most batches that all fetches together borrow: 96 MiB. A gatherer that
-	// has an [Options.MaxReadAhead] serves many callers, and lends them only maxBorrowedBatches.
-	readBudget = 3 * maxBorrowedBatches
+	// readBudget is the most batches that all fetches together borrow. Each costs about 5 MiB with its garbage and its connections,
+	// and a command must stay under 291 MiB. A gatherer that has an [Options.MaxReadAhead] serves many callers, and lends only maxBorrowedBatches.
+	readBudget = 24
 
 	// nearby is the round trip under which hosts count as being on our own network.
 	nearby = 5 * time.Millisecond
