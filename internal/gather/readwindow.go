@@ -97,7 +97,7 @@ func (f *fetch) readInWindow(ctx context.Context, from, to int64) iter.Seq[fetch
 		defer f.readWindows.remove(w)
 		var pace fetchPace
 		read := func(ctx context.Context, batch []stripe) fetched {
-			defer pace.note(f.readAheadTime())
+			defer pace.note(time.Now(), f.readAheadTime())
 			return f.readBatch(ctx, batch)
 		}
 		admit := func(next []stripe, underWay int) bool {
@@ -126,7 +126,11 @@ type fetchPace struct {
 	batches decaying
 }
 
-func (p *fetchPace) note(halfLife time.Duration) {
+// note counts a batch, unless it was slow: those that share one slow host all end together.
+func (p *fetchPace) note(began time.Time, halfLife time.Duration) {
+	if time.Since(began) > halfLife {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.batches = decaying{p.batches.read(time.Now(), halfLife) + 1, time.Now()}

@@ -49,7 +49,7 @@ func TestAFetchFromFarHostsFollowsItsLink(t *testing.T) {
 		for _, c := range []struct {
 			link, least float64
 			mostLent    int
-		}{{2 * mbit, 0.23e6, 0}, {100 * mbit, 11e6, 8}, {1000 * mbit, 75e6, maxBorrowedBatches}, {10000 * mbit, 100e6, maxBorrowedBatches}} {
+		}{{2 * mbit, 0.23e6, 0}, {100 * mbit, 11e6, 8}, {1000 * mbit, 70e6, maxBorrowedBatches}, {10000 * mbit, 85e6, maxBorrowedBatches}} {
 			s.forget()
 			s.down.rate = c.link
 			rate, lent := s.fetchWatching(t.Context(), 0)
@@ -69,7 +69,7 @@ func TestAFetchThatWaitsForItsWriterOrForOneSlowHostBorrowsLittle(t *testing.T) 
 		}
 		s.hosts = s.hosts[:s.code.K]
 		s.hosts[0].up.rate = mbit
-		if _, lent := s.fetchWatching(t.Context(), 0); lent > lookahead {
+		if _, lent := s.fetchWatching(t.Context(), 0); lent > 0 {
 			t.Errorf("a fetch from a slow host borrowed %d batches", lent)
 		}
 	})
