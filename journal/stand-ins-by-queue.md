@@ -56,6 +56,11 @@ So links are 1 or 2% fuller, and the heal time of this short storm does not show
 On seed 1 the slowest restore kept 0.96 of its link before, and 0.70 after. On seed 2 it kept 0.90 and 0.92. In the calms, with no repair, it kept 0.73 and 0.75, and 0.65 to 0.95 in other runs.
 So a few runs cannot tell a cost from chance, and the same goes for the fall that was seen with whole tiles. No cause for that was found.
 
+## The readers' storm
+`drill storm --sim --readers --hosts 32 --weight 1.5 --random 0.1 --calm 0.3 --slow-untold=false --fetch-share 0.04 --seed 1` gave a fetch p99 of 1.8 times calm, so the simulator does not show the 13 times that processes did.
+It does show the wasted shares. Rebuilds that were cancelled took 331 MB, of which 64 before the loss, and those that ended took 364. Hedges took under 10.
+Many were cancelled together after 4 to 15 s, as when a host that reboots comes back. Others were duplicates: one shelf of 6.8 MB was rebuilt by five hosts at once, and the first of them finished.
+
 ## Wrong guesses
 - That hedging was the waste. The model's 8% was mostly cancelled rebuilds, and the liar's shelves.
 - That the memory of repeated lateness could go. It is all that keeps rebuilders from a slow host that does not know it.
