@@ -27,14 +27,14 @@ var order = strings.Fields(`
 	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
-	app/plan app/conditional app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli
+	app/plan/outages app/plan app/conditional app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli
 	cmd/holdfast
 `)
 
 // isPure reports whether a package must know no disk or socket.
 func isPure(name string) bool {
 	return strings.HasPrefix(name, "format/") ||
-		slices.Contains([]string{"secrets", "keeper/placement", "keeper/judge", "keeper/seats", "keeper/shelves", "keeper/forecast", "keeper/repair/planner", "keeper/belief", "keeper/view", "app/plan"}, name)
+		slices.Contains([]string{"secrets", "keeper/placement", "keeper/judge", "keeper/seats", "keeper/shelves", "keeper/forecast", "keeper/repair/planner", "keeper/belief", "keeper/view", "app/plan/outages", "app/plan"}, name)
 }
 
 // roleOf returns the kind of node that a package is part of, if any.

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
-	"github.com/ferrowood/holdfast/internal/drill/outages"
 	"github.com/ferrowood/holdfast/internal/drill/promises"
 	"github.com/ferrowood/holdfast/internal/drill/simrun"
 )

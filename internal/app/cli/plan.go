@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/app/plan"
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
@@ -30,10 +31,10 @@ that Holdfast is designed for: 2 PB in 60 million files, on 40,000 hosts.
 
 The heal time and the room are those of a network whose first hosts have been
 replaced. A young one admits more, and may then heal late once it has aged.`,
-		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB`,
+		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB --outages home`,
 		Args:    cobra.NoArgs,
 	}
-	n, settings := designedFor, config.DefaultSettings
+	n, settings, mix := designedFor, config.DefaultSettings, "none"
 	link, disk, bytes, fileSize := unit.Rate(8*n.Link), unit.Size(n.Disk), unit.Size(n.Bytes), unit.Size(n.FileSize)
 	flags := cmd.Flags()
 	flags.SortFlags = false
@@ -44,11 +45,15 @@ replaced. A young one admits more, and may then heal late once it has aged.`,
 	flags.Var(&bytes, "bytes", "of all files, before redundancy")
 	flags.Var(&fileSize, "file-size", "of the average file")
 	flags.Float64Var(&n.Churn, "churn", n.Churn, "`share` of the hosts that leave each day")
+	flags.StringVar(&mix, "outages", mix, "how often hosts go away and come back, as a `mix`: "+outages.Names())
 	flags.Float64Var(&n.Storms, "storms", n.Storms, "`times` a year that 5% of the hosts go at once")
 	addSettingsFlags(flags, &settings)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if n.Network, err = settings.Network(); err != nil {
+			return usagef("%v", err)
+		}
+		if n.Outages, err = outages.Named(mix); err != nil {
 			return usagef("%v", err)
 		}
 		n.Link, n.Disk, n.Bytes, n.FileSize = link.BytesPerSecond(), int64(disk), int64(bytes), int64(fileSize)
@@ -69,6 +74,9 @@ func describePlan(n plan.Network, f plan.Figures) string {
 
 	row("files\t%s in %s groups, %v", humanize.Comma(f.Files), humanize.Comma(f.Groups), n.Code)
 	row("a host holds\t%s", size(float64(f.HostBytes)))
+	if f.HostSpace > 0 {
+		row("and should offer\t%s, for its trash and standbys; with less it has more traffic", size(float64(f.HostSpace)))
+	}
 	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
 		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))

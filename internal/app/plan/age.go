@@ -18,14 +18,29 @@ const (
 // usable returns the share of all links that can help in a storm, once the first
 // hosts have been replaced. Newcomers hold little, and so have little to send.
 //
-// The rate of churn does not come into it. Twice as much makes hosts half as old,
-// but also deals them twice the shelves a day. It sets only how soon this is so.
+// A standby takes its seat back however full its host is, so those seats are dealt as they are in a crowd.
 func (n Network) usable(groups int64) float64 {
 	hosts := float64(n.Hosts)
-	d := deal{ups: n.links(), crowd: min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)}
+	drawn := min(mostUsable, n.usableIn(min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)))
+	perDay, _ := n.outageRate()
+	if perDay == 0 {
+		return drawn
+	}
+	share := n.rebuilds() / (n.Churn + perDay)
+	return share*drawn + (1-share)*n.usableIn(1)
+}
+
+// mostUsable is what large swarms reached before hosts were filled level. This arithmetic now gives 0.96, but it knows nothing of
+// hosts that are too busy to take a shelf, and no real swarm has shown the gain. See journal/hosts-filled-level.md.
+const mostUsable = 0.86
+
+// usableIn is [Network.usable] for a [deal.crowd]. The rate of churn does not come into it. Twice as much makes hosts half as old,
+// but also deals them twice the shelves a day. It sets only how soon this is so.
+func (n Network) usableIn(crowd float64) float64 {
+	d := deal{ups: n.links(), crowd: crowd}
 	// There are just enough draws for the hosts to hold all the shelves.
-	few, many := 0.25, 4096.0
-	for range 16 {
+	few, many := 0.25, 1e9
+	for range 17 {
 		if d.draws = math.Sqrt(few * many); shelvesOf(d.aged()) < links*ages*average {
 			few = d.draws
 		} else {

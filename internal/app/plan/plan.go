@@ -10,6 +10,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -34,13 +35,14 @@ const (
 type Network struct {
 	settings.Network
 	Hosts    int
-	Link     int64   // of the average host, in bytes a second; the slower way
-	Spread   float64 // links lie within this many doublings of their middle
-	Disk     int64   // that a host can read, in bytes a second
-	Bytes    int64   // of files, before redundancy
-	FileSize int64   // on average
-	Churn    float64 // the share of hosts that leaves each day
-	Storms   float64 // a year, each taking a twentieth of the hosts
+	Link     int64       // of the average host, in bytes a second; the slower way
+	Spread   float64     // links lie within this many doublings of their middle
+	Disk     int64       // that a host can read, in bytes a second
+	Bytes    int64       // of files, before redundancy
+	FileSize int64       // on average
+	Churn    float64     // the share of hosts that leaves each day
+	Outages  outages.Mix // from which hosts come back; Churn stands for its departures
+	Storms   float64     // a year, each taking a twentieth of the hosts
 }
 
 // Figures is what to expect of a [Network].
@@ -48,6 +50,8 @@ type Figures struct {
 	Files     int64 `json:"files"`
 	Groups    int64 `json:"groups"`
 	HostBytes int64 `json:"host_bytes"`
+	// HostSpace is what a host should offer for that, its trash and its standbys. It is given only with outages.
+	HostSpace int64 `json:"host_space,omitempty"`
 
 	Usable float64 `json:"usable_links"` // the share that can help in a storm
 	// StormHeal is the forecast by which keepers admit stores.
@@ -95,6 +99,9 @@ func (n Network) Figures() (Figures, error) {
 	f := Figures{Files: n.Bytes / n.FileSize, MostBytes: n.mostFiles() * n.FileSize}
 	held := n.holdings(f.Files)
 	f.HostBytes, f.Groups = n.hostBytes(f.Files), n.groups(f.Files)
+	if perDay, _ := n.outageRate(); perDay > 0 {
+		f.HostSpace = int64(float64(f.HostBytes) * (1 + trashDays*perDay))
+	}
 	f.Usable = n.usable(f.Groups)
 
 	heal := forecast.HealTime(n.Network, held)
@@ -105,7 +112,7 @@ func (n Network) Figures() (Figures, error) {
 	f.Keepers = max(leastKeepers, 1+int(math.Ceil(proofTraffic/proofBytesPerKeeper))) // and one to lose
 	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
 	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
-	f.RepairBytes = float64(f.HostBytes) * n.Churn * month / day * n.Code.RepairCost()
+	f.RepairBytes = float64(f.HostBytes) * n.rebuilds() * month / day * n.Code.RepairCost()
 
 	for _, share := range []float64{0.05, 0.10, 0.15, 0.20, 0.30, 0.40} {
 		f.AtOnce = append(f.AtOnce, n.atOnce(share, f.Groups))
@@ -134,9 +141,13 @@ func (n Network) entry() slot.Entry {
 func (n Network) slots(files int64) int64 { return files * n.entriesEach() * int64(n.Code.N) }
 
 func (n Network) holdings(files int64) forecast.Holdings {
-	slots, hosts := n.slots(files), int64(n.Hosts)
-	links := int64(n.usable(n.groups(files)) * float64(hosts*n.Link))
-	return forecast.Holdings{Stored: forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span()), Links: links, Disks: hosts * n.Disk}
+	perDay, away := n.outageRate()
+	slots, up := n.slots(files), float64(n.Hosts)*(1-away)
+	stored := forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span())
+	return forecast.Holdings{
+		Stored: stored, Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
+		Links: int64(n.usable(n.groups(files)) * up * float64(n.Link)), Disks: int64(up * float64(n.Disk)),
+	}
 }
 
 // mostFiles returns how many files the keepers would admit.

@@ -8,8 +8,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/drill/outages"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/unit"

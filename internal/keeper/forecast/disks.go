@@ -20,12 +20,13 @@ const (
 	diskInefficiency = 1.7
 )
 
-// diskBacklog returns how long the hosts' disks take over a storm, in the time that proofs leave them.
+// diskBacklog returns how long the hosts' disks take over a storm, in the time that proofs and outages leave them.
 // Hosts read small slots together, so neither proofs nor shares cost more than reading whole slots would.
 func diskBacklog(network settings.Network, h Holdings) time.Duration {
 	bytes, slots, reads := float64(h.Bytes), float64(h.Slots), float64(h.Reads)
 	proofs := min(slots*proofSeeks*seekBytes, bytes) / network.ProofPeriod().Seconds()
 	seeks := float64(h.HelperSlots)*slotSeeks + float64(h.Shares)/laneBytes
 	helping, writing := min(reads+seeks*seekBytes, max(reads, float64(h.HelperBytes))), bytes
-	return TransferTime(diskInefficiency*StormShare*(helping+writing), (1-StormShare)*(float64(h.Disks)-proofs))
+	outages := (helping + writing) * h.outageRate(network.Deadline)
+	return TransferTime(diskInefficiency*StormShare*(helping+writing), (1-StormShare)*(float64(h.Disks)-proofs-outages))
 }

@@ -34,6 +34,17 @@ type Holdings struct {
 	Stored
 	Links int64 // bytes a second that all the hosts could pass among them; see [Uploads]
 	Disks int64 // bytes a second that all their disks could read
+	// Outages is the bytes of shelves whose hosts came back within a day to find them replaced. The next day's will take links and disks too.
+	Outages int64
+}
+
+// MaxOutageShare is the most that [Holdings.Outages] counts for, for each byte held. Hosts give their own counts of their trash, and without
+// a limit a few could stop all stores. Standbys cover the rest of homes' outages with no transfer: see journal/outages-in-the-model.md.
+const MaxOutageShare = 0.25
+
+// outageRate returns the share of all that is held which is rebuilt each second, to cover outages.
+func (h Holdings) outageRate(d settings.Deadline) float64 {
+	return min(MaxOutageShare, float64(h.Outages)/float64(max(h.Bytes, 1))) / d.Day().Seconds()
 }
 
 const (
@@ -63,13 +74,20 @@ const (
 // HealTime returns the longest that a slot would wait, from its loss, if a
 // twentieth of the hosts left now, all at once.
 func HealTime(network settings.Network, h Holdings) time.Duration {
-	d, surviving := network.Deadline, 1-StormShare
-	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
-	byLinks := TransferTime(StormShare*(float64(h.Shares)+float64(h.Slots)*slotBytes), surviving*(float64(h.Links)-proofs))
+	d := network.Deadline
+	return max(d.Grace()+d.Move(), d.NoticeLoss()+max(linkBacklog(network, h), diskBacklog(network, h)))
+}
 
-	noticed := d.NoticeLoss()
-	backlog := max(time.Duration(h.linkAllowance()*float64(byLinks)), diskBacklog(network, h))
-	return max(d.Grace()+d.Move(), noticed+backlog)
+// WaitsForDisks reports whether a storm would wait longer for the hosts' disks than for their links.
+func WaitsForDisks(network settings.Network, h Holdings) bool {
+	return diskBacklog(network, h) > linkBacklog(network, h)
+}
+
+// linkBacklog returns how long the hosts' links take over a storm, in the time that proofs and outages leave them.
+func linkBacklog(network settings.Network, h Holdings) time.Duration {
+	all := float64(h.Shares) + float64(h.Slots)*slotBytes
+	busy := float64(h.Slots)*proofBytes/network.ProofPeriod().Seconds() + all*h.outageRate(network.Deadline)
+	return time.Duration(h.linkAllowance() * float64(TransferTime(StormShare*all, (1-StormShare)*(float64(h.Links)-busy))))
 }
 
 // linkAllowance returns how many times its links' floor a storm takes, for the mix of codes.

@@ -15,10 +15,6 @@ import (
 // goes with them, and a host can take no shelf of a group in which it has a seat.
 const roomMargin = 2
 
-// maxTrashShare is the most room that is kept for further outages, for each byte held. Hosts give their own counts
-// of their trash, and without a limit a few could stop all stores.
-const maxTrashShare = 0.25
-
 // Room is the disk space that stores must leave for repairs.
 type Room struct {
 	// Short is by how many bytes the swarm's free space is below what repairs may need. It is
@@ -63,7 +59,7 @@ func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 	if members > forNewFiles.N || slices.ContainsFunc(codes, func(count catalog.CodeCount) bool { return members > count.Code.N }) {
 		r.Reserve = roomMargin * max(forecast.StormShare, float64(most)/float64(max(1, seats)))
 		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
-		r.Trash = min(invited.trash, int64(maxTrashShare*float64(invited.held)))
+		r.Trash = min(invited.trash, int64(forecast.MaxOutageShare*float64(invited.held)))
 		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free-r.Trash) +
 			max(0, short(min(guests.held, guestSeats*r.Shelf), guests.owed, guests.free))
 		v.keepRoomOnSides(&r, codes)

@@ -1,5 +1,5 @@
 // Package outages says how often volunteers' hosts go away, and for how long. It does no I/O,
-// so the model, the simulator and a swarm of processes can all be given the same outages.
+// so `holdfast plan`, the model, the simulator and a swarm of processes can all be given the same outages.
 package outages
 
 import (
