@@ -140,14 +140,15 @@ func (c *Catalog) Host(num group.HostNum) (Host, bool) {
 type Enrolled struct {
 	ID      identity.ID
 	Shelves int
+	Spares  int // groups in whose stored rows it appears
 }
 
-// Roll returns the key and the count of seats of each host, by number. It is much cheaper than reading the records.
+// Roll returns the key and the counts of shelves of each host, by number. It is much cheaper than reading the records.
 func (c *Catalog) Roll() []Enrolled {
 	return read(c, func(s *state) []Enrolled {
 		roll := make([]Enrolled, s.lastHost+1)
 		for id, num := range s.hostNums {
-			roll[num] = Enrolled{id, len(s.shelves[num])}
+			roll[num] = Enrolled{id, len(s.shelves[num]), len(s.spares.ofHost[num])}
 		}
 		return roll
 	})

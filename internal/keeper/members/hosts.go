@@ -281,7 +281,9 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if sparesDue && !h.status.SparesKnown && !h.retired() {
 			v.Unseen++
 		}
-		v.Add(s.stateOf(h, shelves, &set, wall))
+		state := s.stateOf(h, shelves, &set, wall)
+		state.Spares = roll[num].Spares
+		v.Add(state)
 	}
 	return changed
 }
@@ -320,7 +322,7 @@ func (t *hostTable) now() (_ judge.Time, blind bool) {
 }
 
 func (s *Service) holdings(v *view.View) forecast.Holdings {
-	return forecast.Holdings{Stored: s.Catalog.Totals().Stored, Links: v.Capacity.Links, Disks: v.Capacity.Disks}
+	return forecast.Holdings{Stored: s.Catalog.Totals().Stored, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
 }
 
 // countUnfilled finds the shelves that must not lower their hosts' weights, lest an

@@ -166,7 +166,8 @@ func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
 func TestAHostStopsFillingSoonAfterItsLinksPartOfTheShelves(t *testing.T) {
 	typical := Typical([]Means{{Free: 100, Up: 10, Shelves: 1}, {Free: 100, Up: 10, Shelves: 1199}, {Free: 100, Up: 20, Shelves: 400}})
 	for m, want := range map[Means]float64{
-		{Free: 100, Up: 10, Shelves: 400}: 1, {Free: 100, Up: 10, Shelves: 450}: 0.5, {Free: 100, Up: 10, Shelves: 1200}: 0.02, {Free: 100, Up: 20, Shelves: 800}: 1, {Free: 100, Up: 1000, Shelves: 1200}: 0.02,
+		{Free: 100, Up: 10, Shelves: 400}: 1, {Free: 100, Up: 10, Shelves: 412}: 0.5, {Free: 100, Up: 10, Shelves: 424}: 0.001, {Free: 100, Up: 10, Shelves: 848}: 0.001 / 16,
+		{Free: 100, Up: 20, Shelves: 800}: 1, {Free: 100, Up: 1000, Shelves: 1648}: 0.001 / 16,
 	} {
 		if got := Weigh(m, typical); got != want {
 			t.Errorf("%+v weighs %v beside %+v, want %v", m, got, typical, want)

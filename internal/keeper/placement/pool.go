@@ -10,20 +10,33 @@ import (
 
 // Pool is a set of hosts to draw from. It never changes, so it can be shared.
 type Pool struct {
-	hosts   []Host
-	upTo    []float64 // running total of their weights
-	rounded []float64 // their weights, for [Pool.Choose]
-	guests  int
-	on      [1 + identity.MaxSides]int // hosts, by the number of their side
-	olderOn [1 + identity.MaxSides]int // those of them that are no newcomers
+	hosts []Host
+	upTo  []float64 // running total of their weights
+	// upToOlder and upToTrusted are the same without the newcomers, and without the guests either.
+	upToOlder, upToTrusted []float64
+	rounded                []float64 // their weights, for [Pool.Choose]
+	guests                 int
+	on                     [1 + identity.MaxSides]int // hosts, by the number of their side
+	olderOn                [1 + identity.MaxSides]int // those of them that are no newcomers
 }
+
+// largePool is the most hosts that a draw looks through at once, when its first blind tries have failed.
+const largePool = 256
 
 // NewPool returns a pool of those hosts that have any weight.
 func NewPool(hosts []Host) *Pool {
 	p, total := &Pool{hosts: make([]Host, 0, len(hosts)), upTo: make([]float64, 0, len(hosts))}, 0.0
+	var older, trusted float64
 	for _, h := range hosts {
 		if h.Weight > 0 {
-			total += h.Weight
+			if total += h.Weight; !h.Newcomer {
+				if older += h.Weight; !h.Guest {
+					trusted += h.Weight
+				}
+			}
+			if len(hosts) > largePool {
+				p.upToOlder, p.upToTrusted = append(p.upToOlder, older), append(p.upToTrusted, trusted)
+			}
 			p.hosts, p.upTo = append(p.hosts, h), append(p.upTo, total)
 			p.rounded = append(p.rounded, rounded(h.Weight))
 			if p.on[h.Side.Number]++; h.Guest {
@@ -75,11 +88,14 @@ func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool)
 	}
 	fits := func(h Host) bool { return (ok == nil || ok(h)) && l.Admits(seated, h) }
 
-	// In a large network nearly every host fits, and a few blind draws do.
-	for range 16 {
-		i, _ := slices.BinarySearch(p.upTo, rng.Float64()*p.Weight())
-		if fits(p.hosts[i]) {
-			return p.hosts[i], true
+	// In a large network nearly every host fits, and a few blind draws do. But the emptiest hosts have most
+	// of the weight, and they are newcomers or guests, for whom a group often has no seat.
+	for _, upTo := range [][]float64{p.upTo, p.upToOlder, p.upToTrusted} {
+		for try := 0; try < 16 && len(upTo) > 0 && upTo[len(upTo)-1] > 0; try++ {
+			i, _ := slices.BinarySearch(upTo, rng.Float64()*upTo[len(upTo)-1])
+			if fits(p.hosts[i]) {
+				return p.hosts[i], true
+			}
 		}
 	}
 	var chosen Host

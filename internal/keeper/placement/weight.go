@@ -11,8 +11,10 @@ type Means struct {
 	Free     int64 // bytes
 	Up, Down int64 // bytes a second; zero if unknown
 	Shelves  int   // that have files, and so have been proved
+	Spares   int   // groups of which it has a shelf with no seat
 	Siblings int   // other hosts on its machine
 	Newcomer bool
+	Side     uint8 // its number
 }
 
 // part is how much of its machine a host is.
@@ -125,17 +127,6 @@ func (m Means) link(typical Means) float64 {
 		return 1
 	}
 	return min(2, float64(m.Up)/float64(typical.Up))
-}
-
-// room falls from one, for a host with its link's part of all shelves, to almost
-// nothing a quarter beyond that. Under churn the oldest hosts would otherwise
-// come to hold most shelves, and a storm would wait on their links alone. It is
-// never zero, as a loaded host is better than none.
-func (m Means) room(typical Means) float64 {
-	const chance = 24 // shelves that a host may be ahead by, in a young swarm
-	fair := float64(typical.Shelves) * m.link(typical) * m.part()
-	excess := (float64(m.Shelves) - fair) / max(fair/4, chance)
-	return min(1, max(0.02, 1-excess))
 }
 
 const (

@@ -87,6 +87,7 @@ type Host struct {
 	Record     catalog.Host
 	Shelves    int
 	Unfilled   int  // those of them that are open or empty, which any offer can add to
+	Spares     int  // groups of which it has a shelf with no seat
 	MostlyDown bool // its saved downtime is within a grace of the limit
 	SlowLink   bool // its link is far below the typical one
 	Keeper     identity.ID
@@ -167,7 +168,7 @@ func (h *Host) Reachable() bool {
 }
 
 func (h *Host) means(siblings int) placement.Means {
-	return placement.Means{Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Shelves: h.Shelves - h.Unfilled, Siblings: siblings, Newcomer: h.Newcomer}
+	return placement.Means{Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Shelves: h.Shelves - h.Unfilled, Spares: h.Spares, Siblings: siblings, Newcomer: h.Newcomer, Side: h.Side.Number}
 }
 
 func (h *Host) holder() seats.Holder {

@@ -128,3 +128,15 @@ func TestALostCatalogTakesItsUnheardHostsForOlderHolders(t *testing.T) {
 		t.Error("hosts that have shown that they are new still count")
 	}
 }
+
+// Each of its keys is within a few shelves of its own tiny part.
+func TestAMachineThatHasItsPartDrawsNoMoreByMakingKeys(t *testing.T) {
+	honest := crowd{480, 480, 600, disk, link, false}
+	weightOf := func(keys crowd) float64 {
+		v := viewWith(honest, keys)
+		return v.Pool.Only(func(h placement.Host) bool { return h.Region != "" }).Weight()
+	}
+	if one, many := weightOf(crowd{1, 1, 700, disk, link, false}), weightOf(crowd{700, 1, 1, disk, link, false}); many > 1.2*one {
+		t.Errorf("a machine with 700 shelves weighs %v with one key, and %v with a key for each", one, many)
+	}
+}

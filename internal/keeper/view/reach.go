@@ -25,7 +25,7 @@ func (v *View) SeatsOutOfReach(rec *group.Record) (n int) {
 }
 
 // poolForRepairs returns [View.Pool], which has the answering hosts, with those of last resort added. These have no say in what is typical.
-func (v *View) poolForRepairs(answering []placement.Host, typical placement.Means) *placement.Pool {
+func (v *View) poolForRepairs(answering []placement.Host, typicals *placement.Typicals) *placement.Pool {
 	var added []*Host
 	onMachine := map[string]int{}
 	for h := range v.All() {
@@ -39,7 +39,7 @@ func (v *View) poolForRepairs(answering []placement.Host, typical placement.Mean
 	}
 	hosts := slices.Clip(answering)
 	for _, h := range added {
-		h.Weight = placement.Weigh(h.means(onMachine[h.Machine]-1), typical)
+		h.Weight = placement.Weigh(h.means(onMachine[h.Machine]-1), typicals[h.Side.Number])
 		hosts = append(hosts, h.Host)
 	}
 	return placement.NewPool(hosts)

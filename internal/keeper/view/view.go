@@ -229,14 +229,26 @@ func (v *View) Weigh() {
 	}
 	typical := placement.Typical(invited)
 	v.Link, v.DownLink = placement.Link(invited), placement.DownLink(invited)
+	typicals := placement.BySide(invited, typical, func(side uint8) int64 { return v.Codes.Sum(identity.Side{Number: side, Of: uint8(v.Sides)}.Seats) })
+	type owner struct {
+		machine string
+		guest   bool
+	}
+	loads := map[owner]placement.Load{}
+	for i, h := range answering {
+		if of := (owner{h.Machine, h.Guest}); means[i].Siblings > 0 {
+			loads[of] = loads[of].With(means[i], typicals[h.Side.Number])
+		}
+	}
 	hosts := make([]placement.Host, len(answering))
 	for i, h := range answering {
-		h.Weight, h.SlowLink = placement.Weigh(means[i], typical), means[i].SlowLink(typical)
+		h.Weight = placement.Weigh(means[i], typicals[h.Side.Number]) * loads[owner{h.Machine, h.Guest}].OfMachine()
+		h.SlowLink = means[i].SlowLink(typical)
 		hosts[i] = h.Host
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.poolForRepairs(hosts, typical), Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.poolForRepairs(hosts, &typicals), Limits: v.Limits, EarlierLimits: v.EarlierLimits, Closed: v.Closed, Link: cmp.Or(v.Link, AssumedLink)}
 	v.Swarm.Sides, v.Swarm.UnsignedInvitations = v.Sides, v.unsignedInvitations()
 	v.sources, v.Rebuilds = make([]api.Source, len(v.Hosts)), make(map[group.ID]shelves.Table, len(v.Rebuilds))
 	for h := range v.All() {
