@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/drill/model"
 	"github.com/ferrowood/holdfast/internal/drill/promises"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -14,7 +15,7 @@ import (
 )
 
 func newModel(c *common) *cobra.Command {
-	p, kind := model.Target(), "lanes"
+	p, kind, mix := model.Target(), "lanes", "none"
 	var likeStorm, likeTrueWeight, targetsStorm bool
 	cmd := &cobra.Command{
 		Use:     "model",
@@ -27,6 +28,7 @@ If interrupted, it prints the figures so far.`,
 		Example: `  drill model
   drill model --hosts 2000 --groups 50000 --days 10
   drill model --targets-storm --hard-disks --age 30
+  drill model --targets-storm --hard-disks --age 20 --outages home --sides 2
   drill model --like-true-weight`,
 		Args:        cobra.NoArgs,
 		Annotations: withoutHoldfast,
@@ -39,6 +41,10 @@ If interrupted, it prints the figures so far.`,
 				rebase(cmd.Flags(), func() { p = model.TargetsStorm() })
 			}
 			p.Seed = c.seed
+			var err error
+			if p.Mix, err = outages.Named(mix); err != nil {
+				return err
+			}
 			return runModel(cmd, p, kind)
 		},
 	}
@@ -59,6 +65,8 @@ If interrupted, it prints the figures so far.`,
 
 	f.IntVar(&p.Hosts, "hosts", p.Hosts, "number of hosts")
 	f.IntVar(&p.Regions, "regions", p.Regions, "number of regions")
+	f.IntVar(&p.Sides, "sides", p.Sides, "number of sides; 0 for an open network")
+	f.Float64Var(&p.FirstSide, "first-side", p.FirstSide, "its `share` of the hosts; 0 for an equal one")
 	f.IntVar(&p.Keepers, "keepers", p.Keepers, "number of keepers, each planning on a core of its own")
 	f.IntVar(&p.Groups, "groups", p.Groups, "number of groups")
 	f.IntVar(&p.Files, "files", p.Files, "in a group")
@@ -82,12 +90,16 @@ If interrupted, it prints the figures so far.`,
 
 	f.Float64Var(&p.Churn, "churn", p.Churn, "`share` of the hosts that leave each day")
 	f.Float64Var(&p.Reboots, "reboots", p.Reboots, "`share` a day that are silent for less than the grace")
-	f.Float64Var(&p.Outages, "outages", p.Outages, "`share` a day that are silent for longer")
+	f.Float64Var(&p.Outages, "long-outages", p.Outages, "`share` a day that are silent for longer, up to two deadlines")
+	f.StringVar(&mix, "outages", mix, "a further `mix` of reboots, lost lines and sleep: "+outages.Names())
+	f.BoolVar(&p.Standbys, "standbys", p.Standbys, "give a seat back to a host that still has its shelf")
 	f.Float64Var(&p.Cheats, "cheats", p.Cheats, "`share` a day that drop shelves, and lie, stall or own up")
 	f.Float64Var(&p.Spells, "spells", p.Spells, "`share` a day that answer late for a while")
 	f.Float64Var(&p.FirstStorm, "first-storm", p.FirstStorm, "the `day` on which a region first leaves; -1 for never")
 	f.Float64Var(&p.StormEvery, "storm-every", p.StormEvery, "`days` between storms")
 	f.Float64Var(&p.Over, "over", p.Over, "`deadlines` over which a region leaves; 0 is at once")
+	f.IntVar(&p.StormRegions, "storm-regions", p.StormRegions, "regions that one storm takes")
+	f.Float64Var(&p.StormAway, "storm-away", p.StormAway, "`deadlines` after which they come back, to be struck again by the next; 0 for never")
 	return cmd
 }
 

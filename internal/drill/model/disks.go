@@ -13,9 +13,9 @@ type Disks struct {
 	Usable                              float64 // share of the rest that rebuilds' batches fill
 }
 
-// usualDisks are today's. Usable is fitted so that a new swarm heals as it did on sixty machines,
-// and stands for the time that a batch waits for its slowest helper. See journal/test-beds-for-healing.md.
-var usualDisks = Disks{LaneSeeks: 4.8, StandInSeeks: 19.7, WriteSeeks: 0.2, Busy: 0.37, Usable: 0.68}
+// usualDisks are today's. Usable is fitted so that a new swarm heals as the storm test of package gather does,
+// and stands for the time that a batch waits for its slowest helper. See journal/hosts-filled-level.md.
+var usualDisks = Disks{LaneSeeks: 4.6, StandInSeeks: 5.3, WriteSeeks: 0.24, Busy: 0.37, Usable: 0.82}
 
 // laneReads is the bytes read for each byte of a lane that is sent, with its proofs.
 const laneReads = 1.5

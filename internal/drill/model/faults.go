@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
@@ -18,9 +19,10 @@ const (
 	vices
 )
 
-// storm is the loss of a region. It rages until its victims' shelves have moved.
+// storm is the loss of a region. It rages until its victims' shelves have moved, or they are back.
 type storm struct {
 	victims []*host
+	struck  time.Duration // when the last of them goes
 	ended   time.Duration
 }
 
@@ -28,18 +30,34 @@ func (s *storm) raging() bool { return s != nil && s.ended == 0 }
 
 func (w *world) scheduleFaults() {
 	grace := w.deadline.Grace()
-	w.daily(w.Churn, func(h *host) { w.leave(h, 0) })
-	w.daily(w.Reboots, func(h *host) { w.blink(h, w.between(grace/10, grace-w.deadline.Beat())) })
-	w.daily(w.Outages, func(h *host) { w.blink(h, w.between(grace, 2*w.Deadline)) })
-	w.daily(w.Cheats, w.cheat)
-	w.daily(w.Spells, w.dawdle)
+	w.daily(w.Churn, present, func(h *host) { w.leave(h, 0) })
+	for _, kind := range []outages.Kind{outages.Reboot, outages.LineDown} {
+		w.daily(w.Mix[kind], present, func(h *host) { w.blink(h, kind.Length(w.deadline)) })
+	}
+	w.daily(w.Reboots, untroubled, func(h *host) { w.blink(h, w.between(grace/10, grace-w.deadline.Beat())) })
+	w.daily(w.Outages, untroubled, func(h *host) { w.blink(h, w.between(grace, 2*w.Deadline)) })
+	w.daily(w.Cheats, untroubled, w.cheat)
+	w.daily(w.Spells, untroubled, w.dawdle)
 	for day := w.FirstStorm; day >= 0 && day < w.Days; day += w.StormEvery {
 		w.agenda.add(epoch+w.days(w.Age+day), w.startStorm)
 	}
 }
 
-// daily has a fault strike a share of the hosts each day, at random.
-func (w *world) daily(share float64, strike func(*host)) {
+func present(h *host) bool    { return !h.left }
+func untroubled(h *host) bool { return h.watch == nil }
+
+// sleepDaily has a host sleep at the same time each day, for as long as it stays.
+func (w *world) sleepDaily(h *host, at time.Duration) {
+	w.agenda.add(at, func() {
+		if !h.left && at < w.end {
+			w.blink(h, outages.Sleep.Length(w.deadline))
+			w.sleepDaily(h, at+w.deadline.Day())
+		}
+	})
+}
+
+// daily has a fault strike a share of the hosts each day, at random among those that are ok.
+func (w *world) daily(share float64, ok func(*host) bool, strike func(*host)) {
 	if share <= 0 {
 		return
 	}
@@ -50,7 +68,7 @@ func (w *world) daily(share float64, strike func(*host)) {
 			return
 		}
 		w.agenda.add(at, func() {
-			if h := w.anyHost(); h != nil {
+			if h := w.anyHost(ok); h != nil {
 				strike(h)
 			}
 			after(at)
@@ -59,10 +77,10 @@ func (w *world) daily(share float64, strike func(*host)) {
 	after(w.now)
 }
 
-// anyHost returns a random host to which nothing is happening, if it finds one.
-func (w *world) anyHost() *host {
+// anyHost returns a random host that is ok, if it finds one.
+func (w *world) anyHost(ok func(*host) bool) *host {
 	for range 100 {
-		if h := w.hosts[w.rng.IntN(len(w.hosts))]; h != nil && h.watch == nil {
+		if h := w.hosts[w.rng.IntN(len(w.hosts))]; h != nil && ok(h) {
 			return h
 		}
 	}
@@ -78,12 +96,19 @@ func (w *world) leave(h *host, while time.Duration) {
 	if h.left {
 		return
 	}
-	h.left = true
+	h.left, h.leftAt = true, w.now
+	if w.measuring() {
+		w.report.LostForGood += h.held
+	}
 	w.silence(h)
-	w.agenda.add(w.now+while, func() { w.join(h.region, w.rng.Float64() < w.SlowShare) })
+	w.agenda.add(w.now+while, func() { w.join(h.region, h.side, w.rng.Float64() < w.SlowShare) })
 }
 
+// blink takes a host away for a time, unless it is away already.
 func (w *world) blink(h *host, length time.Duration) {
+	if !h.up() {
+		return
+	}
 	w.silence(h)
 	w.agenda.add(w.now+length, func() {
 		if h.left {
@@ -93,7 +118,9 @@ func (w *world) blink(h *host, length time.Duration) {
 		h.lastOutage, h.downSince = w.now-h.downSince, 0
 		w.links[h.num].rate = float64(h.rate) * w.Usable
 		for _, s := range w.seatsOf(h) {
-			w.absent[s.group()]--
+			if _, still := h.dropped[s]; !still {
+				w.absent[s.group()]--
+			}
 		}
 		w.stir(h)
 		w.trace(Up, h, 0)
@@ -150,29 +177,39 @@ func (w *world) miss(s seat) {
 	w.report.LowestMargin = min(w.report.LowestMargin, w.Code.N-w.Code.K-int(w.absent[s.group()]))
 }
 
-// startStorm has a region leave. Newcomers make up for it over the next day.
+// startStorm has some regions leave. Newcomers make up for it over the next day. If they are only away, it is the same ones each time.
 func (w *world) startStorm() {
-	region := w.rng.IntN(w.Regions)
+	first := w.rng.IntN(w.Regions)
+	if w.StormAway > 0 {
+		first = 0
+	}
 	if !w.storm.raging() {
 		w.storm = &storm{}
 		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Held: spreadOf(w.holdings()), Before: w.forecast(), Heals: Heals{deadline: w.Deadline}})
 	}
 	for _, h := range w.hosts {
-		if h != nil && h.region == region && !h.left {
+		if h != nil && (h.region+w.Regions-first)%w.Regions < max(1, w.StormRegions) && !h.left {
 			w.storm.victims = append(w.storm.victims, h)
 			at := w.now + w.between(0, time.Duration(w.Over*float64(w.Deadline)))
-			w.agenda.add(at, func() { w.leave(h, w.between(w.Deadline, w.deadline.Day())) })
+			w.storm.struck = max(w.storm.struck, at)
+			w.agenda.add(at, func() {
+				if w.StormAway > 0 {
+					w.blink(h, time.Duration(w.StormAway*float64(w.Deadline)))
+				} else {
+					w.leave(h, w.between(w.Deadline, w.deadline.Day()))
+				}
+			})
 		}
 	}
 	w.report.Storms[len(w.report.Storms)-1].Hosts = len(w.storm.victims)
 }
 
 func (w *world) reviewStorm() {
-	if !w.storm.raging() {
+	if !w.storm.raging() || w.now <= w.storm.struck {
 		return
 	}
 	for _, h := range w.storm.victims {
-		if !h.left || h.held > 0 {
+		if !h.up() && h.held > 0 {
 			return
 		}
 	}

@@ -1,12 +1,14 @@
 package model
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
 	"math/bits"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -28,11 +30,12 @@ func numberOf(id group.ID) int    { return int(binary.BigEndian.Uint32(id[12:]))
 // groupState is a group's record, and sets of its seats that spare us from
 // asking the policies about a million groups at every step.
 type groupState struct {
-	wanting uint64 // [seats.Needs] would name them
-	lost    uint64 // those of them that are not merely at risk
-	moving  uint64
-	dropped uint64 // by their holders, whether or not anybody knows
-	listed  bool   // among its keeper's faulty groups
+	wanting  uint64 // [seats.Needs] would name them
+	lost     uint64 // those of them that are not merely at risk
+	moving   uint64
+	dropped  uint64 // by their holders, whether or not anybody knows
+	listed   bool   // among its keeper's faulty groups
+	standbys []standby
 	group.Record
 }
 
@@ -41,10 +44,11 @@ func (w *world) holderOf(s seat) group.HostNum { return w.groups[s.group()].Seat
 // populate makes the swarm as if its hosts had joined long ago, and all its
 // groups had just been opened.
 func (w *world) populate() error {
+	w.swarm.Sides, w.swarm.Closed = w.Sides, w.Sides > 0
 	w.addNumber() // group.Vacant's
 	slow := int(math.Round(w.SlowShare * float64(w.Hosts)))
 	for i, rank := range w.rng.Perm(w.Hosts) {
-		w.join(i%w.Regions, rank < slow).goodSince -= w.deadline.Day()
+		w.join(i%w.Regions, w.sideOf(i), rank < slow).goodSince -= w.deadline.Day()
 	}
 	for i := range w.Keepers {
 		w.keepers = append(w.keepers, newKeeper(w, i))
@@ -65,6 +69,18 @@ func (w *world) populate() error {
 	}
 	w.takeStatuses()
 	return nil
+}
+
+// sideOf returns the side of the i-th host. The first has its share, and the others take turns, in every region.
+func (w *world) sideOf(i int) identity.Side {
+	if w.Sides == 0 {
+		return identity.Side{}
+	}
+	side := identity.Side{Number: 1, Of: uint8(w.Sides)}
+	if float64(i) >= cmp.Or(w.FirstSide, 1/float64(w.Sides))*float64(w.Hosts) {
+		side.Number = uint8(2 + i/w.Regions%(w.Sides-1))
+	}
+	return side
 }
 
 func (w *world) evenPool() *placement.Pool {

@@ -31,11 +31,12 @@ type keeper struct {
 type move struct {
 	*planner.Move
 	rebuild
-	seat  seat
-	order uint32
-	began time.Duration
-	ended bool
-	how   planner.Ending
+	seat      seat
+	order     uint32
+	began     time.Duration
+	fromTrash bool
+	ended     bool
+	how       planner.Ending
 }
 
 func newKeeper(w *world, number int) *keeper {
@@ -54,6 +55,7 @@ func (k *keeper) dispatch() {
 	}
 	swarm := k.swarm
 	swarm.Group, swarm.Link = k.record, k.Link.BytesPerSecond()
+	swarm.Standbys = k.standbysOf
 	swarm.Planner, swarm.Planners = k.number, k.Keepers
 	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
 }
@@ -80,13 +82,20 @@ func (k *keeper) order() {
 		s, to := seatOf(planned.Shelf), k.hosts[planned.To]
 		g := &k.groups[s.group()]
 		k.stir(to)
-		if busy := k.spare(to.num) == 0; busy || g.wanting&s.bit() == 0 {
+		if busy := !planned.Standby && k.spare(to.num) == 0; busy || g.wanting&s.bit() == 0 {
 			k.planner.End(k.wallTime(), planned, planner.Refused)
 			k.report.Refused++
 			continue
 		}
 		g.moving |= s.bit()
-		k.moves = append(k.moves, move{Move: planned, rebuild: k.begin(s, to.num), seat: s, order: g.Version, began: k.now})
+		mv := move{Move: planned, seat: s, order: g.Version, began: k.now}
+		if _, has := to.trash.since[s]; has { // It checks the shelf, which costs its disk about what a write does.
+			k.links[to.num].written += float64(k.ShelfSize)
+			mv.fromTrash = true
+		} else {
+			mv.rebuild = k.begin(s, to.num)
+		}
+		k.moves = append(k.moves, mv)
 	}
 }
 
@@ -150,6 +159,9 @@ func (k *keeper) settle() {
 		}
 		k.groups[mv.seat.group()].moving &^= mv.seat.bit()
 		if mv.how == planner.Healed {
+			if mv.fromTrash && k.measuring() {
+				k.report.Reseated++
+			}
 			k.changeHands(mv.seat, k.hosts[mv.Holder], k.hosts[mv.To])
 		} else {
 			k.report.Wasted++
@@ -164,6 +176,10 @@ func (w *world) changeHands(s seat, from, to *host) {
 	if w.noteMove(s, from) {
 		w.absent[s.group()]--
 	}
+	if _, dropped := from.dropped[s]; !dropped && !from.left && from != to {
+		w.displace(from, s)
+	}
+	w.untrash(to, s)
 	delete(from.dropped, s)
 	w.groups[s.group()].dropped &^= s.bit()
 	w.hold(from, -1)

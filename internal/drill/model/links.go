@@ -134,6 +134,9 @@ func (w *world) advance(r *rebuild) {
 	}
 	to.down.left, to.received = to.down.left-total, to.received+total
 	to.owed, to.written = to.owed-each/share, to.written+each/share
+	if w.measuring() {
+		w.report.Rebuilt += each / share / float64(w.ShelfSize)
+	}
 	if r.owed -= each / share; r.owed < 1 {
 		w.stop(r)
 	}

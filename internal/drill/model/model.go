@@ -3,7 +3,7 @@
 //
 // Packages placement, judge and repair make every decision, on real group
 // records. What is modelled is all that lies around them: the hosts and their
-// faults (faults.go), the links and disks (links.go, disks.go), and the keeper's other tasks between
+// faults (faults.go), their trash and standbys (trash.go), the links and disks (links.go, disks.go), and the keeper's other tasks between
 // one policy and the next (watch.go, keeper.go). It leaves out round trips,
 // readers and stores, keepers that fail, holes, complaints and lying helpers. Real storms
 // have taken longer, so read its heal times as lower bounds:
@@ -43,6 +43,7 @@ type world struct {
 	costs    diskCosts
 	rng      *rand.Rand
 	now, end time.Duration // end is that of the faults
+	aged     time.Duration // from when traffic is counted
 	agenda   agenda
 
 	// What is so.
@@ -57,6 +58,7 @@ type world struct {
 	holders  []seats.Holder
 	swarm    planner.Swarm
 	typical  placement.Means
+	typicals placement.Typicals
 	watched  []*host
 	stirred  []*host // those whose statuses have changed since their last ping
 	backlog  int     // seats that want a shelf
@@ -74,6 +76,9 @@ func Run(ctx context.Context, p Params, progress func(*Report)) (*Report, error)
 	}
 	w := &world{Params: p, deadline: settings.Deadline(p.Deadline), costs: p.diskCosts(), rng: rand.New(rand.NewPCG(p.Seed, 0)), now: epoch}
 	w.end, w.report = epoch+p.days(p.Age+p.Days), newReport(p)
+	if w.aged = epoch + p.days(p.Age); p.Age > 0 {
+		w.agenda.add(w.aged, w.forgetTraffic)
+	}
 	if err := w.populate(); err != nil {
 		return nil, err
 	}

@@ -27,7 +27,13 @@ type Report struct {
 	Refused                          int // orders that found their host busy, or their seat well
 	Wasted                           int // rebuilds that were begun and never seated
 
+	// Since the swarm has aged, in shelves:
+	LostForGood int     // that hosts held as they left
+	Rebuilt     float64 // made of what helpers sent, whether or not they were finished
+	Reseated    int     // seated from the trash, with no transfer
+
 	Held           Spread // now
+	Used           Spread // that, and the trash that does not give way yet
 	Sent, Received Spread // in 30 days, at the pace of each volunteer that stayed a day or more
 
 	volunteers []usage
@@ -62,6 +68,9 @@ func (r *Report) noteVolunteer(u usage) {
 	}
 }
 
+// SentForEachLost returns how many shelves were rebuilt for each that departures alone would have needed.
+func (r *Report) SentForEachLost() float64 { return r.Rebuilt / float64(r.LostForGood) }
+
 // HealTime returns the longest that any shelf was missing before it was replaced.
 func (r *Report) HealTime() time.Duration {
 	longest := max(r.Calm.Longest, r.Dropped.Longest)
@@ -79,6 +88,10 @@ func (r *Report) Print(w io.Writer) {
 	}
 	line("swarm", "%d hosts on %v, %d groups of %v, deadline %v, seed %d, %.2f days", p.Hosts, p.Link, p.Groups, p.Code, p.Deadline, p.Seed, r.Days)
 	line("held by a host", "%v", r.Held)
+	line("with its day's trash", "%v", r.Used)
+	if r.LostForGood > 0 {
+		line("shelves sent", "%.2f for each of %d lost for good; %d more were seated with no transfer", r.SentForEachLost(), r.LostForGood, r.Reseated)
+	}
 	if len(r.volunteers) > 0 {
 		line("sent in a month", "%v", r.Sent)
 		line("received in a month", "%v", r.Received)
@@ -92,7 +105,8 @@ func (r *Report) Print(w io.Writer) {
 	line("quietly dropped", "%v", &r.Dropped)
 	for _, s := range r.Storms {
 		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v; forecast %v, and afterwards %v", s.Hosts, &s.Heals, round(s.Before), round(s.After))
-		line("  in short", "healed in %.2f of the deadline; the median host held %.2f times the mean", float64(s.Longest)/float64(p.Deadline), s.Held.Median/s.Held.Mean)
+		line("  in short", "%.2f%% of the shelves healed in %.2f of the deadline; the median host held %.2f times the mean, and p99 %.2f",
+			100*float64(s.Shelves)/float64(p.Groups*p.Code.N), float64(s.Longest)/float64(p.Deadline), s.Held.Median/s.Held.Mean, s.Held.P99/s.Held.Mean)
 	}
 	line("still missing", "%d shelves", r.Unhealed)
 	line("heal time", "%v, %.2f of the deadline", round(r.HealTime()), float64(r.HealTime())/float64(p.Deadline))

@@ -82,9 +82,23 @@ func (w *world) usage(h *host) usage {
 	proofs := h.slotTime * float64(w.Files) / settings.Network{Deadline: w.deadline}.ProofPeriod().Seconds()
 	u := usage{sent: w.links[h.num].sent + proofs*slot.RoutineProofSize(file), received: w.links[h.num].received, stay: w.now - h.joined}
 	if h.left {
-		u.stay = h.downSince - h.joined
+		u.stay = h.leftAt - h.joined
 	}
 	return u
+}
+
+// measuring reports whether the swarm has aged, and its faults have yet to stop.
+func (w *world) measuring() bool { return w.now >= w.aged && w.now < w.end }
+
+// forgetTraffic starts the volunteers' accounts anew, once the swarm has aged.
+func (w *world) forgetTraffic() {
+	w.report.volunteers = nil
+	for _, h := range w.hosts {
+		if h != nil {
+			w.hold(h, 0)
+			h.joined, h.slotTime, w.links[h.num].sent, w.links[h.num].received = w.now, 0, 0, 0
+		}
+	}
 }
 
 func (w *world) day() float64 { return float64(w.now-epoch) / float64(w.deadline.Day()) }
@@ -97,11 +111,12 @@ func (w *world) tally() *Report {
 		r.Unhealed += int(count)
 	}
 	r.volunteers = slices.Clone(r.volunteers)
-	var held []float64
+	var held, used []float64
 	for _, h := range w.hosts {
 		if h != nil {
 			r.noteVolunteer(w.usage(h))
 			held = append(held, float64(h.held)*float64(w.ShelfSize))
+			used = append(used, float64(h.held+h.trash.kept)*float64(w.ShelfSize))
 		}
 	}
 	r.holdings = w.holdings()
@@ -111,6 +126,7 @@ func (w *world) tally() *Report {
 		sent, received = append(sent, u.sent/months), append(received, u.received/months)
 	}
 	r.Held, r.Sent, r.Received = spreadOf(held), spreadOf(sent), spreadOf(received)
+	r.Used = spreadOf(used)
 	return &r
 }
 

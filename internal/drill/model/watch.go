@@ -55,6 +55,10 @@ func (w *world) watchHost(h *host) *watch {
 func (w *world) watchHosts() {
 	now := w.judgeTime()
 	w.watched = slices.DeleteFunc(w.watched, func(h *host) bool {
+		if h.standing == gone && !h.up() && !h.left && !w.swarm.Hosts[h.num].Reachable {
+			h.watch.returning = false
+			return false // Nothing changes until it is back, and most of those that are watched are asleep.
+		}
 		w.ping(h, now)
 		if h.watch.challenged && h.standing != banned && !h.left {
 			w.challenge(h, now)
@@ -148,7 +152,10 @@ func (w *world) reviewStanding(h *host, now judge.Time) {
 		wa.returning, wa.challenged = true, true
 		wa.file.Returned(now)
 	case wa.file.Settled() && !wa.file.Gone(now):
-		h.standing, h.goodSince, wa.returning = good, w.now, false
+		if h.standing, wa.returning = good, false; h.held == 0 { // It joins anew.
+			h.goodSince = w.now
+		}
+		w.stir(h)
 	}
 }
 
