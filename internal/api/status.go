@@ -39,6 +39,15 @@ type SwarmReport struct {
 	// FullIn is the seconds until then, at the mean rate of the last day. It is nil if the swarm has not grown, or would last 50 years.
 	FullIn *float64 `json:"full_in_seconds,omitempty" cbor:"161,keyasint,omitempty"`
 
+	// BytesOffered is what hosts give the swarm: BytesUsed by seated shelves, a day's trash, and BytesFree. All count redundancy.
+	BytesOffered int64 `json:"bytes_offered" cbor:"480,keyasint,omitempty"`
+	BytesUsed    int64 `json:"bytes_used" cbor:"481,keyasint,omitempty"`
+	BytesFree    int64 `json:"bytes_free" cbor:"482,keyasint,omitempty"`
+	// BytesAdmissible is about how many more bytes of files like those stored would be taken, before redundancy.
+	BytesAdmissible int64 `json:"bytes_admissible" cbor:"483,keyasint,omitempty"`
+	// LimitedBy is what would stop stores then. It is empty while they are refused for another reason.
+	LimitedBy Limit `json:"limited_by,omitempty" cbor:"484,keyasint,omitempty"`
+
 	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
 	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // the wait lasts until hosts come back, or the admin runs end-wait
 	CatalogLost  bool `json:"catalog_lost" cbor:"90,keyasint"`  // at some time, so an unknown file is unavailable for good
@@ -73,9 +82,22 @@ type SwarmReport struct {
 	HostsOverdue   int     `json:"hosts_overdue" cbor:"35,keyasint"`           // on which that is past its limit
 	OldestLoss     float64 `json:"oldest_loss_seconds" cbor:"36,keyasint"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
 
+	// ShelvesUntimed already lacked slots when the keepers started, so their loss may be older than OldestLoss.
+	ShelvesUntimed int `json:"shelves_lost_untimed" cbor:"485,keyasint,omitempty"`
+
 	SlotsWrittenOff int64 `json:"slots_written_off" cbor:"37,keyasint"` // wrongly encoded, and so not rebuilt
 	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere now; no other count has them
 }
+
+// Limit is what keeps a swarm from holding more.
+type Limit string
+
+// The limits.
+const (
+	LimitRoom  Limit = "room"  // what is left is kept for repairs, or lies on too few hosts
+	LimitLinks Limit = "links" // a storm would not heal in time over the hosts' links
+	LimitDisks Limit = "disks" // or from their disks
+)
 
 // HostReport is one host in a [SwarmReport].
 type HostReport struct {

@@ -82,6 +82,10 @@ func describeSwarm(r client.SwarmReport) string {
 	} else {
 		fmt.Fprintln(table, "Stores\tare refused for now")
 	}
+	fmt.Fprintf(table, "Room\t%s offered, %s used, %s free\n", humanize.IBytes(uint64(r.BytesOffered)), humanize.IBytes(uint64(r.BytesUsed)), humanize.IBytes(uint64(r.BytesFree)))
+	if r.LimitedBy != "" {
+		fmt.Fprintf(table, "Would take\t%s more of files, limited by the hosts' %s\n", humanize.IBytes(uint64(r.BytesAdmissible)), r.LimitedBy)
+	}
 	fmt.Fprintf(table, "Full\t%s\n", describeFullIn(r.FullIn))
 	if r.CatalogLost {
 		fmt.Fprintln(table, "Unknown IDs\tare unavailable, and never not_found, since the catalog was once lost")

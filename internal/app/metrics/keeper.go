@@ -67,6 +67,9 @@ func (r report) repair(o *api.SwarmOverview) {
 	r.gauge("swarm_hosts_overdue", "Hosts with a proof that has been due for over a quarter of the deadline.", float64(o.Report.HostsOverdue))
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
+	r.gauge("swarm_offered_bytes", "What hosts give the swarm: seated shelves, a day's trash and free room.", float64(o.Report.BytesOffered))
+	r.gauge("swarm_free_bytes", "Free room on the hosts in good standing.", float64(o.Report.BytesFree))
+	r.gauge("swarm_admissible_bytes", "How many more bytes of files would be taken, before redundancy.", float64(o.Report.BytesAdmissible))
 	if o.Report.FullIn != nil {
 		r.gauge("swarm_full_in_seconds", "Time until stores are refused, at the mean rate of the last day.", *o.Report.FullIn)
 	}

@@ -85,7 +85,7 @@ func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves, inherite
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves lack slots, perhaps since before the catalog was lost or restored, "+
 			"or dated by a keeper's wrong clock, so their repair may be past the deadline", undatedShelves))
 	}
-	if inheritedShelves > 0 {
+	if r.ShelvesUntimed = inheritedShelves; inheritedShelves > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves already lacked slots when the keepers started. "+
 			"No keeper has timed all of that loss, so their repair may be past the deadline", inheritedShelves))
 	}

@@ -1,11 +1,12 @@
 package report
 
 import (
-	"math"
+	"cmp"
 	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -27,36 +28,21 @@ func (s *Service) Tick(v *view.View) {
 	}
 }
 
-// reportGrowth says when stores will be refused, for want of room or because a storm would no longer heal in time.
+// reportGrowth says how much more the swarm would take, and when stores will be refused, for want of room or because
+// a storm would no longer heal in time.
 func (s *Service) reportGrowth(v *view.View, r *api.SwarmReport) {
+	headroom := v.Headroom(s.CurrentSettings())
+	r.BytesUsed, r.BytesFree = v.Holdings.Bytes, headroom.Free
+	r.BytesOffered = r.BytesUsed + r.Trashed*v.Room.Shelf + r.BytesFree
 	if r.Full {
-		r.FullIn = new(0.0)
+		r.FullIn, r.LimitedBy = new(0.0), cmp.Or(headroom.Limit(v.Holdings.With(s.CodeForNewFiles(), slot.Align).Stored), api.LimitRoom)
 		return
-	}
-	network, free := s.CurrentSettings(), freeWithNoSpare(v)
-	fits := func(stored forecast.Stored) bool {
-		then, added := v.Holdings, stored.Bytes-v.Holdings.Bytes
-		then.Stored = stored
-		return forecast.Admits(network, then) && v.Room.Admits(added) && added < free
+	} else if r.Storing {
+		r.BytesAdmissible, r.LimitedBy = headroom.Admissible()
 	}
 	s.growth.mu.Lock()
 	defer s.growth.mu.Unlock()
-	if left, fills := s.growth.Lasts(fits); fills {
+	if left, fills := s.growth.Lasts(func(stored forecast.Stored) bool { return headroom.Limit(stored) == "" }); fills {
 		r.FullIn = new(left.Seconds())
 	}
-}
-
-// freeWithNoSpare returns the room of a swarm that has no host to spare, and so keeps none for repairs.
-// Every host takes a slot of each file there, so it is full when its fullest host is. Any other swarm has no such limit.
-func freeWithNoSpare(v *view.View) int64 {
-	least, hosts := int64(math.MaxInt64), int64(0)
-	for h := range v.All() {
-		if v.Room.Reserve == 0 && h.Record.Standing == api.Good && !h.StatusAt.IsZero() {
-			least, hosts = min(least, h.Status.Free), hosts+1
-		}
-	}
-	if hosts == 0 || least > math.MaxInt64/hosts {
-		return math.MaxInt64
-	}
-	return least * hosts
 }
