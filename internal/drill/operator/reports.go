@@ -144,7 +144,7 @@ func ReportOf(status api.SwarmReport, when record.Span, deadline settings.Deadli
 		Lost: status.SlotsLost, Retired: status.CopiesRetired, GivenUp: (status.CopiesRetired + status.FilesUnprotected) * int64(n),
 		Moving: status.Moving, Strays: status.Strays, Warnings: status.Warnings,
 		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > deadline.LossLimit().Seconds(),
-		Untried: status.ComplaintsOverdue > 0, Incomplete: !status.Complete, AwaitsHosts: status.AwaitsHosts, AwaitsAdmin: status.AwaitsAdmin,
+		Untried: status.ComplaintsOverdue > 0, Untimed: status.ShelvesUntimed, Incomplete: !status.Complete, AwaitsHosts: status.AwaitsHosts, AwaitsAdmin: status.AwaitsAdmin,
 		Files: status.Files, Groups: status.Groups, Holes: status.Holes, Keepers: status.Keepers,
 		ProofLag: time.Duration(status.ProofLag * float64(time.Second)),
 	}

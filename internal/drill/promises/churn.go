@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowood/holdfast/internal/app/plan/outages"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -44,4 +45,31 @@ func (r *run) addHost() error {
 	r.background.Go(func() error { return n.disk.Watch(r.lasting) })
 	r.free.giveBack(0, n)
 	return nil
+}
+
+// homesOutages plays half a day of a dozen homes' outages within a deadline and a half, so that some
+// strike hosts that have just covered for others. None lasts for much over a deadline, or the run would.
+func homesOutages(s *strike) error {
+	const homes, lasts = 12, 1.5
+	mix, err := outages.Named("home")
+	if err != nil {
+		return err
+	}
+	var away errgroup.Group
+	deadline, began := s.clients.Settings().Deadline, time.Now()
+	for _, e := range mix.Schedule(s.rng, homes, deadline, deadline.Day()/2) {
+		s.sleep(time.Until(began.Add(time.Duration(float64(e.At) / float64(deadline.Day()/2) * lasts * float64(deadline)))))
+		graces := min(float64(e.Kind.Length(deadline))/float64(s.grace()), 7)
+		other, inject := s.fork(), hostOut(kill, length{graces, graces})
+		switch e.Kind {
+		case outages.LineDown:
+			inject = hostOut(cut, length{graces, graces})
+		case outages.Departure:
+			if inject, err = hostKill, s.addHost(); err != nil {
+				return errors.Join(err, away.Wait())
+			}
+		}
+		away.Go(func() error { return other.carryOut(inject) })
+	}
+	return away.Wait()
 }

@@ -85,6 +85,7 @@ var Kinds = []Kind{
 	{Name: "host-power-cut", Text: "a host loses power at its Nth write or sync, three times", inject: hostPowerCut, lasts: 1.5, needs: simulator},
 	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, extra: true},
 	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, extra: true},
+	{Name: "homes", Text: "hosts reboot, lose their lines, sleep and leave, as homes do", inject: homesOutages, lasts: 2.3, needs: cuts | simulator, added: true},
 	{Name: "week", Text: "a host hands its shelves over, and the run goes on until its trash has expired", inject: week, lasts: 1, needs: simulator, undrawn: true, whole: true},
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},

@@ -255,6 +255,7 @@ type Report struct {
 	Strays      int64    `json:",omitempty"` // shelves without a seat
 	Stalled     bool     `json:",omitempty"` // it warns that proofs, verdicts or repairs are overdue
 	Untried     bool     `json:",omitempty"` // it warns that complaints have no verdict
+	Untimed     int      `json:",omitempty"` // it warns of so many shelves that were lost before the keepers started
 	Incomplete  bool     `json:",omitempty"` // the catalog may be incomplete
 	AwaitsHosts bool     `json:",omitempty"` // and it warns that hosts have yet to be heard
 	AwaitsAdmin bool     `json:",omitempty"` // the keepers wait until hosts come back, or the admin runs end-wait

@@ -122,7 +122,7 @@ func checkWarned(h *history, f *Finding) {
 				f.violate(r.Span, "status did not warn of %s", h.tell(late[i]))
 			}
 		case h.calm(record.Span{From: r.From.Add(-h.run.Deadline), To: r.To}, gaps):
-			if f.Checked++; r.Stalled || r.Untried {
+			if f.Checked++; r.Stalled || r.Untried || r.Untimed > 0 {
 				f.violate(r.Span, "status warned in a calm swarm: %q", r.Warnings)
 			}
 		}
@@ -132,7 +132,13 @@ func checkWarned(h *history, f *Finding) {
 // warnsOf reports whether a report has a warning that covers a gap. One of files
 // that were given up covers only a file that has too few slots to repair.
 func (h *history) warnsOf(r record.Report, g gap) bool {
-	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || h.awaitsProbe(r, g) || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
+	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || h.awaitsProbe(r, g) || h.untimed(r, g) || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
+}
+
+// untimed reports whether a report warns of losses from before the keepers started, and a gap is such a loss:
+// it was open at some time when no keeper could work.
+func (h *history) untimed(r record.Report, g gap) bool {
+	return r.Untimed > 0 && h.unordered.Touches(record.Span{From: g.From, To: r.From})
 }
 
 // awaitsProbe reports whether a report warns of overdue complaints, and a gap's slot is on a

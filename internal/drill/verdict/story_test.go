@@ -215,6 +215,12 @@ func (s *story) warnOfCharges(t float64) *record.Report {
 	return r
 }
 
+func (s *story) warnOfUntimed(t float64) *record.Report {
+	r := s.status(t)
+	r.Untimed, r.Warnings = 1, []string{"a shelf already lacked slots when the keepers started"}
+	return r
+}
+
 // retire has a report count one copy as retired.
 func retire(r *record.Report) { r.Retired, r.GivenUp = 1, 3 }
 

@@ -606,6 +606,15 @@ var cases = []struct {
 	{"nor after a period, and a grace and a half", "counted", func(s *story) { s.erased(49).status(47.6) }},
 	{"a loss outlasts the deadline with no warning", "repaired warned", func(s *story) { s.dies(51).status(49).Lost = 1 }},
 	{"or with one", "repaired", func(s *story) { s.dies(51).warn(49).Lost = 1 }},
+	{"or with one of losses from before the keepers started, if they had stopped during it", "repaired", func(s *story) {
+		s.dies(110).fault("k", 21, 22, down)
+		s.warnOfUntimed(100).Lost = 1
+	}},
+	{"but not if they had stopped only before it", "repaired warned", func(s *story) {
+		s.dies(110).fault("k", 1, 2, down)
+		s.warnOfUntimed(100).Lost = 1
+	}},
+	{"and that warning too is out of place in a calm swarm", "warned", func(s *story) { s.warnOfUntimed(60) }},
 	{"or with one of some other file that was given up", "repaired warned", func(s *story) {
 		r := s.dies(51).status(49)
 		r.Lost, r.GivenUp, r.Warnings = 1, 3, []string{"a file is unprotected"}
