@@ -71,6 +71,7 @@
 // In the calm that follows, three operators restore on capped links. Through one gateway that is not capped,
 // fetches with a Zipf distribution take 2% of the swarm's upload, and stores are offered at 1% of its
 // download. Those use files of at most 256 KiB, since larger ones would leave too few samples for a p99.
+// With --round-trip 60ms --store-max 8MiB hosts relay them, until the keepers call a storm. What they relay counts among the wire bytes.
 //
 // Then a region leaves over a third of the deadline, while that load goes on. A host's packets are dropped
 // before it is killed, so no reset gives it away. With --liar, one host that stays sends rebuilders wrong

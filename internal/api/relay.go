@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -36,6 +37,8 @@ const (
 	MaxWindow = 64
 	// windowBytes is MaxWindow blocks of the default code. At 60 ms a stripe takes half a second to reach all hosts, so this allows a group 30 MB/s.
 	windowBytes = 2700 << 10
+	// MostToPassOn is how long a relay may take to send a stripe's blocks, besides round trips. The default code needs 4 Mbit/s for that.
+	MostToPassOn = 2 * time.Second
 	// MaxRelaying is how many stripes of one ticket a client sends one relay at once.
 	MaxRelaying = 3
 )

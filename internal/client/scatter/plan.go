@@ -159,10 +159,10 @@ func (t *try) mayBeOurs(pace pace) bool {
 
 // isLate times each leg of a try apart, so that a stripe which has waited for the uplink does not make its relay seem slow.
 func (p *plan) isLate(now time.Time, t *try, pace pace) bool {
-	const slack, mostToPassOn, withNoPace, ifOurs = 100 * time.Millisecond, 2 * time.Second, 30 * time.Second, 4
+	const slack, withNoPace, ifOurs = 100 * time.Millisecond, 30 * time.Second, 4
 	trip := p.hosts[t.relay].trip
 	furthest := p.hosts[slices.MaxFunc(t.targets, func(a, b int) int { return cmp.Compare(p.hosts[a].trip, p.hosts[b].trip) })].trip
-	toArrive, toPassOn := withNoPace, mostToPassOn+2*idleTrips*trip
+	toArrive, toPassOn := withNoPace, api.MostToPassOn+2*idleTrips*trip
 	if pace.usual > 0 {
 		toArrive, toPassOn = 2*pace.usual+idleTrips*trip+slack, min(toPassOn, pace.usual+idleTrips*trip+slack)
 		if t.mayBeOurs(pace) {

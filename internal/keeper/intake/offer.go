@@ -202,7 +202,7 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 
 // issue finds a ticket its places, and signs it into a reply. If that fails, the ticket ends.
 func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, reply *api.OfferReply) error {
-	t.relayed = s.mayRelay(req)
+	t.relayed = s.mayRelay(s.View(), req, t.places[0].Entry.Code)
 	rec, err := s.place(ctx, t, req)
 	if s.Self.Trust().Revoked(t.operator) { // A host may have said so while the keeper waited for enough of them.
 		err = errRevoked

@@ -4,11 +4,16 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // mayRelay reports whether an offer's ticket is to name its hosts. A relayed store uses hosts' uploads, and those set the
 // time to heal a storm. So in a storm none does, and the forecast, which allows nothing for relaying, stands.
-func (s *Service) mayRelay(req api.OfferRequest) bool { return req.Relay && !s.load.InStorm() }
+// Nor does any if a typical host would be late with every stripe.
+func (s *Service) mayRelay(v *view.View, req api.OfferRequest, code erasure.Code) bool {
+	tooSlow := v.Link > 0 && float64((code.N-1)*code.Block()) > float64(v.Link)*api.MostToPassOn.Seconds()
+	return req.Relay && !tooSlow && !s.load.InStorm()
+}
 
 // relaysFor returns what lets a ticket's hosts call each other, or nil if they may not.
 func (s *Service) relaysFor(t *ticket, rec *group.Record) *api.Relays {

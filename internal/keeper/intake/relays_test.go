@@ -15,17 +15,22 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
-func TestTicketsAreRelayedOnlyOnRequestAndNeverInAStorm(t *testing.T) {
+func TestTicketsAreRelayedOnlyOnRequestAndNeverInAStormOrOverSlowLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node.Node{Deadline: settings.DefaultDeadline, Started: time.Now(), Origin: time.Duration(time.Now().UnixNano())}
 		s, asking := &Service{Node: n, load: load.New(n)}, api.OfferRequest{Relay: true}
-		if !s.mayRelay(asking) || s.mayRelay(api.OfferRequest{}) {
+		code, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+		v := &view.View{Link: 1_250_000}
+		if s.mayRelay(&view.View{Link: 250_000}, asking, code) || !s.mayRelay(new(view.View), asking, code) {
+			t.Error("it does not go by the hosts' links, where it knows them")
+		}
+		if !s.mayRelay(v, asking, code) || s.mayRelay(v, api.OfferRequest{}, code) {
 			t.Error("in the calm it does not do as it is asked")
 		}
-		if s.load.NoteStorm(); s.mayRelay(asking) {
+		if s.load.NoteStorm(); s.mayRelay(v, asking, code) {
 			t.Error("it lets hosts relay in a storm")
 		}
-		if time.Sleep(n.Deadline.Grace()); !s.mayRelay(asking) {
+		if time.Sleep(n.Deadline.Grace()); !s.mayRelay(v, asking, code) {
 			t.Error("it lets no host relay after the storm")
 		}
 	})
