@@ -37,7 +37,7 @@ The client keeps to four large tickets on one host, since a refusal would have t
 `seatRate` counts a relayed ticket at 1.22 times its slot downward, and 0.96 times upward.
 
 **Choosing.** Relaying takes about six more round trips. So a client relays if that is less than it saves on all the files that it has under way, taking its uplink for 100 Mbit/s until it has seen more.
-Within 3 ms of its hosts it goes directly, as processors are the limit there. If a large ticket leaves the uplink idle, and the rate suggests slow hosts or a link of over 1 Gbit/s, the next one goes directly as a trial, and the quicker way is kept for half an hour.
+If its hosts have private addresses and are within 3 ms, it goes directly, as processors are the limit there. If a large ticket leaves the uplink idle, and the rate suggests slow hosts or a link of over 1 Gbit/s, the next one goes directly as a trial, and the quicker way is kept for half an hour.
 
 ## Measurements
 `drill links --mtu 9000`: 40 hosts and the operator on 100 Mbit/s, 60 ms, 256 MiB, disks in memory. These are single runs, with every node and the delay line on four cores of a busy machine.
@@ -53,6 +53,9 @@ Packets of 9,000 bytes keep the delay line within those cores, and take 3% less 
 
 At 1 Gbit/s, with 80 hosts, the four cores were full at 27 MB/s. A part that ran alone took 30 MB/s, which is what a window of 64 blocks allows, and a file has four under way. So the bar of 70 is not shown here.
 
+One light storm (`drill storm --link 6mbit --weight 0.5 --round-trip 60ms --store-max 8MiB --store-share 0.05 --min-size 256KiB`) healed in 0.34 of its deadline, with no host banned or robbed.
+Its large stores were relayed in the calm, and sent directly in the storm. It had too few stores and fetches to count.
+
 ## What failed, and wrong guesses
 - **One stripe more or fewer for each that was quick or slow** swung between 2 and 40 stripes in flight, since stripes that begin together end together. It gave 6.7 MB/s.
   A limit of what the link has carried in ten round trips, by the best recent rate, gave 10.2.
@@ -61,6 +64,7 @@ At 1 Gbit/s, with 80 hosts, the four cores were full at 27 MB/s. A part that ran
 - **Waiting for the last host of each stripe** let one host that no relay could reach hold every stripe for 3.5 s: 7.1 MB/s with 128 MiB. Timing it from when most hosts have theirs, and sending that host its blocks directly for ten seconds, gave 7.7.
 - **A host could hang a store** by owning up to blocks and taking that back, or slow it without end by owning up slowly. It is now a host's turn whenever no relay has its next block.
 - **A low `--rate` on a network with a short deadline** had hosts give up before the first stripe was whole. Such a client goes directly.
+- **Timing calls to tell whether hosts are nearby** failed on full processors: loopback seemed 4.4 ms away, and a storm's fill was relayed. The kernel's own time for a connection's handshake now decides.
 - Deciding at the offer, from the files that had been encoded so far, sent the first small files of a folder directly. Files now count from the start of their store.
 
 ## Promises

@@ -199,6 +199,7 @@ func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (*conn, er
 	if via == (Peer{}) {
 		return reach(ctx, c.connect, to, func(ctx context.Context, tcp net.Conn) (*conn, error) {
 			c.latency.NoteRoundTrip(to.ID, began)
+			c.latency.NoteConnect(to.ID, connectTime(tcp, to, time.Since(began)))
 			return secure(ctx, tcp)
 		}, (*conn).close)
 	}

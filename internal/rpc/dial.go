@@ -139,3 +139,16 @@ func race[T any](ctx context.Context, first, second string, try func(context.Con
 	}
 	return preferred, preferredErr
 }
+
+// connectTime returns how long a new connection took to make. The kernel knows that best, unless the connection is to a proxy.
+func connectTime(tcp net.Conn, to Peer, measured time.Duration) time.Duration {
+	if counted, ok := tcp.(*countedConn); ok {
+		tcp = counted.Conn
+	}
+	if conn, ok := tcp.(syscall.Conn); ok && remoteOf(tcp).String() == to.Addr {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { measured = KernelRoundTrip(fd, measured) })
+		}
+	}
+	return measured
+}

@@ -3,9 +3,11 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,5 +37,25 @@ func TestOnlyCallsOverTheInternetUseSmallPackets(t *testing.T) {
 		if _, err := dial(t.Context(), "tcp", addr); !errors.Is(err, errEnough) || (segment == 1220) != small {
 			t.Errorf("a call to %s has segments of %d bytes (%v)", addr, segment, err)
 		}
+	}
+}
+
+// A client that was short of processor took its own machine for a distant one.
+func TestTheTimeToConnectIsTheKernelsUnlessThereIsAProxy(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	tcp, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	if got := connectTime(&countedConn{Conn: tcp}, Peer{Addr: listener.Addr().String()}, time.Hour); got > time.Minute {
+		t.Errorf("a direct connection took %v", got)
+	}
+	if got := connectTime(tcp, Peer{Addr: "127.0.0.2:1"}, time.Hour); got != time.Hour {
+		t.Errorf("one through a proxy took %v", got)
 	}
 }

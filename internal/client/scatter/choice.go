@@ -3,6 +3,8 @@ package scatter
 import (
 	"cmp"
 	"context"
+	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -61,8 +63,9 @@ func (m *measure[T]) set(value T) { m.value, m.at = value, time.Now() }
 type choice struct {
 	mu       sync.Mutex
 	trip     measure[time.Duration] // to a typical host, with no queue
-	peak     measure[float64]       // the most bytes a second that the uplink has carried
-	relayed  measure[float64]       // bytes of file a second, of the latest large ticket that went that way
+	nearby   measure[bool]
+	peak     measure[float64] // the most bytes a second that the uplink has carried
+	relayed  measure[float64] // bytes of file a second, of the latest large ticket that went that way
 	direct   measure[float64]
 	tryNext  bool  // the next large ticket is to go directly, as a trial
 	underWay int64 // bytes of the files that have tickets, or are being offered
@@ -76,14 +79,6 @@ func (c *choice) distance() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.trip.get()
-}
-
-func (c *choice) noteDistance(trip time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if known := c.trip.get(); known == 0 || trip < known {
-		c.trip.set(max(trip, 1))
-	}
 }
 
 // noteSent counts a stripe that has reached its relay.
@@ -170,7 +165,7 @@ func (s *Sender) Wants(files []slot.Entry) bool {
 		if uplink = float64(limit.Limit()); uplink*s.core.Trust().Set().Deadline.UploadStall().Seconds() < stripesPerStall*erasure.StripeSize {
 			return false
 		}
-	} else if known := c.trip.get(); known != 0 && known < nearby {
+	} else if c.nearby.get() {
 		return false
 	}
 	saved := float64(c.underWay) * (code.DiskCost() - 1) / uplink
@@ -196,6 +191,7 @@ func (s *Sender) Prefers(ctx context.Context, signed identity.Signed[api.Ticket]
 	if s.choice.distance() == 0 {
 		s.timeHosts(ctx, hosts)
 	}
+	s.noteIfNearby(hosts)
 	good := slices.DeleteFunc(slices.Clone(hosts), func(p rpc.Peer) bool { return isBadRelay(p.ID) })
 	return areEnoughRelays(len(good), len(hosts)) && s.Wants(files) && !s.choice.takeTrial(sizeOf(files))
 }
@@ -208,32 +204,41 @@ func (c *choice) takeTrial(bytes int64) bool {
 	return trial
 }
 
-// timeHosts finds the round trip to a typical host, and leaves connections for the store. A busy
-// processor makes hosts seem further than they are, so those that may yet be nearby are timed again.
+// timeHosts finds the round trip to a typical host, and leaves connections for the store.
 func (s *Sender) timeHosts(ctx context.Context, hosts []rpc.Peer) {
-	const rounds, surelyFar = 4, 10 * nearby
-	for range rounds {
-		trips := make(chan time.Duration, len(hosts))
-		for _, host := range hosts {
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, s.core.Timing().SlowHost)
-				defer cancel()
-				began := time.Now()
-				_, _ = api.Echo.Do(ctx, s.core.RPC, host, rpc.None{}) // One that fails at once leaves the store direct, which finds out why.
-				took := time.Since(began)
-				trips <- min(took, cmp.Or(s.core.RPC.Latency().LeastRoundTripTo(host.ID), took))
-			}()
+	trips := make(chan time.Duration, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, s.core.Timing().SlowHost)
+			defer cancel()
+			_, _ = api.Echo.Do(ctx, s.core.RPC, host, rpc.None{}) // If it fails, the store will find out why.
+			trips <- s.core.RPC.Latency().RoundTripTo(host.ID)
+		}()
+	}
+	first := make([]time.Duration, len(hosts)/2+1)
+	for i := range first {
+		first[i] = <-trips
+	}
+	if slices.Sort(first); ctx.Err() == nil {
+		s.choice.mu.Lock()
+		defer s.choice.mu.Unlock()
+		s.choice.trip.set(min(max(first[len(first)*3/4], 1), cmp.Or(s.choice.trip.get(), math.MaxInt64)))
+	}
+}
+
+// noteIfNearby goes by the time to connect, which a busy processor does not lengthen. A host on the
+// internet is never nearby, as the client's uplink lies between them however short the way is.
+func (s *Sender) noteIfNearby(hosts []rpc.Peer) {
+	near := 0
+	for _, host := range hosts {
+		at, _ := netip.ParseAddrPort(host.Addr)
+		if max(rpc.ScopeOf(at.Addr()), host.MinScope) != rpc.Internet && s.core.RPC.Latency().IsWithin(host.ID, nearby) {
+			near++
 		}
-		first := make([]time.Duration, (len(hosts)+1)/2)
-		for i := range first {
-			first[i] = <-trips
-		}
-		if slices.Sort(first); ctx.Err() != nil {
-			return
-		}
-		s.choice.noteDistance(first[len(first)*3/4])
-		if trip := s.choice.distance(); trip < nearby || trip > surelyFar {
-			return
-		}
+	}
+	if 3*near > len(hosts) {
+		s.choice.mu.Lock()
+		defer s.choice.mu.Unlock()
+		s.choice.nearby.set(true)
 	}
 }

@@ -120,7 +120,7 @@ func (s *DelayMeter) connect(ctx context.Context) (time.Duration, error) {
 		return s.handshake.excess(trip), conn.Close()
 	}
 	if raw, ok := rawOf(tcp); ok {
-		_ = raw.Control(func(fd uintptr) { trip = kernelRoundTrip(fd, trip) })
+		_ = raw.Control(func(fd uintptr) { trip = rpc.KernelRoundTrip(fd, trip) })
 	}
 	// A reset leaves no state at either end.
 	return s.handshake.excess(trip), errors.Join(tcp.SetLinger(0), tcp.Close())

@@ -53,6 +53,7 @@ type peer struct {
 	silence time.Duration // how long after that it counts as silent; zero once it has answered
 
 	lastTrips [2]time.Duration // the latest first
+	connect   time.Duration    // the least that a connection has taken to make
 
 	slowness float64
 	judged   time.Time // when slowness was set
@@ -105,6 +106,17 @@ func (t *Tracker) NoteRoundTrip(id identity.ID, began time.Time) {
 			t.latestAsked = began
 		}
 	})
+}
+
+// NoteConnect records how long a connection to a peer took to make.
+func (t *Tracker) NoteConnect(id identity.ID, took time.Duration) {
+	t.update(id, func(p *peer) { p.connect = min(max(took, 1), cmp.Or(p.connect, math.MaxInt64)) })
+}
+
+// IsWithin reports whether a connection to a peer has ever been made in some time.
+func (t *Tracker) IsWithin(id identity.ID, trip time.Duration) bool {
+	connect := t.lookUp(id).connect
+	return connect > 0 && connect < trip
 }
 
 // NoteMiss records that a peer has not answered what it was asked at the given time, though it should have. That counts
