@@ -25,9 +25,13 @@ Go's run queue sees only the process's own work, and here 40 hosts take the core
 | the window and the queues, with four tickets for a client | 269; 147 | 237 | 7 ms | 0 | 3.0 s |
 | with two | 223; 259 | 304 | 9 ms | 0 | 1.3 s |
 
+With 16 operators, one that stored a file each second waited up to 17 s in the flood. Each of its files had gone alone, and stayed alone when refused, so it needed more turns than its share.
+Lone files now join later ones too, which brought that to 3.8 s, and the fetches' p99 from 1,161 to 489 ms. The flooders' own slowest stores still took 22 s.
+
 With no stores at all the p99 is 10 to 18 ms. **The calm is no idle machine:** batches grow with the load, so half of the peak already keeps four cores busy. The bound is thus on how long a fetch waits on full cores, and does not keep cores free.
 
 We had feared for a lone client with 32 files under way (`drill files --keepers 3 --small 1500`). It went from 74 to 140 stores a second, since it now sends fewer and larger batches.
+With one keeper, files of 4 MiB went from 76 to 90 MB/s, and one of 768 MiB from 168 to 155, which is within the noise of single runs. Those two have the round's other changes too.
 
 ## A promise that was reworded
 P118 said: "A busy swarm is waited for until `--timeout`, or else for half a minute at most", and P198 the same of the Go package. Both now add that the half minute begins again whenever a swarm that is short of processor takes another of the client's files.

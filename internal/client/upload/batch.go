@@ -37,7 +37,7 @@ type batch struct {
 
 	offered atomic.Bool   // it is past waiting for the limiter
 	done    chan struct{} // once it has been tried
-	tried   *store        // which tried it; nil if it had only one file
+	tried   *store        // which tried it; nil if its one file is to be offered by itself
 }
 
 // storeInBatch gets a small file acknowledged, in a batch if it can.
@@ -102,7 +102,8 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 	defer close(b.done)
 	_ = s.acquire(ctx) // If ctx has ended, the offer fails at once.
 	files := s.uploader.batcher.finish(b, s.timing.Linger)
-	if b.offered.Store(s.admitted); len(files) == 1 {
+	// While the swarm queues offers, a lone file too goes as a batch, so that a refusal brings it back to later files.
+	if b.offered.Store(s.admitted); len(files) == 1 && !s.uploader.limiter.swarmQueues() {
 		return
 	}
 	b.tried = s.uploader.newStore(NewOptions())

@@ -41,7 +41,7 @@ func (t *ticketLimiter) acquire(ctx context.Context) error {
 		return err
 	}
 	defer func() { <-t.front }()
-	for len(t.taken) >= queuedOffers && since(&t.queued) < queuedLife {
+	for len(t.taken) >= queuedOffers && t.swarmQueues() {
 		if !pause.For(ctx, offerGap) {
 			return ctx.Err()
 		}
@@ -59,6 +59,8 @@ func (t *ticketLimiter) acquire(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (t *ticketLimiter) swarmQueues() bool { return since(&t.queued) < queuedLife }
 
 func (t *ticketLimiter) release() { <-t.taken }
 
