@@ -13,6 +13,8 @@ To keep all three promises, the slot would need a second holder while the first 
 Downtime made no host gone. Its shelves counted as at risk, and were rebuilt at once without changing hands. The test below then passed.
 But six simulator seeds of six broke `repaired` under `host-mostly-down`, with slots lost for up to 43 minutes. Such a copy has no seat, so nobody challenges or counts it. A seat would need two audited holders.
 
+Its shelves are now [standbys](../standbys.md), so it can get a seat back later with no transfer. It still loses the seat first.
+
 ## Tests
 Expected failure: `TestAHostThatIsAlwaysBackWithinTheGraceKeepsItsSeat` in `internal/keeper`.
 

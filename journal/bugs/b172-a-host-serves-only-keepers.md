@@ -28,6 +28,8 @@ If k−1 of the group's other hosts are away or say that they were served, no mo
 We also had the shelves of a host that failed three routine probes in a row count as at risk, so that they would be copied. Liars could not evict an honest host by that, but the hostile one kept its seat too.
 It was not kept, since a copy with no seat is not audited ([B1670](b1670-a-mostly-down-host-loses-its-seats.md)).
 
+Standbys [do not make it safe](../standbys.md#what-standbys-do-not-end) to move a seat on hearsay, since a standby is handed over and may be gone in a day.
+
 ## Tests
 In `internal/keeper`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
 On real processes the file behind the firewalls now stays readable.
