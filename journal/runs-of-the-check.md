@@ -959,3 +959,6 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 
 ## Mirrors
 `mirrors` kept every promise on seed 1 at d80043ea, over 509 calls and 16 faults, on three busy cores.
+
+## Standbys
+`standbys` kept every promise on seeds 1 and 2. Its first draft gave `stat` a flag that it does not have, and so failed in its setup.

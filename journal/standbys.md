@@ -49,3 +49,5 @@ Those need a seat that can have two audited holders, or a change to P33.
 
 ## The simulator
 Of seeds 3040001 to 3040100, 97 passed. One showed [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md), and two showed gaps in the judge: [B3040](bugs/b3040-the-judge-blames-a-name-for-a-total-rollback.md) and [B3041](bugs/b3041-the-judge-misses-a-brief-holder.md).
+
+`drill storm --outages home --sim --seed 304001` ran once with standbys. No honest host was dismissed, the starver was found, the oldest loss was 1.28 deadlines, and every file ended with 24 slots. Standbys took 428 of its 3908 moves, though in fifteen hours most seats have only their first outage.
