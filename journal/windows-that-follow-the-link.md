@@ -28,6 +28,17 @@ On modelled links without loss or handshakes (`TestAFetchFromFarHostsFollowsItsL
 The budget was first 48 batches. With 48 hosts and 10 Gbit/s, 1 GiB then came at 138 MB/s by the command, but it peaked at 379 MiB, and P122 allows 291. So it is 24.
 A gateway and `Get` read one part at a time, each on new connections, and reached 78 and 74 MB/s there.
 
+The final code, in one run each on the same three cores:
+
+| | command | gateway | Go package | the command's peak |
+|---|---|---|---|---|
+| 100 Mbit/s, 192 MiB | 9.2 | 9.5 | | 122 MiB |
+| 1 Gbit/s, 256 MiB | 67 | 64 | 73 | 165 MiB |
+| 1 Gbit/s, 192 MiB of small files | 46 | | | 200 MiB |
+| 10 Gbit/s, 1 GiB, 48 hosts | 129 | 79 | 77 | 275 MiB |
+
+`--cases restore` kept 86% of 100 Mbit/s. The first row is below the 9.8 and 9.9 above. One run cannot tell whether that is noise, or the cost of not counting slow batches.
+
 ## Not done
 - Requests are not paced. On 100 Mbit/s hosts still send 1.08 bytes for each, of which headers are about 1.05.
 - `put` still keeps 32 files in flight. B696, B767 and B2286 are as they were.
