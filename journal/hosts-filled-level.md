@@ -5,7 +5,7 @@
 - **Choice.** The weight ends a thirty-second past the host's part, at a thousandth, and falls slowly from there. Spares count against their own host. A small side has its own level.
 - **Figure.** By itself it takes about 7% off an aged swarm's heal time.
 
-All figures are from `drill model`, seed 1, one run each. A storm takes from 5.0 to 5.7% of the shelves, so heal times are also given for 5%, in proportion.
+All figures are from `drill model`, one run each, and seed 1 unless they say otherwise. A storm takes from 5.0 to 5.7% of the shelves, so heal times are also given for 5%, in proportion.
 
 ## The curve
 `--targets-storm --hard-disks --age 12 --keepers 1`, with the disks' costs from before [whole tiles](whole-tiles.md).
@@ -62,8 +62,13 @@ The model now charges what the emulated disk counted: 4.6 seeks for a MB of a la
 | 27% busy | 0.76 | 0.71 | 0.67 | 0.66 |
 | 37% busy, the default | | 0.82 | | 0.67 |
 
-That gives 0.82. The choice of stand-ins by their queues is not in it.
+That gives a `--disk-usable` of 0.82. [Stand-ins by queue](stand-ins-by-queue.md) left that test at 0.69, so they change nothing here.
+
+**After 30 days of churn, 2 PB then heals in 0.82, 0.80 and 0.82 of the deadline** (seeds 1 to 3, which lost 5.3, 5.0 and 5.1%), where it took 1.21. That misses the bar of 0.78.
+The median host still holds 1.15 times the mean, and other work takes 37% of each disk, where the test of `gather` has 27%.
 
 ## The forecast
 Its factors are unchanged, and so are the 1.6 PB on hard disks: real machines must confirm the gain first. `plan` still counts on 86% of the links, though its arithmetic now gives 96%.
 Keepers go by what hosts really hold, so where links are the limit an aged swarm now admits more nearly what a new one always did.
+
+Fitted to the aged model, the disks' factor of 1.7 would be about 1.25. Hard disks would then carry just over 2 PB, and the links' 1.9 PB would be the limit, or about 2.0 if 92% of them can help. So a new fit alone would not admit 2.2 PB.

@@ -2,7 +2,7 @@
 
 - **Problem.** The model's hosts left for good or blinked, so it could not say what homes that reboot and sleep cost, or what [standbys](standbys.md) save.
 - **Choice.** It plays the mix of outages, keeps each host's trash, and tells the real planner of standbys. `plan` and admission allow for outages too.
-- **Figure.** With homes' outages 6.7 shelves were sent for each one lost for good. With standbys it is about 2 if hosts offer three times what they hold, and 2.6 if twice.
+- **Figure.** With homes' outages 6.7 shelves were sent for each one lost for good. With standbys it is 2.1 if hosts offer three times what they hold, and 2.6 if twice.
 
 All runs have seed 1, and each ran once. A shelf that is *sent* counts by its bytes, finished or not.
 
@@ -11,6 +11,23 @@ A displaced shelf goes to the trash when its host is back, and is then a standby
 Seating it costs its host one read. A host that returns with no seat is a newcomer, as in the keeper. Standbys never rot, and no file is added to their groups.
 
 A day of 2,000 hosts at the true weight takes 40 s. A profile is flat: over half is the real planner, waiting for memory. So the counts below use fewer shelves for each host.
+
+## The figures
+Hosts offer three times what they hold. The runs of 4,000 hosts have 96 shelves for each, and the others 700.
+
+| | | bar |
+|---|---|---|
+| shelves sent for each lost for good: 4,000 hosts, days 10 to 30 | 2.11 | 2.2 |
+| the same with no mix of outages | 1.04 | 1.1 |
+| 2 PB for each 40,000 hosts, hard disks and two sides, days 14 to 20: shelves sent | 2.00 | |
+| a volunteer's mean upload in a month there; in proportion at 1.6 PB | 1.37 TB; 1.09 TB | 1.4 TB at 1.6 PB |
+| 5% at once on day 20 there | 0.47 of the deadline | 0.85 |
+| the links' forecast just before that storm | 1.17 of the deadline | 0.85 |
+
+That storm is quick because most seats have a standby. **But keepers would not have admitted 2 PB:** see [below](#admission). And the upload is uneven, with a p99 of 2.6 times the mean.
+
+When a fifth of a new swarm on hard disks was away for two hours, the last shelf took 4.0 deadlines, and the worst group was left with 3 spare shelves. The same hosts went again ten hours after they were back, and that took 0.54.
+They then held only 2.8% of the seats, since a standby waits for its successor to fail.
 
 ## Room decides
 1,000 hosts of 96 shelves, a few days after the eighth or tenth:
