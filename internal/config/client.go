@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Client is a client's config. It is one file, so that it is easy to hand over.
@@ -89,6 +90,20 @@ func ClientFiles(configPath string) (files []string) {
 func LoadLearned(configPath string, network identity.Network) (learned Invitation, ok bool) {
 	ok = Load(learnedFile(configPath), &learned) == nil && learned.Network == network && learned.validate() == nil
 	return learned, ok
+}
+
+// LoadHosts returns the hosts that a config and the file beside it name now, as far as those are sound and of a given network.
+func LoadHosts(configPath string, network identity.Network) (hosts []rpc.Peer) {
+	if learned, ok := LoadLearned(configPath, network); ok {
+		hosts = learned.Hosts
+	}
+	if info, err := os.Stat(configPath); err != nil || !info.Mode().IsRegular() { // A pipe can be read only once.
+		return hosts
+	}
+	if file, err := loadClientFile(configPath); err == nil && file.Network == network && file.validate() == nil {
+		hosts = append(hosts, file.Hosts...)
+	}
+	return hosts
 }
 
 // SaveLearned saves a set, a list of keepers and some hosts beside a client's config. It keeps

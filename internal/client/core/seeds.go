@@ -26,7 +26,12 @@ type Seeds struct {
 	mu      sync.Mutex
 	learned []rpc.Peer // from keepers and sweeps, the latest first; never changed in place
 	askedAt time.Time  // when a keeper was last asked for some
+	inFiles []rpc.Peer // what the config and the file beside it named at readAt
+	readAt  time.Time
 }
+
+// rereadInterval is the least time between two readings of the config for its hosts.
+const rereadInterval = time.Second
 
 func newSeeds(c *Core, o Options, keepers []rpc.Peer) *Seeds {
 	s := &Seeds{core: c, off: o.KeepersOnly, Given: o.Hosts, keeperScope: rpc.Internet}
@@ -42,14 +47,27 @@ func newSeeds(c *Core, o Options, keepers []rpc.Peer) *Seeds {
 func (s *Seeds) Known() []rpc.Peer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Concat(s.learned, s.configured)
+	s.reread()
+	return slices.Concat(s.learned, s.configured, s.inFiles)
+}
+
+// reread looks for hosts that other programs have written into the config or beside it. Without that, a program
+// that started before the hosts did could be left with none, where a new one with the same config has many. The caller holds the lock.
+func (s *Seeds) reread() {
+	if d := s.core.directory; d != nil && time.Since(s.readAt) >= rereadInterval {
+		s.inFiles, s.readAt = config.LoadHosts(d.configPath, s.core.Trust().Network()), time.Now()
+	}
 }
 
 // Any reports whether a sweep could begin.
 func (s *Seeds) Any() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.off && len(s.Given)+len(s.configured)+len(s.learned) > 0
+	if s.off || len(s.Given)+len(s.configured)+len(s.learned) > 0 {
+		return !s.off
+	}
+	s.reread()
+	return len(s.inFiles) > 0
 }
 
 // MinScope returns the most private kind of address to which a host may send us, given where it was reached: its own
