@@ -36,3 +36,8 @@ Uploading it again under another key, and then with `put`, left the operator's u
 `go install` refuses a module with a `replace` directive. One module for everything would put versitygw's dependencies into the graph of every
 user of the library. A required version needs a tag before the commit that uses it. So `s3/go.mod` does not name the library: `s3/go.work` supplies it
 in a checkout, and `go install` finds the newest. The cost is that an old front, installed so, gets a new library.
+
+## The promise
+P193 was: "Versions, tags, locks, encryption, changes of policy, forms, ListParts, ListMultipartUploads, grants and ACLs that ask for privacy get 501."
+It is now: "Versions, tags, locks, encryption, changes of policy, forms, grants and ACLs that ask for privacy get 501." Its second sentence is unchanged.
+A second model checked that it gives up only the 501 of those two listings, which now work. GetBucketVersioning is answered too, but to enable, list or ask for versions still gets 501.

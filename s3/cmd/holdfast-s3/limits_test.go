@@ -22,6 +22,7 @@ func TestLimits(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4, PartSize: unit.Size(partSize), Deadline: time.Minute})
 	t.Run("large objects", func(t *testing.T) { testLargeObjects(t, s) })
 	t.Run("abort over quota", func(t *testing.T) { testAbortOverQuota(t, s) })
+	t.Run("held parts over quota", func(t *testing.T) { testHeldPartsOverQuota(t, s) })
 	t.Run("quota", func(t *testing.T) { testQuota(t, s) })
 	t.Run("lost catalog", func(t *testing.T) { testLostCatalog(t, s) })
 }
@@ -55,25 +56,36 @@ func testLargeObjects(t *testing.T, s *swarm.Swarm) {
 }
 
 // addOperator returns a front for a new operator, which has made a bucket of its own name.
-func addOperator(t *testing.T, s *swarm.Swarm, name, quota string) server {
+func addOperator(t *testing.T, s *swarm.Swarm, name, quota string, flags ...string) server {
 	out, err := exec.Command(holdfast, "operator", "add", "--json", "--dir", filepath.Dir(s.Config), "--quota", quota, name).Output()
 	check(t, err)
 	var added struct{ Config string }
 	check(t, json.Unmarshal(out, &added))
-	f := startFront(t, added.Config, holdingNothing)
+	f := startFront(t, added.Config, flags...)
 	f.want(t, 200, "PUT /"+name, "")
 	return f
 }
 
 // B2190.
 func testAbortOverQuota(t *testing.T, s *swarm.Swarm) {
-	f := addOperator(t, s, "full", "100000")
+	f := addOperator(t, s, "full", "100000", holdingNothing)
 	u := f.begin(t, "/full/a")
 	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
 	for f.do("PUT /full/b", "").status == 200 {
 	}
 	f.want(t, 403, "POST "+u, completion(partXML(1, storedAtOnce)))
 	f.want(t, 204, "DELETE "+u, "")
+}
+
+func testHeldPartsOverQuota(t *testing.T, s *swarm.Swarm) {
+	f, part := addOperator(t, s, "held", "300000"), random(200_000)
+	u := f.begin(t, "/held/a")
+	f.want(t, 200, "PUT "+u+"&partNumber=1", part)
+	f.want(t, 200, "PUT "+u+"&partNumber=2", part)
+	f.want(t, 403, "POST "+u, completion(partXML(1, part), partXML(2, part)))
+	f.want(t, 204, "DELETE "+u, "")
+	f.want(t, 404, "GET /held/a", "")
+	f.want(t, 200, "PUT /held/b", random(200_000)) // Nothing was charged.
 }
 
 // testQuota has each kind of write that adds no bytes to any object use up a quota by itself.
@@ -93,7 +105,7 @@ func testQuota(t *testing.T, s *swarm.Swarm) {
 			return f.do("PUT "+u+"&partNumber=1", random(abortedPart))
 		}},
 	} {
-		f := addOperator(t, s, name, fmt.Sprint(quota))
+		f := addOperator(t, s, name, fmt.Sprint(quota), holdingNothing)
 		f.want(t, 200, "PUT /"+name+"/kept", "kept")
 		writes, got := 0, c.write(f, 0)
 		for ; got.status == 200 && writes <= c.most; got = c.write(f, writes) {
