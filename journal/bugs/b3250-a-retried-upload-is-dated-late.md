@@ -26,7 +26,8 @@ A front that did not see that attempt dates the retry 15 minutes early. We chose
 The next sync sends once more a file that changed in the 15 minutes before such a retry. B2740's window is wider by that much for it.
 
 ## What is left
-No request says when its sender read the file. So a rewrite is still missed if the attempts that a front never saw took over 15 minutes, or if the client does not mark its retries.
+No request says when its sender read the file. So a rewrite is still missed if the attempts that a front never saw took over 15 minutes, or if the client does not mark its retries and no front with that config's folder saw the first ([B3260](b3260-an-unmarked-retry-was-dated-late.md)).
+It is also missed, with no retry, if it falls between the sender's opening the file and a later second in which it signs. A second model showed that by pausing aws-cli 1.45 and 2.9 there for 2.5 s.
 That is B2740's choice again: each minute that a date is moved back for the uploader is one in which a mirror can miss the overwrite.
 
 ## Tests

@@ -129,5 +129,5 @@ func (cmd command) run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	c.FollowHosts()
-	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, int64(min(cmd.holdMiB, math.MaxInt64>>20))<<20, slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
+	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, int64(min(cmd.holdMiB, math.MaxInt64>>20))<<20, cmd.config+".attempts", slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }
