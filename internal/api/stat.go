@@ -99,7 +99,7 @@ type SlotReport struct {
 	LastProof time.Time   `json:"last_proof" cbor:"4,keyasint"` // zero if no keeper that answers saw it
 	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded.
 	WrittenOff bool `json:"written_off,omitempty" cbor:"5,keyasint"`
-	// ProvedAfter is the earliest that the last proof can have been, if LastProof is not known.
+	// ProvedAfter is the earliest that the last proof can have been, if LastProof is not known. It is zero if that is before the keepers started.
 	ProvedAfter time.Time `json:"proved_after,omitzero" cbor:"6,keyasint,omitzero"`
 	// FullRead is added by a client that has asked the host. It is nil if that is not known.
 	FullRead *FullRead `json:"full_read" cbor:"22,keyasint,omitempty"`

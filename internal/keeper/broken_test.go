@@ -163,10 +163,8 @@ func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.
 // B1446.
 func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		founded := time.Now()
 		s := newSwarm(t)
 		began := time.Now().Truncate(time.Second)
-		earliest := founded.Add(-settings.Network{Deadline: s.deadline}.ProofPeriod()) // The bound is a period before the time through which the host is proved.
 		f := s.put(1000)
 		acknowledged, silent := time.Now(), s.awaitWhole(f)[0]
 		silent.stop() // so that no new proof fills the blank
@@ -174,7 +172,7 @@ func TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted(t *testing
 		s.start(s.keeper)
 		var report client.FileReport
 		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), f.cid); return len(report.Slots) > 0 })
-		if slot := report.Slots[0]; slot.Host != silent.self.ID() || !slot.LastProof.IsZero() || slot.ProvedAfter.Before(earliest) || slot.ProvedAfter.After(acknowledged) {
+		if slot := report.Slots[0]; slot.Host != silent.self.ID() || !slot.LastProof.IsZero() || !slot.ProvedAfter.IsZero() {
 			t.Errorf("the file was stored between %v and %v, and its slot is %+v", began, acknowledged, slot)
 		}
 	})

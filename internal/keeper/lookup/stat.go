@@ -104,6 +104,9 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		} else if proved[i].IsZero() && state != view.Lost || proved[i].Before(since) && state == view.Held {
 			proved[i], after = time.Time{}, since // The keeper that checked the last proof has restarted, or cannot be called.
 		}
+		if time.Since(after) > s.WatchedFor() {
+			after = time.Time{} // Only wall clocks have measured the time in which no keeper ran.
+		}
 		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
 			state = view.Suspect
 		}

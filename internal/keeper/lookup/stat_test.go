@@ -166,6 +166,7 @@ func statOfFastGroup(t *testing.T, ahead, wait time.Duration, withProof bool) []
 		})
 		v.Keepers = []catalog.Keeper{{Peer: other.Peer}}
 	}
+	k.WatchedFor() // It counts from the first call, and no bound is given from before that.
 	time.Sleep(wait)
 	slots, _ := k.slotsOf(t.Context(), &v, copyOf{&rec, keepertest.OneFile[0]})
 	return slots
