@@ -17,5 +17,9 @@ To distrust only a date that is still to come would miss a clock that was put ba
 For about a proof period after all keepers start, a slot whose proof none of them saw has neither `last_proof` nor `proved_after`.
 Whether such a slot is `held` or `suspect` still goes by the saved date. So with such a clock, a host that answers keeps `held` until its turn, which is within a period.
 
+## Not explained
+The same steps were run eight times with the fix. Six gave no date within a node's downtime. Two, on overloaded cores, gave four and two among thousands, and the script did not log which field they were in, or by how much.
+The guess is that a fast clock is corrected only to within the time that its reply took, which the script's 0.3 s did not allow for. That was not checked.
+
 ## Tests
 `TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.
