@@ -88,14 +88,18 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 			return err
 		}
 	}
-	added, err := s.Catalog.Extend(ctx, id, extend)
+	var before *group.Record // A holder may have got its seat back since rec was read, and gets holes like any that was not heard.
+	added, err := s.Catalog.Extend(ctx, id, func(rec *group.Record, list group.List) group.List {
+		before = rec.Clone()
+		return extend(rec, list)
+	})
 	if err == nil && len(added) > 0 {
 		for _, shelf := range shelves {
 			if len(shelf.Unanswered) > 0 { // or its first challenge for them could be a period away
 				s.members.MonitorOf(shelf.Host).ProveSoon()
 			}
 		}
-		s.askUnheard(rec, shelves, added)
+		s.askUnheard(before, shelves, added)
 		s.Log.Info("listed files that the shelves keep", "group", id, "files", len(added))
 		s.RepairDue.Raise()
 	}

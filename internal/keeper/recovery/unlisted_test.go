@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +39,9 @@ type growing struct {
 	t       *testing.T
 	extra   group.List
 	holders []catalog.Host
-	rotten  map[int64]bool // the slots that the last of them cannot prove
+	rotten  map[int64]bool    // the slots that the last of them cannot prove
+	disks   []keepertest.Disk // of the first k+1 indexes
+	proving func()            // is called when any of them is challenged
 }
 
 func newGrowing(t *testing.T) *growing {
@@ -48,24 +51,26 @@ func newGrowing(t *testing.T) *growing {
 }
 
 func growingOn(t *testing.T, r rig) *growing {
-	g := &growing{rig: r, t: t, rotten: map[int64]bool{}}
-	disks := []keepertest.Disk{make(keepertest.Disk, 4*slot.Align), make(keepertest.Disk, 4*slot.Align)}
+	g := &growing{rig: r, t: t, rotten: map[int64]bool{}, proving: func() {}}
+	for range 3 {
+		g.disks = append(g.disks, make(keepertest.Disk, 4*slot.Align))
+	}
 	for i, content := range []string{"one file", "another"} {
 		var blocks [][]byte
 		head, err := slot.Encode(nodetest.TwoOfFour, bytes.NewReader([]byte(content)), int64(len(content)), func(b [][]byte) error {
-			blocks = [][]byte{bytes.Clone(b[0]), bytes.Clone(b[1])}
+			blocks = [][]byte{bytes.Clone(b[0]), bytes.Clone(b[1]), bytes.Clone(b[2])}
 			return nil
 		})
 		check(t, err)
 		g.extra = append(g.extra, group.Place{Offset: int64(1+i) * slot.Align, Entry: head.Entry})
-		for index, disk := range disks {
+		for index, disk := range g.disks {
 			check(t, slot.Write(disk, g.extra[i].Offset, head, index, bytes.NewReader(blocks[index])))
 		}
 	}
 	second, server := g.AddHost()
 	g.holders = []catalog.Host{g.Host, second}
-	g.serve(g.Server, 0, bytes.NewReader(disks[0]))
-	g.serve(server, 1, bytes.NewReader(disks[1]))
+	g.serve(g.Server, 0, bytes.NewReader(g.disks[0]))
+	g.serve(server, 1, bytes.NewReader(g.disks[1]))
 	var err error
 	g.Rec, err = g.Catalog.UpdateGroup(t.Context(), g.Rec.ID, func(rec *group.Record) error { rec.Seats[1].Host = second.Num; return nil })
 	check(t, err)
@@ -78,6 +83,7 @@ func (g *growing) serve(s *rpc.Server, index int, disk io.ReaderAt) {
 	d := api.Description{Label: g.groups.Label(g.Rec, index, g.holders[index]), Seal: &seal, Places: listed, Unlisted: g.extra}
 	api.Describe.Handle(s, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
 	api.Prove.Handle(s, func(_ context.Context, _ rpc.Caller, q api.Challenge) (a api.Answer, _ error) {
+		g.proving()
 		for _, offset := range q.Offsets {
 			proof := []byte("no proof")
 			if stored, err := slot.Open(disk, offset); err == nil && !(index == 1 && g.rotten[offset]) {
@@ -221,6 +227,27 @@ func TestASlowHolderIsAskedBeforeItIsTakenToLackAFile(t *testing.T) {
 		list := g.inventory()
 		if rec, _ := g.Catalog.Group(g.Rec.ID); len(list) != 3 || len(seats.FaultOf(rec, 2).Holes) > 0 {
 			t.Errorf("%d files are listed, and its seat has %+v", len(list), seats.FaultOf(rec, 2))
+		}
+	})
+}
+
+// Its own inventory then finds nothing unlisted, and repairs leave holes alone until the scan is over.
+func TestAHolderThatGetsItsSeatBackWhileTheListGrowsKeepsNoFalseHoles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		late, server := g.AddHost()
+		g.holders = append(g.holders, late)
+		g.serve(server, 2, bytes.NewReader(g.disks[2]))
+		g.holders = g.holders[:2]
+		var seated atomic.Bool
+		g.proving = func() {
+			if !seated.Swap(true) {
+				g.Edit(func(rec *group.Record) { rec.Seats[2].Host = late.Num })
+			}
+		}
+		list := g.inventory()
+		if rec, _ := g.Catalog.Group(g.Rec.ID); len(list) != 3 || rec.Seats[2].Host != late.Num || seats.FaultOf(rec, 2).Kind != 0 {
+			t.Errorf("%d files are listed, and seat 2 is host %d's, with %+v", len(list), rec.Seats[2].Host, seats.FaultOf(rec, 2))
 		}
 	})
 }
