@@ -1,12 +1,16 @@
-# B3041: the drill's judge takes a stand-in for robbed, if its successor lost the seat within seconds
+# B3041: the drill's judge took a stand-in for robbed, if its successor lost the seat within seconds
 
-Status: open. Effect: tests. Not reproduced.
+Status: fixed.
 
 ## How it showed
 Seed 3040076 of the simulator broke `not-robbed`, as one of 100 fresh seeds. A stand-in gave its seat to a liar that had an older shelf of it. Four seconds later the seat went to a third host, and no `stat` fell in between.
 
 ## Cause
-`checkNotRobbed` looks for a lawful successor only among the shelves that came later than the stand-in's. No standby was involved. No test shows it, and no fix was tried.
+`checkNotRobbed` looked for a lawful successor only among the shelves that came later than the stand-in's. No standby was involved.
 
-## Known issue
-A seed with liars in a closed network can break `not-robbed` though the product is right.
+## Fix
+An older shelf counts too, if its host may have the seat, lies, and ran between the last report of the stand-in and the making of the next holder's shelf.
+The cost: while such a liar has such a shelf, the judge cannot see one stand-in being replaced by another. It already could not if the liar's shelf was the newer.
+
+## Tests
+"A guest may give way to a liar, which loses the seat before any report", and the four cases after it, in `internal/drill/verdict`.

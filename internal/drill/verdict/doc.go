@@ -145,7 +145,8 @@
 //     for stale only within a grace of the change, or if a keeper has been at fault since.
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.
-//     A stand-in is a guest in an invited seat, or a host in another side's.
+//     A stand-in is a guest in an invited seat, or a host in another side's. No report need show that host in the seat if it
+//     is a running liar that had the slot already, and the next holder's shelf is newer than the last report of the stand-in.
 //   - One file of each group is followed.
 //   - A run is too short for the one other lawful cause, a group being spread more widely.
 //

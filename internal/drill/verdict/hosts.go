@@ -58,30 +58,35 @@ func checkNotRobbed(h *history, f *Finding) {
 	for p, seats := range h.seatsOf() {
 		for i, holdings := range p.holdings {
 			holder, since := -1, record.Time(0) // since is the end of the first report that named it
+			var last record.Time                // the start of the latest report that named it
 			newest := -1                        // of the holders so far. It is not the last, once a standby has had the seat back
 			for _, s := range seats {
 				next := newestOn(holdings, s.Hosts[i], s.To)
-				if next < 0 || next == holder {
+				if next < 0 {
+					continue
+				} else if next == holder {
+					last = s.From
 					continue
 				}
 				// A lost catalog may have had to choose between the two, a copy of the keepers have seated the older, or a ring have been undone.
 				// A stand-in may also give way to a host that had begun its shelf first.
 				if next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1]) ||
 					h.exchanged(holdings[holder], s) || h.gaveWay(i, holdings[holder], holdings[next:next+1])) {
-					holder, newest, since = next, next, s.To
+					holder, newest, since, last = next, next, s.To, s.From
 					continue
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					c, newer := holdings[holder], holdings[min(holder+1, next):next+1]
 					lawful := h.mayLose(p, c, s.To) || h.holed(c, i, s.To) || h.twinned(c, holdings[next], s.To) && next > holder || h.movedByCopy(c, newer) ||
-						h.relisted(p, newer) || h.exchanged(c, s) || h.gaveWay(i, c, newer)
+						h.relisted(p, newer) || h.exchanged(c, s) || h.gaveWay(i, c, newer) ||
+						h.gaveWay(i, c, h.liarsInBetween(holdings[:holder], last, holdings[next]))
 					if next <= newest && h.mayBeBehind(s, since) && (!lawful || holdings[next].went.To < s.From) {
 						continue
 					} else if f.Checked++; !lawful {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
-				holder, newest, since = next, max(newest, next), s.To
+				holder, newest, since, last = next, max(newest, next), s.To, s.From
 			}
 		}
 	}

@@ -50,6 +50,15 @@ func (h *history) gaveWay(index int, old *holding, newer []*holding) bool {
 	return !s.maySit(old.host, index) && slices.ContainsFunc(newer, func(c *holding) bool { return s.maySit(c.host, index) })
 }
 
+// liarsInBetween returns those of some holdings that may have had a seat, and lost it again, with no report to show it.
+// Each was on a liar that ran at some time between the last report of the old holder and the making of the new one's shelf.
+func (h *history) liarsInBetween(older []*holding, last record.Time, next *holding) []*holding {
+	return slices.DeleteFunc(slices.Clone(older), func(c *holding) bool {
+		unseen := record.Span{From: last, To: min(next.came.To, c.went.To)}
+		return unseen.To <= unseen.From || !h.under(c.host, record.Dishonest).Touches(unseen) || unseen.Minus(h.under(c.host, record.Down)).Length() == 0
+	})
+}
+
 // standInsLeftToLiars counts the seats that, during s, a stand-in served, no honest host that may have them held or could take, and a
 // running liar might. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
 func (h *history) standInsLeftToLiars(s record.Span) int64 {

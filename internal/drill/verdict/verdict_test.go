@@ -729,6 +729,11 @@ var cases = []struct {
 	{"a guest gives an invited seat back", "", func(s *story) { s.invited("111-1 111").stoodIn() }},
 	{"even to a host that had begun first", "", func(s *story) { s.invited("111-1 111").outrunByAGuest() }},
 	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("111-- -11").lateOn(140, "y", "z", "b").outrunByAGuest() }},
+	{"a guest may give way to a liar, which loses the seat before any report", "", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest) }},
+	{"but an honest host would have kept it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33) }},
+	{"a liar that is down cannot have had it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest, down) }},
+	{"nor one that is a guest", "not-robbed", func(s *story) { s.outrunUnseen("111-- -11", 33, dishonest) }},
+	{"nor any, if the next shelf was made while the guest had the seat", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 29, dishonest) }},
 	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("111-- 111").stoodIn() }},
 	{"a host gives another side's seat back", "", func(s *story) { s.invited("12321 123").stoodIn() }},
 	{"but not its own side's", "not-robbed", func(s *story) { s.invited("12311 123").stoodIn() }},
@@ -1202,6 +1207,19 @@ func (s *story) outrunByAGuest() {
 	s.seats(30, "e", "b", "c")
 	s.fault("e", 31, forGood, dishonest)
 	s.gain("x", 0, 33)
+	s.seats(34, "x", "b", "c")
+}
+
+// outrunUnseen is outrunByAGuest with no report of e, which has some effects from before d has the seat.
+func (s *story) outrunUnseen(invitations string, nextMade float64, effects ...record.Effect) {
+	s.invited(invitations).lateOn(140, "y", "z", "b")
+	s.fault("a", 20, forGood, down)
+	s.gain("e", 0, 26)
+	s.gain("d", 0, 27)
+	s.fault("e", 27.5, forGood, effects...)
+	s.seats(28, "d", "b", "c")
+	s.gain("x", 0, nextMade)
+	s.seats(31, "d", "b", "c")
 	s.seats(34, "x", "b", "c")
 }
 
