@@ -428,7 +428,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1423](b1423-a-restart-robbed-a-slow-host.md) | a slow, honest host lost its shelves by restarting | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
 | [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can take an honest host's seat | **open** |
-| [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md) | with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf | **open** |
+| [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md) | with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf | **partly fixed** |
 | [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
 | [B1431](b1431-ls-omits-names.md) | `ls` left names out after a brief rollback | fixed |
 | [B1432](b1432-a-restart-ends-a-name.md) | a plain restart ended a name that had needed no resume | fixed |
@@ -518,7 +518,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **partly fixed** |
-| [B1705](b1705-admission-ignores-processors.md) | on machines that are short of processor, a storm can heal late, and a flood of stores slows fetches | **open** |
+| [B1705](b1705-admission-ignores-processors.md) | on machines that were short of processor, a flood of stores was queued, and starved fetches and repair | fixed |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
@@ -619,7 +619,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2257](b2257-a-restarting-member-was-taken-for-stopped.md) | `keeper remove` took a former member that was restarting for a stopped one | fixed |
 | [B2258](b2258-a-slow-put-undid-a-multipart-objects-bytes.md) | a slow `put --name` undid a later one, if the key had come from a multipart upload | fixed |
 | [B2259](b2259-unchanged-files-failed-a-put.md) | unchanged files made `put --name` fail near its quota, or at a keeper's restart | fixed |
-| [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files that were stored from another machine, or with a config whose folder is read-only | **partly fixed** |
+| [B2260](b2260-put-name-downloads-unchanged-small-files.md) | `put --name` downloads unchanged small files that were stored from another machine, or with a config whose folder is read-only | fixed |
 | [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | a host that has lost its power is not repaired while its keeper changes every half minute | **partly fixed** |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
@@ -661,7 +661,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | fixed |
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge could miss the drop of a needed slot from a host that once lied | fixed |
-| [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | **partly fixed** |
+| [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | fixed |
 | [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
 | [B2612](b2612-a-replaced-file-waited-for-unchanged-ones.md) | a replaced file with an old date waited behind unchanged ones | fixed |
 | [B2613](b2613-rclone-sync-deletes-what-cannot-be-read.md) | `rclone sync` from the gateway deletes its own copies of files whose hosts are away, and exits 0 | fixed |
@@ -698,4 +698,15 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2900](b2900-keys-passed-in-letters-and-some-tars.md) | keys passed the search in letters, and in some plain tars | fixed |
 | [B2901](b2901-a-secret-in-a-terse-note.md) | a secret in a note that neither begins nor is named like one is stored | **limit** |
 | [B3000](b3000-one-invitation-waits-for-sides.md) | an upgraded network with one invitation takes no store after a lost catalog, until its admin signs that it has no sides | **open** |
-| [B3020](b3020-a-suspended-host-can-keep-its-seats.md) | a suspended host that serves again keeps its seats, though P224 says that they all move | **open** |
+| [B3020](b3020-a-suspended-host-can-keep-its-seats.md) | a suspended host that serves again keeps its seats, though P224 says that they all move | fixed |
+| [B3040](b3040-the-judge-blames-a-name-for-a-total-rollback.md) | the drill's judge blames a name for a rollback of every node | **open** |
+| [B3041](b3041-the-judge-misses-a-brief-holder.md) | the drill's judge took a stand-in for robbed, if its successor lost the seat within seconds | fixed |
+| [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
+| [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a storm can heal late | **open** |
+| [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
+| [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
+| [B3260](b3260-an-unmarked-retry-was-dated-late.md) | Debian's aws-cli does not mark its retries, so its sync still missed a rewrite | fixed |
+| [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` does not take the name of an operator that made its own key | **open** |
+| [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | after a time with no keeper and a clock that was put back, `proved_after` was too late | fixed |
+| [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
+| [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
