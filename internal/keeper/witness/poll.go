@@ -92,7 +92,8 @@ func (s *Service) callMissing(p poll) (count, calling int, answered <-chan struc
 		case (mayCall(record, h) || s.Self.Trust().Revoked(w.Host)) && rested(c.failedAt) && (!p.save || rested(c.refusedAt)):
 			idle = append(idle, func() {
 				c.calling, c.calledAt = true, time.Now()
-				s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, h.Status.Scanned, p.save) })
+				scanned := h.Status.Scanned
+				s.Tasks.Go(func(ctx context.Context) { s.call(ctx, record, c, scanned, p.save) })
 			})
 		}
 	}
