@@ -62,3 +62,16 @@ It is still a count. `status` does not say which shelves are moving, so an excus
 B2742's expected failure is an ordinary unsigned read, which P183 wants served. So it illustrates the limit, and can never stop showing.
 
 **P93** agrees with the planner, with two reserves that the limit had before. A repair goes over it if no other host can take a lost slot. And with so little redundancy that three invitations could never keep it, stores do not wait for the admin (`placement.WasLimited`).
+
+## Standbys, relays and overload
+A second model read the changes to the judge, the promises and the older tests, from 57c16ff2 to d9e5afc0.
+
+| change | finding |
+|---|---|
+| `not-robbed`, `kept` | Stricter. But one fault of a keeper, at any time since a holder was first named, still hides a seat's unlawful return to an earlier holder |
+| `warned` | It accepts one more warning, only for a loss that was open while no keeper could work, and forbids it in a calm swarm |
+| P117, P183, P193, P224 | Each gives up only what the new behaviour needs |
+| P310 | The old words covered a bulk store of any files, and the new ones only a large file |
+| P118, P198 | The wait of half a minute now has no bound while a starved swarm takes other files. The goal was quick refusals, so this is a choice of ours |
+| Reservations between keepers | Five tests were deleted by accident, when a new test took their file's name. They are back unchanged, and pass |
+| S3's uploads in parts | Three fault tests and the tests of quotas now run with `--hold-mib=0`. The default has new tests of a slow Complete and of a quota, and none of an Abort after a failed Complete |
