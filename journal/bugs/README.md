@@ -710,5 +710,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | after a time with no keeper and a clock that was put back, `proved_after` was too late | fixed |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
-| [B3360](b3360-the-judge-missed-a-hole-that-nobody-could-fill.md) | the judge did not count a freed slot as a hole unless somebody rebuilt it | fixed |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |

@@ -6,7 +6,9 @@ Status: open. Effect: requests.
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
 On fake time, at 2 of 4, two holders kept a file that nobody had stored, and the catalog was lost. The file was listed, the two refused it to rebuilders, and an honest holder lost its seat (P59).
 Without the trigger the test finds nothing. It has not been run on real processes.
-Seed 368 of the simulator met it too, with a failed store that k dishonest hosts kept: see [B3360](b3360-the-judge-missed-a-hole-that-nobody-could-fill.md).
+
+Seed 368 of the simulator met it too, with a failed store. Five honest hosts freed its slots at the seal, and four dishonest ones, which is k, kept theirs. One of those trickled its reads, so nobody could rebuild a slot.
+Then the keepers went back to a backup, and the honest holders lost their seats. We first had the judge excuse such a move, and undid that: the hosts had done no wrong, so the judge is right. The plan is a known failure.
 
 ## Cause
 Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves prove from one that was acknowledged. It is repaired in full, and a holder that does not fill its hole is replaced.

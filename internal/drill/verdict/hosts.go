@@ -174,28 +174,16 @@ func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool 
 		return true
 	}
 	// A seal frees a failed store's slot, unless the host has proved it. If the file is
-	// then listed, that is a hole. A later rebuild of the slot shows that it was listed, and so does a recovery.
+	// then listed, that is a hole. A later rebuild of the slot shows that it was listed.
 	// A slot that went only with the rest of its shelf was no hole.
 	freed := p.holdings[index][i].went.To
 	rebuilt := func(later *holding) bool { return freed < later.came.From && later.came.From <= t }
-	if p.acked == 0 && freed < c.went.From && (slices.ContainsFunc(p.holdings[index], rebuilt) || h.recoveredBetween(p, freed, t)) {
+	if p.acked == 0 && freed < c.went.From && slices.ContainsFunc(p.holdings[index], rebuilt) {
 		return true
 	}
 	filled := p.holdings[index][i].came
 	late := filled.From > max(c.came.To, p.began).Add(h.grace/2)
 	return late && h.mayStillMove(p, index, filled.To, t)
-}
-
-// recoveredBetween reports whether the catalog was lost between two times, while k slots of a placing were kept
-// throughout. It is then listed as if it had been acknowledged, even if no rebuilder can read it (B731).
-func (h *history) recoveredBetween(p *placing, from, to record.Time) bool {
-	kept := 0
-	for _, holdings := range p.holdings {
-		if slices.ContainsFunc(holdings, func(c *holding) bool { return c.came.To <= from && to <= c.went.From }) {
-			kept++
-		}
-	}
-	return from < to && kept >= h.run.K && h.catalogLost(record.Span{From: from, To: to})
 }
 
 // mayStillMove reports whether, by t, the swarm had had a deadline at most in which to move a slot for a cause that has ended.

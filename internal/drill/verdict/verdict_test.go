@@ -808,13 +808,6 @@ var cases = []struct {
 	{"even if it had that slot until a seal freed it", "", func(s *story) { s.halfStoredThenMoved(true, true) }},
 	{"but not if it has it still", "not-robbed", func(s *story) { s.halfStoredThenMoved(false, true) }},
 	{"or if nobody rebuilds it", "not-robbed", func(s *story) { s.halfStoredThenMoved(true, false) }},
-	{"unless k shelves keep it through a lost catalog", "", func(s *story) { s.freedThenMoved(17, "b", "c") }},
-	{"but fewer than k list nothing", "not-robbed", func(s *story) { s.freedThenMoved(17, "b", "") }},
-	{"nor do k, once one has freed it too", "not-robbed", func(s *story) {
-		s.freedThenMoved(17, "b", "c")
-		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(16, 16.2), Host: "b", Lost: []record.Slot{{Root: "half", Group: "g", Index: 1}}})
-	}},
-	{"nor does a catalog that was lost before the seal", "not-robbed", func(s *story) { s.freedThenMoved(13, "b", "c") }},
 	{"nor if the slot left only with its shelf", "not-robbed", func(s *story) {
 		s.halfStoredThenMoved(false, false)
 		s.Seats = s.Seats[:1]
@@ -1542,15 +1535,6 @@ func (s *story) movedBack(sweep float64) {
 	s.fault("d", 45, forGood, down)
 	s.seats(55, "a", "b", "c")
 	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(sweep, 60), Host: "a", Gained: []record.Slot{{Root: "file", Group: "g"}}})
-}
-
-// freedThenMoved has a free its slot of a failed store at 15 s, which others keep, and then lose its seat. The catalog is lost at some time.
-func (s *story) freedThenMoved(catalogLost float64, others ...string) {
-	s.place("half", "g", 12, append([]string{"a"}, others...)...)
-	s.store("half", "", 12, failed(record.Busy))
-	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(15, 15.2), Host: "a", Lost: []record.Slot{{Root: "half", Group: "g"}}})
-	s.fault("k", catalogLost, catalogLost+0.5, down, record.Forgets)
-	s.moved(21)
 }
 
 // onEarlierShelf has a lose a listed slot of its group before the file comes.
