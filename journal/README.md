@@ -170,6 +170,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Small files share a ticket](small-files-share-a-ticket.md) | One upload, sync and challenge for many files. |
 | [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |
 | [Stores near the floor](stores-near-the-floor.md) | Several stripes and parts at once, writing behind, and batches across keepers. |
+| [Links and the storm, old against new](links-old-against-new.md) | Alternating runs: stores nearly three times as quick, and no gain in the storm. |
 | [Hosts encode, so a store sends each byte once](hosts-encode.md) | Relays that can lose a block but not change one, and how a client chooses its way. |
 | [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
 | [Windows that follow the link](windows-that-follow-the-link.md) | Fetches borrow batches by rate and distance, which doubles their speed on 1 Gbit/s. |

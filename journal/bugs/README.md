@@ -702,6 +702,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3040](b3040-the-judge-blames-a-name-for-a-total-rollback.md) | the drill's judge blames a name for a rollback of every node | **open** |
 | [B3041](b3041-the-judge-misses-a-brief-holder.md) | the drill's judge took a stand-in for robbed, if its successor lost the seat within seconds | fixed |
 | [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
+| [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **open** |
+| [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **open** |
 | [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a storm can heal late | **open** |
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
@@ -711,3 +713,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |
+| [B3371](b3371-fetches-were-slow-in-two-storms.md) | in two of three storms fetches were slow and healing late, on a machine that was short of processor | **open** |
