@@ -1,6 +1,8 @@
 package keeper_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -190,19 +192,19 @@ func TestAMirrorThatIsCutShortShowsNothingAndIsNotPaidForTwice(t *testing.T) {
 	})
 }
 
-// restoreInPairs restores the name "n", two files to a batch. It returns the paths that failed, and what the folder then has.
+// restoreInPairs restores the name "n", by default two files to a batch. It returns the paths that failed, and what the folder then has.
 func (s *swarm) restoreInPairs(ctx context.Context, job *bulk.NameRestore, replace bool) (failed []string, got contents) {
 	job.Restore = &bulk.Restore{Source: bulk.From(s.client), Replace: replace, Report: func(r bulk.Result) {
 		if r.Err != nil {
 			failed = append(failed, r.Path)
 		}
 	}}
-	job.Client, job.Version, job.Batch, job.Into, job.Moved = s.clientOf(s.operator), s.snapshotOf("n"), 2, s.TempDir(), func(bulk.Moved) {}
+	job.Client, job.Version, job.Batch, job.Into, job.Moved = s.clientOf(s.operator), s.snapshotOf("n"), cmp.Or(job.Batch, 2), cmp.Or(job.Into, s.TempDir()), func(bulk.Moved) {}
 	gaps, err := job.Run(ctx)
 	s.must(errors.Join(gaps.Err(), err))
 	got = contents{}
 	s.must(fs.WalkDir(os.DirFS(job.Into), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err == nil && entry.Type().IsRegular() {
 			data, err := os.ReadFile(filepath.Join(job.Into, path))
 			got[path] = string(data)
 			return err
@@ -229,13 +231,53 @@ func TestPathsThatStripMakesOneNeverBothPassForRestored(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.write(s.name("n"), contents{"a/x": "1", "b/x": "2", "c/y": "3", "d/x": "44", "top": "5"})
-		for replace, want := range map[bool]string{false: "1", true: "44"} {
+		for _, replace := range []bool{false, true} {
 			failed, got := s.restoreInPairs(t.Context(), &bulk.NameRestore{Strip: 1}, replace)
-			if strings.Join(failed, " ") != "b/x top x" || !maps.Equal(got, contents{"x": want, "y": "3"}) {
+			if strings.Join(failed, " ") != "b/x d/x top" || !maps.Equal(got, contents{"x": "1", "y": "3"}) {
 				t.Errorf("%q failed, and the folder has %q", failed, got)
 			}
 		}
 	})
+}
+
+// hideLeafOf loses a leaf of the name "n", and stores it again while a restore waits for it.
+func (s *swarm) hideLeafOf(key string) (await func()) {
+	nodes := s.nodesAbove("n", key)
+	var leaf bytes.Buffer
+	_, err := bulk.Copy(s.Context(), bulk.From(s.client), nodes[len(nodes)-1].CID, &leaf, &bulk.Progress{})
+	s.must(err)
+	s.loseLeafOf("n", key)
+	stored := make(chan error, 1)
+	time.AfterFunc(time.Minute, func() {
+		_, _, err := s.client.PutStream(s.Context(), &leaf)
+		stored <- err
+	})
+	return func() { s.must(<-stored) }
+}
+
+func TestAFileFromAGapThatClosesNeverReplacesAnotherUnseen(t *testing.T) {
+	for _, c := range []struct {
+		how                string
+		strip              int
+		path, failed, kept string
+	}{
+		{"strip", 1, "1000", "a/1000", "other"},
+		{"a link", 0, "a/1000", "b/1000", "1000"},
+	} {
+		simtest.RunNamed(t, c.how, func(t *testing.T) {
+			s, files := newSwarm(t), numbered("a/")
+			files["b/1000"] = "other"
+			s.write(s.name("n"), files)
+			defer s.hideLeafOf("a/1000")()
+			job := &bulk.NameRestore{Strip: c.strip, Batch: len(files), Into: s.folderOf(contents{"a/": ""})}
+			s.must(os.Symlink("a", filepath.Join(job.Into, "b")))
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			if failed, got := s.restoreInPairs(ctx, job, true); strings.Join(failed, " ") != c.failed || got[c.path] != c.kept || len(got) != len(files)-1 {
+				t.Errorf("%q failed, and %s has %q, among %d files", failed, c.path, got[c.path], len(got))
+			}
+		})
+	}
 }
 
 func TestALostFileHoldsUpNoLaterBatchOfARestore(t *testing.T) {

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -30,11 +32,12 @@ type NameRestore struct {
 	putOff   []Item          // that failed in an earlier batch, and may pass later
 	inGaps   map[string]bool // the keys in gaps that have been listed all the same
 	restored []restoredFile  // by earlier batches, if a later one could replace them
+	stripped strippedPaths
 }
 
 // Run restores the files that can be listed, and only then waits for the gaps, if ctx has a deadline. It returns those that are left.
 func (n *NameRestore) Run(ctx context.Context) (gaps client.Gaps, _ error) {
-	n.inGaps = map[string]bool{}
+	n.inGaps, n.stripped = map[string]bool{}, strippedPaths{}
 	defer n.failReplaced()
 	_, err := UntilDeadline(ctx, func() (none struct{}, err error) {
 		if len(gaps) == 0 || slices.ContainsFunc(gaps, func(g *client.Gap) bool { return !g.Persists(ctx) }) {
@@ -87,7 +90,7 @@ func (n *NameRestore) pass(ctx context.Context, earlier client.Gaps) (gaps clien
 	}
 	last := slices.Concat(n.putOff, n.place(batch, wanted))
 	if n.putOff = nil; len(last) > 0 || failure == nil && !listed && len(gaps) == 0 {
-		return gaps, errors.Join(failure, n.Restore.Run(ctx, last, n.Into))
+		return gaps, errors.Join(failure, n.restore(ctx, last, len(gaps) > 0))
 	}
 	return gaps, failure
 }
@@ -120,17 +123,9 @@ func (n *NameRestore) place(batch []Item, wanted []bool) (placed []Item) {
 	for _, moved := range SeparateClashes(batch) {
 		n.Moved(moved)
 	}
-	taken := map[string]string{}
 	for i, item := range batch {
 		if n.Strip > 0 && isPlainPath(item.Path) {
-			steps := strings.SplitN(item.Path, "/", min(n.Strip, len(item.Path))+1)
-			if rest := steps[len(steps)-1]; len(steps) <= n.Strip {
-				item.named.misplaced = rpc.Errorf(rpc.Usage, "it lies in fewer than the %d folders that --strip leaves out: give a prefix that does not match it", n.Strip)
-			} else if other := taken[rest]; other != "" {
-				item.named.misplaced = rpc.Errorf(rpc.Usage, "--strip gives it the path of %s: give a prefix that matches only one", other)
-			} else {
-				taken[rest], item.Path = item.Path, rest
-			}
+			item.Path, item.named.misplaced = n.stripped.take(item.Path, n.Strip)
 		}
 		if wanted[i] {
 			placed = append(placed, item)
@@ -139,28 +134,43 @@ func (n *NameRestore) place(batch []Item, wanted []bool) (placed []Item) {
 	return GroupByPack(placed)
 }
 
+// strippedPaths has, by the hash of each path that has been given out in any batch or pass, the folders that its key has lost.
+type strippedPaths map[[16]byte]unique.Handle[string]
+
+// take returns a key without its first folders, unless another key has been given that path. With an error it returns the key.
+func (taken strippedPaths) take(key string, folders int) (string, error) {
+	steps := strings.SplitN(key, "/", min(folders, len(key))+1)
+	if len(steps) <= folders {
+		return key, rpc.Errorf(rpc.Usage, "it lies in fewer than the %d folders that --strip leaves out: give a prefix that does not match it", folders)
+	}
+	rest := steps[folders]
+	sum, lost := merkle.Sum([]byte(rest)), unique.Make(strings.TrimSuffix(key, rest))
+	if other, found := taken[[16]byte(sum[:])]; found && other != lost {
+		return key, rpc.Errorf(rpc.Usage, "--strip gives it the path of %s: give a prefix that matches only one", other.Value()+rest)
+	}
+	taken[[16]byte(sum[:])] = lost
+	return rest, nil
+}
+
 // restoreEarly restores a batch that others follow. It waits for no file, but puts it off if there is a deadline to wait for.
 func (n *NameRestore) restoreEarly(ctx context.Context, items []Item) error {
 	_, waits := ctx.Deadline()
-	report, later, from := n.Report, map[string]bool{}, len(n.restored)
+	report, later := n.Report, map[string]bool{}
 	defer func() { n.Report = report }()
 	n.Report = func(r Result) {
 		if waits && MayPassLater(r.Err) && ctx.Err() == nil {
 			later[r.Path] = true
 			n.Progress.forget()
-			return
-		} else if n.Replace && r.Err == nil {
-			n.restored = append(n.restored, restoredFile{path: r.Path})
+		} else {
+			report(r)
 		}
-		report(r)
 	}
 	trying := ctx
 	if waits {
 		trying = client.WithoutRetries(noDeadline{ctx})
 	}
-	err := n.Restore.Run(trying, items, n.Into)
+	err := n.restore(trying, items, true)
 	n.putOff = append(n.putOff, slices.DeleteFunc(items, func(item Item) bool { return !later[item.Path] || item.named.misplaced != nil })...)
-	n.stampRestored(ctx, n.restored[from:])
 	return err
 }
 
@@ -170,6 +180,21 @@ func (n *NameRestore) restoreEarly(ctx context.Context, items []Item) error {
 type restoredFile struct {
 	path  string
 	stamp stamp
+}
+
+// restore restores a batch, and notes its files if it may be followed by another, in this pass or the next.
+func (n *NameRestore) restore(ctx context.Context, items []Item, followed bool) error {
+	report, from := n.Report, len(n.restored)
+	defer func() { n.Report = report }()
+	n.Report = func(r Result) {
+		if followed && n.Replace && r.Err == nil {
+			n.restored = append(n.restored, restoredFile{path: r.Path})
+		}
+		report(r)
+	}
+	err := n.Restore.Run(ctx, items, n.Into)
+	n.stampRestored(ctx, n.restored[from:])
+	return err
 }
 
 func (n *NameRestore) stampNow(path string) stamp {
@@ -193,7 +218,7 @@ func (n *NameRestore) stampRestored(ctx context.Context, files []restoredFile) {
 	}
 }
 
-var errReplacedSince = errors.New("it was restored, and has been replaced since. If the disk, or --strip, takes another path for this one, restore that one elsewhere")
+var errReplacedSince = errors.New("it was restored, and has been replaced since. If the disk takes another path for this one, restore that one elsewhere")
 
 func (n *NameRestore) failReplaced() {
 	for _, f := range n.restored {
