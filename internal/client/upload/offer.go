@@ -67,14 +67,11 @@ func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferReque
 	if err != nil || reply.Keeper == nil {
 		return keeper, reply, err
 	}
-	// A keeper that lacks witnesses is not passed over later: once they are back, those who avoid it would each make a copy.
-	// For now the first keeper is asked again, as it may reach them.
-	other, unavailable := *reply.Keeper, false
+	other := *reply.Keeper
 	if !slices.Contains(s.doubted, other.ID) && s.core.Keepers.Follow(other, func() bool {
 		reply, err = s.callOffer(ctx, other, req)
-		unavailable = errs.CodeOf(err) == rpc.Unavailable
-		return !unavailable || errors.Is(err, api.ErrNoWitnesses)
-	}) && !unavailable {
+		return errs.CodeOf(err) != rpc.Unavailable
+	}) {
 		return other, reply, err
 	}
 	reply, err = s.callOffer(ctx, keeper, req)
