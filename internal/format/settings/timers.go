@@ -192,6 +192,9 @@ func (d Deadline) ProgressLife() time.Duration { return 2 * d.Move() }
 // ProgressLead is how long before they would be asked the keeper makes that check.
 func (d Deadline) ProgressLead() time.Duration { return d.Move() * 2 / 3 }
 
+// LongestPollGap is the longest that a keeper leaves a rebuild unasked. Half of the lead is left for that check.
+func (d Deadline) LongestPollGap() time.Duration { return d.ProgressLead() / 2 }
+
 // SpeedLife is for how long the speed of a rebuild is remembered.
 func (d Deadline) SpeedLife() time.Duration { return 2 * d.Grace() }
 

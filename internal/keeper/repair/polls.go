@@ -8,21 +8,23 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // longPolls bounds the calls that wait at a host for a rebuild to end. A storm has two moves on every host, and
 // their polls would fill the budget of calls, which then ends the orders and proofs of hosts that are slow but honest.
-// A move that gets no place asks once a beat instead, and so may learn of its end a beat late.
+// A move that gets no place asks by its pace instead ([rebuildPace.quietFor]), and may learn of its end a beat late.
 type longPolls struct {
 	limit int64
 	open  atomic.Int64
 }
 
-// begin reports whether there is a place, and then end must be called. A third
+// begin reports whether there is a place, and then end must be called. Two thirds
 // of the places are kept for rebuilds that are about to end, since only those gain by one.
 func (p *longPolls) begin(endsSoon bool) bool {
-	if open := p.open.Add(1); open <= p.limit*2/3 || endsSoon && open <= p.limit {
+	if open := p.open.Add(1); open <= p.limit/3 || endsSoon && open <= p.limit {
 		return true
 	}
 	p.end()
@@ -64,8 +66,40 @@ func (p rebuildPace) endsWithin(wait time.Duration, all int64) bool {
 	return float64(all-p.made)*time.Since(p.began).Seconds() < float64(p.made)*wait.Seconds()
 }
 
-// pollRebuild asks a move's host for its progress. The host answers at once if there is no place for a long poll.
-func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWait, answerTime time.Duration) (api.Progress, error) {
+// quietFor returns for how long a rebuild need not be asked about, given its host's link in bytes a second. A storm has more
+// moves than a keeper has connections, so each poll costs a handshake.
+//
+// The next poll comes a beat before the end that the pace foretells, in time for a long poll. A pace can change, but no
+// download outruns its link. So the poll also comes at most half a beat after the soonest end that the link allows.
+// A rebuild that has made nothing has no pace, and may turn out to have its slots on disk.
+func (p rebuildPace) quietFor(all, link int64, d settings.Deadline) time.Duration {
+	if p.made <= 0 || link <= 0 {
+		return 0
+	}
+	left, beat := float64(all-p.made), d.Beat().Seconds()
+	atPace, soonest := left*time.Since(p.began).Seconds()/float64(p.made), left/float64(link)
+	return time.Duration(max(0, min(atPace-beat, soonest+beat/2, d.LongestPollGap().Seconds())) * float64(time.Second))
+}
+
+// awaitNextPoll waits until a time, in steps of a beat. It returns sooner if the move is near its limit, or its host is out of reach,
+// and fails once the move is not needed.
+func (s *Service) awaitNextPoll(ctx context.Context, mv *move, earliest, due, limit time.Time) error {
+	for step := time.Until(earliest); ; {
+		if _, _, err := s.currentNeed(mv); err != nil {
+			return err
+		} else if !pause.For(ctx, step) {
+			return ctx.Err()
+		}
+		step = min(time.Until(due), s.Deadline.Beat())
+		if step <= 0 || time.Until(limit) < s.Deadline.Prompt() || !s.View().Host(mv.to.Num).Reachable() {
+			return nil
+		}
+	}
+}
+
+// pollRebuild asks a move's host for its progress. The host answers at once if there is no place for a long
+// poll, and the next poll is then due after quiet.
+func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWait, answerTime time.Duration) (_ api.Progress, quiet time.Duration, _ error) {
 	timeout := wait.Wait + answerTime
 	// Half of the budget is not always enough for the other calls, as when many hosts are slow.
 	if !s.Client.HalfFull(mv.to.Peer) && s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
@@ -75,6 +109,9 @@ func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWai
 	}
 	mv.pace.began = cmp.Or(mv.pace.began, time.Now())
 	p, err := node.Ask(ctx, s.Node, timeout, api.AwaitRebuild, mv.to.Peer, wait)
-	mv.pace.made = p.Bytes
-	return p, err
+	if mv.pace.made = p.Bytes; wait.Wait == 0 && !mv.Standby && !mv.inPlace() { // Those two read their own disks.
+		v := s.View()
+		quiet = mv.pace.quietFor(mv.Bytes, cmp.Or(v.Host(mv.to.Num).Status.Down, v.DownLink), s.Deadline)
+	}
+	return p, quiet, err
 }

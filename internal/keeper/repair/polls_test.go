@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -114,4 +115,44 @@ func TestAKeeperAwaitsAFewOrdersAtATimeButOnlyForABeat(t *testing.T) {
 			}
 		}
 	})
+}
+
+// With no place for a long poll, a poll in each beat would make 25 of a move of two minutes.
+func TestAMoveIsPolledByItsPaceAndItsEndIsSeenWithinABeat(t *testing.T) {
+	const link, size = 12_500_000, 500_000_000
+	for name, c := range map[string]struct {
+		rate      int64         // at first, in bytes a second
+		fullAfter time.Duration // from then on it has the whole link
+		mostPolls int64
+	}{
+		"steady":                    {link / 3, time.Hour, 9},
+		"at full speed":             {link, 0, 6},
+		"crawls, and then has all":  {link / 100, 6 * time.Second, 6},
+		"speeds up halfway":         {link / 4, 80 * time.Second, 8},
+		"waits in its host's queue": {0, 20 * time.Second, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				k := newRig(t)
+				k.Service.Deadline, k.polls.limit = settings.Deadline(30*time.Minute), 0
+				to, server := k.AddHost()
+				k.Members.MonitorOf(to.Num).Publish(func(p *view.Status) { p.Down = link })
+				k.Recount()
+				began, polls := time.Now(), atomic.Int64{}
+				madeBy := func(age time.Duration) int64 {
+					return int64(float64(c.rate)*min(age, c.fullAfter).Seconds() + link*max(0, age-c.fullAfter).Seconds())
+				}
+				api.AwaitRebuild.Handle(server, func(context.Context, rpc.Caller, api.RebuildWait) (api.Progress, error) {
+					polls.Add(1)
+					made := madeBy(time.Since(began))
+					return api.Progress{Bytes: min(made, size), Done: made >= size}, nil
+				})
+				need := seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}, Reason: seats.AtRisk, Bytes: size}
+				_, err := k.awaitRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: to.Num, Limit: time.Hour}, to: to})
+				if late := madeBy(time.Since(began)-k.Service.Deadline.Beat()) > size; err != nil || late || polls.Load() > c.mostPolls {
+					t.Errorf("the end was seen after %v and %d polls: %v", time.Since(began), polls.Load(), err)
+				}
+			})
+		})
+	}
 }

@@ -112,8 +112,8 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 	}
 	began := time.Now()
 	for {
-		pause := time.After(wait.Wait / 2) // in case the host answers at once, instead of waiting
-		p, err := s.pollRebuild(ctx, mv, wait, answerTime)
+		asked := time.Now()
+		p, quiet, err := s.pollRebuild(ctx, mv, wait, answerTime)
 		_, refused := errors.AsType[*rpc.Error](err)
 		switch {
 		case err == nil && p.Done:
@@ -130,13 +130,9 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 				s.startProgressCheck(mv)
 			}
 		}
-		if _, _, err := s.currentNeed(mv); err != nil {
+		// A beat must pass in any case, since the host may answer at once instead of waiting.
+		if err := s.awaitNextPoll(ctx, mv, asked.Add(s.Deadline.Beat()), asked.Add(quiet), began.Add(mv.Limit)); err != nil {
 			return p, err
-		}
-		select {
-		case <-pause:
-		case <-ctx.Done():
-			return p, ctx.Err()
 		}
 	}
 }
