@@ -109,6 +109,6 @@ func Lock(dir string) (unlock func(), err error) {
 		lock.Unlock()
 		return nil, err
 	}
-	_ = Stamp(disk.Dir(dir)) // A folder that takes no empty file takes no newer data either. A node tries again.
+	_ = Stamp(disk.Existing(dir)) // A folder that takes no empty file takes no newer data either. A node tries again.
 	return func() { lock.Unlock() }, nil
 }

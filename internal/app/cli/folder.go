@@ -46,7 +46,7 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	stampSoon(ctx, disk.Dir(dir), log)
+	stampSoon(ctx, disk.Existing(dir), log)
 	go func() {
 		for pause.For(ctx, folderCheckInterval) && data.Check() == nil {
 		}

@@ -11,14 +11,18 @@ import (
 // Dir returns the folder at path, which is made when a file is first created.
 // It goes by that path every time, wherever the path has come to lead. A node
 // that must not write to another disk uses [Pin].
-func Dir(path string) FS { return dir{path, os.O_RDWR} }
+func Dir(path string) FS { return dir{path: path, mode: os.O_RDWR} }
+
+// Existing is like [Dir], but the folder is never made.
+func Existing(path string) FS { return dir{path: path, mode: os.O_RDWR, base: path} }
 
 // ReadOnly is like [Dir], but its files cannot be written.
-func ReadOnly(path string) FS { return dir{path, os.O_RDONLY} }
+func ReadOnly(path string) FS { return dir{path: path, mode: os.O_RDONLY} }
 
 type dir struct {
 	path string
 	mode int
+	base string // if set, this folder or one above it, which is never made
 }
 
 func (d dir) join(name string) string { return filepath.Join(d.path, name) }
@@ -36,7 +40,7 @@ func (d dir) Open(name string) (File, error) {
 }
 
 func (d dir) Create(name string) (File, error) {
-	if err := MakeDir(d.path); err != nil {
+	if err := makeBelow(d.base, d.path); err != nil {
 		return nil, err
 	}
 	f, err := d.open(name, d.mode|os.O_CREATE|os.O_TRUNC)
@@ -60,13 +64,16 @@ func (d dir) open(name string, flag int) (*file, error) {
 }
 
 // MakeDir makes a folder and those above it, durably.
-func MakeDir(path string) error {
+func MakeDir(path string) error { return makeBelow("", path) }
+
+// makeBelow is [MakeDir], but fails if it would have to make base.
+func makeBelow(base, path string) error {
 	_, err := os.Stat(path)
 	parent := filepath.Dir(path)
-	if !IsMissing(err) || parent == path {
+	if !IsMissing(err) || parent == path || path == base {
 		return err
 	}
-	if err := MakeDir(parent); err != nil {
+	if err := makeBelow(base, parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -99,7 +106,7 @@ func (d dir) Remove(name string) error     { return os.Remove(d.join(name)) }
 func (d dir) Sync() error                  { return SyncDir(d.path) }
 
 func (d dir) Free() (int64, error) {
-	if err := MakeDir(d.path); err != nil {
+	if err := makeBelow(d.base, d.path); err != nil {
 		return 0, err
 	}
 	return freeSpace(d.path)

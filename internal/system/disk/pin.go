@@ -18,6 +18,7 @@ var ErrGone = errors.New("the folder has gone or been replaced")
 // call checks where the path leads, and after one has failed with [ErrGone], all do.
 //
 // The folder may be erased or swapped for another on the same disk, and is then seen for what it has become.
+// The folder above it is never made.
 type Pinned struct {
 	dir dir
 	*pin
@@ -36,7 +37,7 @@ type pin struct {
 // Pin returns the folder at path, for as long as it is on the disk that it is on now and anchor
 // names the same file. The caller must keep that file open, so that no other can take its identity.
 func Pin(path, anchor string) (_ *Pinned, err error) {
-	p := &Pinned{dir: dir{path, os.O_RDWR}, pin: &pin{path: path, anchor: anchor}}
+	p := &Pinned{dir: dir{path: path, mode: os.O_RDWR, base: filepath.Dir(path)}, pin: &pin{path: path, anchor: anchor}}
 	if p.anchorInfo, err = os.Stat(anchor); err != nil {
 		return nil, err
 	}
@@ -47,7 +48,9 @@ func Pin(path, anchor string) (_ *Pinned, err error) {
 }
 
 // Sub returns a folder in this one, which goes when this one does.
-func (p *Pinned) Sub(name string) *Pinned { return &Pinned{dir{p.dir.join(name), os.O_RDWR}, p.pin} }
+func (p *Pinned) Sub(name string) *Pinned {
+	return &Pinned{dir{path: p.dir.join(name), mode: os.O_RDWR, base: p.dir.base}, p.pin}
+}
 
 // Require makes the folder count as gone if a folder in it goes, once a check has seen that.
 func (p *Pinned) Require(name string) { p.required.Store(new(p.dir.join(name))) }
