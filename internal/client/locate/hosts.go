@@ -120,7 +120,7 @@ func (l *hostLocator) try(ctx context.Context, p *pass, mayWait bool) (served bo
 	if s != nil && l.follow(ctx, p, s, mayWait) {
 		return true
 	}
-	return !recent && mayWait && ctx.Err() == nil && l.follow(ctx, p, l.join(p), true)
+	return !recent && mayWait && ctx.Err() == nil && l.follow(ctx, p, l.join(p, s), true)
 }
 
 // lastSweep returns the latest sweep for a pass's file, if any. It is recent if it began after the file was first wanted, and has
@@ -146,9 +146,14 @@ func (l *hostLocator) lastSweep(p *pass) (_ *sweep, recent bool) {
 
 // join returns the next sweep, which is to ask about a pass's file. Hosts get more time the longer
 // that search has lasted, so a fetch with a deadline hears even slow ones, or through a slow link of its own.
-func (l *hostLocator) join(p *pass) *sweep {
+//
+// last is the file's sweep when the pass looked. If another has begun to ask about it since, that one will do.
+func (l *hostLocator) join(p *pass, last *sweep) *sweep {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if s := l.latest[p.cid]; s != nil && s != last && s != l.next {
+		return s
+	}
 	if l.next == nil {
 		l.next = newSweep(l.core)
 		go l.runNext()
