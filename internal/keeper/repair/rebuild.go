@@ -33,12 +33,22 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	if mv.Stray != nil {
+	err = s.sendOrder(ctx, mv, rec, false)
+	// A host names its other shelf only if nothing else keeps it from the rebuild. Otherwise the handover would gain nothing.
+	if _, occupied := api.OtherShelf(err); occupied && mv.Stray != nil {
 		s.makeRoom(ctx, mv, rec)
-		if rec, _, err = s.currentNeed(mv); err != nil {
-			return err
+		if rec, _, err = s.currentNeed(mv); err == nil {
+			err = s.sendOrder(ctx, mv, rec, true)
 		}
 	}
+	if err == nil && mv.Stray != nil {
+		s.scheduler.noteHandover(mv)
+	}
+	return err
+}
+
+// sendOrder orders the rebuild of a sealed group's shelf. If beside is set, the host may keep another shelf of the group.
+func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record, beside bool) error {
 	sealed, err := s.groups.SealOrder(rec)
 	if err != nil {
 		return err
@@ -62,12 +72,10 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
-		Extra: mv.Yields, Beside: mv.Stray != nil, Standby: mv.Standby, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
+		Extra: mv.Yields, Beside: beside, Standby: mv.Standby, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)
-	} else if mv.Stray != nil {
-		s.scheduler.noteHandover(mv)
 	}
 	return nil
 }
