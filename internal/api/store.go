@@ -87,6 +87,11 @@ type OfferReply struct {
 	Queued bool `cbor:"17,keyasint,omitempty"`
 }
 
+// ErrNoWitnesses refuses a store for want of hosts. It says nothing against the keeper.
+var ErrNoWitnesses = &rpc.Error{Code: rpc.Unavailable, Cause: "no_witnesses",
+	Message: "half or more of the hosts that witness the catalog do not answer, so stores wait for them. " +
+		"If they are gone for good, the admin can run `holdfast end-wait --yes`"}
+
 // ErrOverloaded refuses an offer that would have to wait long for processors. It says nothing against the offer's files.
 var ErrOverloaded = &rpc.Error{Code: rpc.Busy, Cause: "overloaded", RetryAfter: 250 * time.Millisecond,
 	Message: "the swarm's processors are busy with other stores; try again shortly"}

@@ -713,6 +713,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
 | [B3340](b3340-a-file-from-a-closed-gap-replaced-another.md) | a restore put one file over another, and exited 0 | fixed |
-| [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | **open** |
+| [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |
 | [B3371](b3371-fetches-were-slow-in-two-storms.md) | in two of three storms fetches were slow and healing late, on a machine that was short of processor | **open** |
-| [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | **open** |
+| [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | fixed |
+| [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
+| [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |

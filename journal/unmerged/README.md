@@ -8,5 +8,5 @@ Those at B490, B731 and B1715 did more harm than their bugs: see the entries.
 So did those at B840, B1705 and B2286, of which all but the first are plain diffs.
 That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
-That at B3370 is a plain diff, and waits for B3372, whose plan is `b3372-seed-537.json`. That at B3140 has never been compiled.
+That at B3140 has never been compiled.
 `leave-capacity-and-sets.patch` has a second draw for a successor that a leaving host cannot reach, capacity in the metrics and the dashboard, and sets from hosts. Its own tests pass, but the whole suites have not run, and the judge does not know of the second draw.

@@ -67,11 +67,14 @@ func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferReque
 	if err != nil || reply.Keeper == nil {
 		return keeper, reply, err
 	}
-	other := *reply.Keeper
+	// A keeper that lacks witnesses is not passed over later: once they are back, those who avoid it would each make a copy.
+	// For now the first keeper is asked again, as it may reach them.
+	other, unavailable := *reply.Keeper, false
 	if !slices.Contains(s.doubted, other.ID) && s.core.Keepers.Follow(other, func() bool {
 		reply, err = s.callOffer(ctx, other, req)
-		return errs.CodeOf(err) != rpc.Unavailable
-	}) {
+		unavailable = errs.CodeOf(err) == rpc.Unavailable
+		return !unavailable || errors.Is(err, api.ErrNoWitnesses)
+	}) && !unavailable {
 		return other, reply, err
 	}
 	reply, err = s.callOffer(ctx, keeper, req)

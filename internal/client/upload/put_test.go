@@ -456,6 +456,35 @@ func TestAReferralIsFollowedIfItLeadsSomewhere(t *testing.T) {
 	}
 }
 
+// B3370: after the witnesses were back, a crowd's clients went to two keepers, and each made a copy.
+func TestAKeeperThatLackedWitnessesIsReferredToAgainAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := NewSwarm(t, 2, N)
+		data := RandomFile(Small)
+		ranked := s.Ranked(blake3.Sum256(data))
+		var back, tookIt atomic.Bool
+		api.Offer.Handle(ranked[0].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
+			if req.Refer {
+				return api.OfferReply{Keeper: &ranked[1].Peer}, nil
+			} else if !back.Load() {
+				return api.OfferReply{}, api.ErrNoWitnesses
+			}
+			tookIt.Store(true)
+			return s.Offer(ctx, from, req)
+		})
+		api.Offer.Handle(ranked[1].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
+			if !back.Load() {
+				back.Store(req.Refer) // The client has now tried every way.
+				return api.OfferReply{}, api.ErrNoWitnesses
+			}
+			return s.Offer(ctx, from, req)
+		})
+		if s.MustPut(s.Client(Patient), data); tookIt.Load() {
+			t.Error("the keeper that referred the file took it")
+		}
+	})
+}
+
 func TestAStoreThatRunsOutOfTimeBlamesNoKeeperThatHasJustAnswered(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := NewSwarm(t, 1, N)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -61,8 +62,7 @@ var (
 	ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that half of the hosts that witness the catalog have answered them. "+
 		"The old keepers may be running with the rest, so stores wait until shortly after those answer, or until the admin makes sure that the old keepers are stopped and runs `holdfast end-wait`")
 	// ErrNoWitnesses is why no store is acknowledged while too few witnesses can record it.
-	ErrNoWitnesses = rpc.Errorf(rpc.Unavailable, "half or more of the hosts that witness the catalog do not answer, so stores wait for them. "+
-		"If they are gone for good, the admin can run `holdfast end-wait --yes`")
+	ErrNoWitnesses = api.ErrNoWitnesses
 )
 
 // CheckStore returns why the witnesses allow no new store now, or nil.
