@@ -131,6 +131,38 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.wantObject(t, "/b/overtaken", storedAtOnce)
 }
 
+// Held parts are stored by the Complete, so that can fail before it has tried a version, or at its version.
+func TestAnAbortAfterAFailedCompleteOfHeldPartsWaitsOnlyIfThatIsInDoubt(t *testing.T) {
+	t.Parallel()
+	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4, Deadline: time.Minute})
+	f, keeper, data := startFront(t, s.Config), s.Keepers()[0], random(200_000)
+	f.want(t, 200, "PUT /b", "")
+	f.want(t, 200, "PUT /b/first", "")
+	early, doubted := f.begin(t, "/b/early"), f.begin(t, "/b/doubted")
+	f.want(t, 200, "PUT "+early+"&partNumber=1", data)
+	f.want(t, 200, "PUT "+doubted+"&partNumber=1", "") // This needs no store, so its Complete fails only at its version.
+	away := s.Hosts()[:2]
+	for _, host := range away {
+		check(t, host.Kill())
+	}
+	f.want(t, 503, "POST "+early, completion(partXML(1, data)))
+	f.want(t, 503, "POST "+doubted, completion(partXML(1, "")))
+	check(t, keeper.Kill())
+	f.want(t, 204, "DELETE "+early, "")
+	f.want(t, 503, "DELETE "+doubted, "")
+	for _, host := range away {
+		check(t, host.Restart())
+	}
+	check(t, keeper.Restart())
+	if got := f.untilSure("DELETE "+doubted, ""); got.status != 204 {
+		t.Errorf("the Abort got %d: %s", got.status, got.body)
+	}
+	f.want(t, 404, "POST "+early, completion(partXML(1, data)))
+	f.want(t, 404, "POST "+doubted, completion(partXML(1, "")))
+	f.want(t, 404, "GET /b/early", "")
+	f.want(t, 404, "GET /b/doubted", "")
+}
+
 // untilSure repeats a request while it gets 503, for two minutes at most.
 func (f server) untilSure(request, body string) answer {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
