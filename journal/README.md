@@ -225,6 +225,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A second reading of the changes since ba470c3f](a-second-reading.md) | A forged sum, a limit that was a bug, and a fix that stopped a repair. |
 | [An audit of the record of ba470c3f](an-audit-of-the-record.md) | A limit that was a bug, three breaks with no entry, and a test that had been made lighter. |
 | [Trying to break the fixes](trying-to-break-the-fixes.md) | The fixes of wrong answers and held S3 parts, on real processes: two more wrong answers, and what held. |
+| [Checking what was left unchecked](checking-what-was-left-unchecked.md) | A limit of sync, two odd dates, hosts on a private network, and six changes to judges and fault tests. |
 | [Trying to break relays, standbys and mirrors](trying-to-break-relays-standbys-and-mirrors.md) | Those three on real processes: one wrong answer, what held, and what was only read. |
 | [Stories in the check](stories-in-the-check.md) | Which scenario has the requests and faults behind each loss or wrong answer that was fixed. |
 | [Every run of the check](runs-of-the-check.md) | Each run of the black-box check, with its commit, its seed and the bugs that it found. |

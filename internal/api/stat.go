@@ -57,6 +57,7 @@ func (r *FileReport) UseOurClock(asked time.Time) {
 }
 
 // ClockLag returns the least by which a clock is behind ours, or ahead if negative, given its time in a reply that has just come.
+// The true lag of a wrong clock can differ by as long as the call took.
 func ClockLag(toldMS int64, asked time.Time) time.Duration {
 	return time.Duration(min(max(toldMS, asked.UnixMilli()), time.Now().UnixMilli())-toldMS) * time.Millisecond
 }

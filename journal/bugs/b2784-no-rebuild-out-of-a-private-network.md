@@ -4,7 +4,7 @@ Status: open. Effect: repair.
 
 A new host pulls what it rebuilds, so one outside cannot use slots inside. It takes a file that was stored [before such hosts were refused seats](b2783-hosts-on-the-keepers-network.md), or while the network was private.
 
-Nothing is freed. The file can be read from inside, `stat` does not call it whole, and `status` counts it. Give its hosts public addresses, or store it again from inside.
+Nothing is freed. The file can be read from inside, `stat` does not call it whole, and `status` counts it. Give its hosts public addresses, or store it again from inside. The old copy is then still counted.
 
 A fix would have the old host send its shelf to the new one.
 

@@ -30,5 +30,18 @@ No request says when its sender read the file. So a rewrite is still missed if t
 It is also missed, with no retry, if it falls between the sender's opening the file and a later second in which it signs. A second model showed that by pausing aws-cli 1.45 and 2.9 there for 2.5 s.
 That is B2740's choice again: each minute that a date is moved back for the uploader is one in which a mirror can miss the overwrite.
 
+## That argument, checked
+A third model had aws-cli 1.45 pause for 2.5 s after a rewrite of the same size, and then sync again. Each cell is one run, and every sync exited 0. Amazon's own service was not tried.
+
+| the file was replaced | this front | MinIO of 2025-01-20 |
+|---|---|---|
+| between opening and signing | old bytes | old bytes |
+| between signing and sending | new bytes | old bytes |
+
+Its verdict is that this is a limit. The front stores the bytes that it was sent, and the request is the same as if the file had been opened just before the signature. The wrong comparison is the client's, of a size and a date.
+- **Date a write from its sender's last listing,** which comes before the opening. But a front may not have seen that listing, and a later one from the same machine would hide it. B2740's window would be as long as the whole sync.
+- **Date only new keys early,** as no mirror has their old bytes. But one may, if the key was deleted and written again. Overwrites would be missed as before, and so would any pause longer than the margin.
+- **List a size or date that never matches.** Every sync would then send everything, and other readers would get a false answer.
+
 ## Tests
 `TestProtocol/retries` in `s3/cmd/holdfast-s3`.

@@ -17,9 +17,18 @@ To distrust only a date that is still to come would miss a clock that was put ba
 For about a proof period after all keepers start, a slot whose proof none of them saw has neither `last_proof` nor `proved_after`.
 Whether such a slot is `held` or `suspect` still goes by the saved date. So with such a clock, a host that answers keeps `held` until its turn, which is within a period.
 
-## Not explained
-The same steps were run eight times with the fix. Six gave no date within a node's downtime. Two, on overloaded cores, gave four and two among thousands, and the script did not log which field they were in, or by how much.
-The guess is that a fast clock is corrected only to within the time that its reply took, which the script's 0.3 s did not allow for. That was not checked.
+## Two runs on overloaded cores
+The same steps were run eight times with the fix. Two, on overloaded cores, gave four and two dates within a node's downtime, among thousands. The script allowed 0.3 s, and did not log by how much they were out.
+
+Another model got such dates by starving the client. It killed a host, and asked three keepers with wrong clocks again and again for that host's one last proof.
+
+| `stat` | calls | the date, from the kill |
+|---|---|---|
+| ran freely, and took up to 0.2 s | 25 | 0.07 to 0.09 s before |
+| was stopped for 0.5 s after every 4 ms, and took 5 to 10 s | 6 | three as above, two 0.43 s after, and one 1.1 s before |
+
+That is the error of `ClockLag`. A reply shows a wrong clock's lag only to within the length of the call. So a fast keeper's dates come out late by the time that its reply took to be read, and a slow one's early by the time before it answered. Right clocks are not corrected at all.
+The first script's logs cannot show that its six dates were these. It is not mended: to err only early would date every proof back by a whole wait for keepers, whenever one is a millisecond fast.
 
 ## Tests
 `TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.
