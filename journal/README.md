@@ -96,6 +96,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Trust in the catalog is one package](trust-in-one-package.md) | Private state, a table of transitions, and callbacks given at construction. The keeper grew by 1%. |
 | [One table of shelves](a-table-of-shelves.md) | One row and one state for a shelf, one key for a group's spares, and what was left apart. |
 | [Standbys](standbys.md) | A host that was only away gets its seat back with no transfer. Why that ends no bug of robbed hosts. |
+| [One clock in the catalog](one-clock.md) | It counts only time that keepers have watched, and is never set forward. |
 | [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
 | [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |
 | [Fingerprints: the keeper checks a file's encoding at the store](fingerprints.md) | A short sum from each host shows whether the slots belong together. |

@@ -88,6 +88,7 @@ type Catalog struct {
 	mu       sync.RWMutex
 	state    *state
 	shown    progress
+	clock    clock
 	session  session
 	readOnly session // see [Catalog.readOnlySession]
 
@@ -129,6 +130,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 		enrolments: make(chan enrolment),
 		writes:     make(chan *queuedWrite),
 	}
+	c.clock.resume(mirror.clock)
 	c.indexLists(c.everything().groups)
 	return c, nil
 }

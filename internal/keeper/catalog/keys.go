@@ -16,6 +16,7 @@ import (
 // Values are CBOR, but for entries, and end in a checksum: see [Intact].
 const (
 	kindBans        = "b" // how many bans have ever been decided
+	kindClock       = "c" // a group.Instant
 	kindSecret      = "d" // 32 random bytes, from which hosts are drawn
 	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
 	kindUnlisted    = "f" // host's number: an unlistedRecord
@@ -65,13 +66,14 @@ type change struct {
 	key      string
 	value    []byte // empty if the key was deleted
 	revision int64
+	writes   int64 // of the key since it was made, by etcd's own count; not saved on disk
 }
 
 // damagedValue stands for a value that fails its checksum. It is no record's encoding.
 var damagedValue = []byte{0xff}
 
 func changeOf(kv *mvccpb.KeyValue) change {
-	ch := change{key: string(kv.Key), value: damagedValue, revision: kv.ModRevision}
+	ch := change{key: string(kv.Key), value: damagedValue, revision: kv.ModRevision, writes: kv.Version}
 	if Intact(kv.Key, kv.Value) {
 		ch.value = kv.Value[:max(0, len(kv.Value)-crc32.Size)]
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -112,6 +113,7 @@ func (c *Catalog) install(f *freshCopy) {
 	}
 	c.mu.Lock()
 	c.state = f.state
+	c.clock.see(f.state.cluster, f.state.clock, time.Now(), c.log)
 	c.mu.Unlock()
 	for id := range f.old.position {
 		if f.state.group(id).value == nil {
@@ -168,6 +170,7 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 	c.applying.Lock()
 	c.mu.Lock()
 	n := c.state.apply(changes, c.log)
+	c.clock.see(c.state.cluster, c.state.clock, time.Now(), c.log)
 	// A group may have been indexed and have grown again within these events.
 	standing := slices.DeleteFunc(slices.Clone(n.groups), func(rec *group.Record) bool { return c.state.group(rec.ID).value != rec })
 	c.mu.Unlock()

@@ -53,7 +53,9 @@ type savedRecord struct {
 	More     bool   `cbor:"4,keyasint,omitempty"` // of its batch follows
 }
 
-func (r savedRecord) change() change { return change{string(r.Key), r.Value, r.Revision} }
+func (r savedRecord) change() change {
+	return change{key: string(r.Key), value: r.Value, revision: r.Revision}
+}
 
 const (
 	savedFile    = "mirror"

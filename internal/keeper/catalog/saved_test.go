@@ -90,8 +90,8 @@ func TestRecordsBeyondADamagedOneNeverComeBack(t *testing.T) {
 
 // FuzzSaved checks that any log can be opened, and rewritten with the same contents.
 func FuzzSaved(f *testing.F) {
-	f.Add(append(encodeRecord(change{hostKey(1), []byte("no host"), 1}), encodeRecord(change{})...))
-	f.Add(append(encodeRecord(change{kindGroup, []byte("no group"), 1}), "damage"...))
+	f.Add(append(encodeRecord(change{key: hostKey(1), value: []byte("no host"), revision: 1}), encodeRecord(change{})...))
+	f.Add(append(encodeRecord(change{key: kindGroup, value: []byte("no group"), revision: 1}), "damage"...))
 	f.Fuzz(func(t *testing.T, log []byte) {
 		fs := disktest.New()
 		if err := disk.WriteFile(fs, savedFile, log); err != nil {

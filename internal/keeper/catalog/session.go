@@ -271,6 +271,7 @@ func (c *Catalog) holdSession(ctx context.Context) {
 	defer cancel()
 	defer c.session.end()
 	renewals.Go(func() { c.keepWriting(ctx) })
+	renewals.Go(func() { c.keepClock(ctx) })
 	for id, alive := c.leasedSession(); alive; id, alive = c.leasedSession() {
 		renewals.Go(func() {
 			if err := c.renew(ctx, id); err != nil {

@@ -48,6 +48,7 @@ type state struct {
 	starts      map[identity.ID][]int64 // see kindStarts
 	posts       map[identity.ID]mirroredPost
 	provedMS    int64
+	clock       change // as it came; see [clock.see]
 	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	quotas      map[identity.ID]int64
@@ -128,6 +129,12 @@ func (c *Catalog) Damaged() bool { return read(c, func(s *state) bool { return l
 
 func (s *state) applyOne(ch change, n *news) error {
 	const groupID, nodeID = len(group.ID{}), len(identity.ID{})
+	if ch.key == kindClock {
+		if s.clock = ch; ch.deleted() {
+			s.clock = change{}
+		}
+		return nil // A damaged one loses nothing but time, and is written over.
+	}
 	if delete(s.damaged, ch.key); bytes.Equal(ch.value, damagedValue) {
 		s.damaged[ch.key] = ch.revision
 		return errChecksum

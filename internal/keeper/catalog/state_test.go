@@ -30,7 +30,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(entriesKey(id, 0), group.List{{Entry: slot.Entry{Size: 1, Code: code}}}.Encode())
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		c := &Catalog{state: newState()}
-		c.state.apply([]change{{groupKey(id), codec.MustMarshal(rec), 1}, {key, value, 2}}, slog.New(slog.DiscardHandler))
+		c.state.apply([]change{{key: groupKey(id), value: codec.MustMarshal(rec), revision: 1}, {key: key, value: value, revision: 2}}, slog.New(slog.DiscardHandler))
 		c.Totals()
 		for rec := range c.Groups() {
 			for _, seat := range rec.Seats {

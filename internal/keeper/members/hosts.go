@@ -125,6 +125,7 @@ func (s *Service) Look() *view.View {
 	last := s.View()
 	v := *last
 	v.Self, v.Session, v.Keepers, v.Generation = s.ID(), 0, s.Catalog.Keepers(), s.Catalog.Generation()
+	v.Clock = s.Catalog.Clock()
 	if session, ok := s.Catalog.Session(); ok && v.Generation.Number != 0 {
 		v.Session = session
 	}

@@ -36,6 +36,7 @@ type View struct {
 	Self       identity.ID
 	Session    uint64 // zero while this keeper may not write
 	Generation belief.Generation
+	Clock      group.Instant // see [catalog.Catalog.Clock]
 	Phase      Phase
 	ScanAge    time.Duration // since this keeper began the generation's recovery scan
 	Refilling  bool          // see [Refill]

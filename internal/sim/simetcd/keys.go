@@ -114,7 +114,8 @@ func (s *keyspace) apply(writes []*pb.RequestOp) {
 	next := s.revision + 1
 	for _, op := range writes {
 		if put := op.GetRequestPut(); put != nil {
-			s.record(&clientv3.Event{Kv: &mvccpb.KeyValue{Key: put.Key, Value: put.Value, Lease: put.Lease, ModRevision: next}})
+			version := s.keys[string(put.Key)].GetVersion() + 1
+			s.record(&clientv3.Event{Kv: &mvccpb.KeyValue{Key: put.Key, Value: put.Value, Lease: put.Lease, ModRevision: next, Version: version}})
 		} else if del := op.GetRequestDeleteRange(); del != nil {
 			s.delete(s.find(del.Key, del.RangeEnd), next)
 		}

@@ -1,0 +1,30 @@
+# One clock in the catalog
+
+## The problem
+Hosts' ages and offences went by whichever keeper's wall clock had written them. A clock that was 60 days slow made 16 new hosts count as old ([B2130](bugs/b2130-a-slow-clock-makes-newcomers-old.md)).
+A file's term needs a clock too, and there a wrong one would delete data.
+
+## The rule
+The catalog has one count, of the time that keepers with a session have watched pass (`catalog/clock.go`). No wall clock goes into it.
+A keeper adds what it has watched since it saw the last write, on condition that nobody has written since. So the stretches never overlap.
+That is one write in 45 s for all keepers together, and it does not move the catalog's mark, so no host writes to its disk for it.
+
+**The count is never set forward.** It begins at one constant in every new catalog, and goes back with a restore. So a later reading less an earlier one never overstates the time between them,
+whichever histories they are from. A count in a record goes back together with the clock, and a record that is recovered is noted anew.
+
+| what could make it fast | what stops it |
+|---|---|
+| Many keepers | The conditional write |
+| A paused process, or a suspended machine | A gap between two looks at the steady clock counts for 15 s at most |
+| No quorum | At most one step of a minute waits to be written |
+| A keeper that has just started reads up to a step behind | `ClockAtMost` adds a step and a lease, for notes that must not end early |
+| A false record | One write adds a minute at most, and etcd counts the writes. A keeper keeps its last count, or the one on its disk, and writes over the record |
+
+## Options that lost
+- **Set the count forward to the highest that hosts have saved.** After a lost catalog the first hosts join, and groups are recovered, before that host is heard. All of them would age by the network's whole life at once.
+- **Begin at the date,** so that old records need no change. A catalog that was lost would then begin ahead of its labels, by all the time that keepers had ever been down, or by a wrong clock.
+- **Bound a record by the wall clock.** A keeper with no battery would set the count back to 1970.
+
+## What is left
+A keeper's key can still run the clock by writing once for each minute. It can as well rewrite what is noted, so the bound is for one wild record, and not for a thief.
+A keeper that starts on a false record believes it if it is within a minute for each write so far, which at the default deadline is a third more than the true count.
