@@ -44,6 +44,9 @@ type Drop struct {
 	// Holders are the hosts of the group's seats, by index. If the successor also keeps a file's slot of
 	// another seat, that seat's holder must prove it too, or the drop would leave the file on one host fewer.
 	Holders []rpc.Peer `cbor:"4,keyasint,omitempty"`
+	// Expired says that the group's term has ended, so that slots with a term need no successor. The host
+	// reads the terms from its own slots. Any other slot needs one as ever.
+	Expired bool `cbor:"75,keyasint,omitempty"`
 }
 
 // WithHolders returns the drop with its [Drop.Holders]. They get half of a [SuccessorRequest], in equal shares. A host

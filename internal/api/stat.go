@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -39,6 +40,9 @@ type FileReport struct {
 	Kind slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
 	// Parts is added by a client that has read that list. State and Slots are then those of the worst part, and Size and Root the file's.
 	Parts []PartReport `json:"parts,omitempty" cbor:"51,keyasint,omitempty"`
+	// Term is that of the entry under Root. Left is the least time for which the keepers will still keep a temporary copy.
+	Term settings.Term `json:"term,omitempty" cbor:"75,keyasint,omitempty"`
+	Left time.Duration `json:"-" cbor:"76,keyasint,omitempty"`
 	// NowMS is the keeper's Unix time, by which the proofs are dated.
 	NowMS int64 `json:"-" cbor:"12,keyasint,omitempty"`
 }
@@ -83,10 +87,11 @@ const MaxRoots = 128
 
 // RootReport is the health of one of several roots under a content ID.
 type RootReport struct {
-	Root  slot.Hash `json:"root" cbor:"1,keyasint"`
-	Size  int64     `json:"size" cbor:"2,keyasint"`
-	State string    `json:"state" cbor:"3,keyasint"`
-	Kind  slot.Kind `json:"-" cbor:"50,keyasint,omitempty"`
+	Root  slot.Hash     `json:"root" cbor:"1,keyasint"`
+	Size  int64         `json:"size" cbor:"2,keyasint"`
+	State string        `json:"state" cbor:"3,keyasint"`
+	Kind  slot.Kind     `json:"-" cbor:"50,keyasint,omitempty"`
+	Term  settings.Term `json:"term,omitempty" cbor:"75,keyasint,omitempty"`
 	// Genuine is whether it is an encoding of the content that the ID names. Only
 	// a client that has read all of it can say.
 	Genuine *bool `json:"genuine,omitempty" cbor:"4,keyasint"`

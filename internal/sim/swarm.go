@@ -42,6 +42,8 @@ type Config struct {
 	GuestEvery int
 	// PartSize is that of a large file's parts. Zero is the default.
 	PartSize int64 `json:",omitzero"`
+	// Terms are those that the set allows.
+	Terms settings.Terms `json:",omitzero"`
 }
 
 // fastLink is that of keepers and clients, in bytes a second.
@@ -76,7 +78,7 @@ func Start(seed uint64, c Config) *Swarm {
 	s.stop = stop
 	go s.Etcd.Run(ctx)
 
-	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline, Closed: c.Invitations > 0, PartSize: c.PartSize}
+	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline, Closed: c.Invitations > 0, PartSize: c.PartSize, Terms: c.Terms}
 	for i := range c.Invitations {
 		secret, _ := identity.NewInvitation(s.Admin, fmt.Sprint("invitation-", i+1)) // The name is valid.
 		s.invitations = append(s.invitations, secret)

@@ -38,6 +38,8 @@ type Set struct {
 	// A set has at most one of the two; see [Set.SilentOnSides].
 	Sides   Sides `cbor:"12,keyasint,omitempty"`
 	NoSides bool  `cbor:"13,keyasint,omitempty"`
+	// Terms are those for which a new file may be stored, besides for good. A file keeps its term when a later set drops that.
+	Terms settings.Terms `cbor:"75,keyasint,omitempty"`
 	// Scope says whether hosts need public addresses.
 	Scope Scope `cbor:"16,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
@@ -143,7 +145,7 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	if set.Scope > Private {
 		return Set{}, fmt.Errorf("a set has the unknown scope %d", set.Scope)
 	}
-	return set, cmp.Or(set.Sides.Validate(), set.Code.Validate())
+	return set, cmp.Or(set.Sides.Validate(), set.Code.Validate(), set.Terms.Validate())
 }
 
 // Equal reports whether two signed sets are the same.

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
 var (
@@ -56,6 +57,9 @@ func (s *Seed) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(it
 // Entry is what the catalog knows of a file, or of anything else that is stored as one.
 type Entry struct {
 	Kind Kind
+	// Term is how long the file is kept. The root commits to it, so a temporary copy of some bytes is another entry
+	// than a permanent one, though their slots have the same bodies. A version has none.
+	Term settings.Term
 	// Param is a part's start or a list's part size, both in stripes, or a version's number. A file has zero.
 	Param uint64
 	CID   ContentID
@@ -79,7 +83,8 @@ const (
 	// then lie above the size, and its other 13 above the symbol, so that the entry is as long as any other.
 	longVersionByte = 'W'
 	longSizeBits    = 24
-	longSymbolBits  = 19
+	// longSymbolBits is also where any other entry has its term.
+	longSymbolBits = 32 - settings.TermBits
 )
 
 // Validate reports whether e could describe a file. Entries from peers must
@@ -91,7 +96,10 @@ func (e Entry) Validate() error {
 	if e.Size > MaxFileSize {
 		return ErrTooLarge
 	}
-	return cmp.Or(e.validateKind(), e.Code.Validate())
+	if e.Kind == Version && e.Term.IsTemporary() {
+		return errors.New("a version of a name has no term")
+	}
+	return cmp.Or(e.validateKind(), e.Code.Validate(), e.Term.Validate())
 }
 
 // Append appends the [EntrySize] bytes that encode a valid entry.
@@ -99,7 +107,7 @@ func (e Entry) Append(dst []byte) []byte { return append(e.appendClaim(dst), e.R
 
 func (e Entry) appendClaim(dst []byte) []byte {
 	c := e.Code
-	kind, symbol, size := cmp.Or(byte(e.Kind), fileByte), uint32(c.Symbol), uint64(e.Size)|e.Param<<32
+	kind, symbol, size := cmp.Or(byte(e.Kind), fileByte), uint32(c.Symbol)|uint32(e.Term)<<longSymbolBits, uint64(e.Size)|e.Param<<32
 	if e.Kind == Version && e.Param > MaxShortNumber {
 		kind, size = longVersionByte, uint64(e.Size)|e.Param<<longSizeBits
 		symbol |= uint32(e.Param>>(64-longSizeBits)) << longSymbolBits
@@ -130,10 +138,12 @@ func isKnownKind(b byte) bool {
 }
 
 func entryOf(b []byte) Entry {
+	symbol := binary.LittleEndian.Uint32(b[5:])
 	e := Entry{
+		Term: settings.Term(symbol >> longSymbolBits),
 		Code: erasure.Code{
 			Kind: erasure.Kind(b[1]), K: int(b[2]), N: int(b[3]), D: int(b[4]),
-			Symbol: int(binary.LittleEndian.Uint32(b[5:])),
+			Symbol: int(symbol & (1<<longSymbolBits - 1)),
 		},
 		Size: int64(binary.LittleEndian.Uint64(b[9:])),
 		CID:  ContentID(b[17:]),
@@ -142,8 +152,8 @@ func entryOf(b []byte) Entry {
 	switch b[0] {
 	case fileByte:
 	case longVersionByte:
-		e.Kind, e.Param = Version, uint64(e.Size)>>longSizeBits|uint64(uint32(e.Code.Symbol)>>longSymbolBits)<<(64-longSizeBits)
-		e.Size, e.Code.Symbol = e.Size&(1<<longSizeBits-1), e.Code.Symbol&(1<<longSymbolBits-1)
+		e.Kind, e.Param = Version, uint64(e.Size)>>longSizeBits|uint64(e.Term)<<(64-longSizeBits)
+		e.Size, e.Term = e.Size&(1<<longSizeBits-1), settings.Permanent
 		if e.Param <= MaxShortNumber { // It would be a second encoding of a short one.
 			return Entry{}
 		}

@@ -99,6 +99,10 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 			return err
 		} else if set := s.Self.Trust().Set(); !set.HasHadCode(entry.Code) {
 			return rpc.Errorf(rpc.Conflict, "this network stores files as %v; encode the file again", set.Code)
+		} else if err := api.CheckTerm(set, entry.Term); err != nil {
+			return err
+		} else if entry.Term != req.Files[0].Term {
+			return rpc.Errorf(rpc.Usage, "the files of an offer have one term")
 		}
 	}
 	if v.Session == 0 || !slices.Contains(v.Working, s.ID()) {

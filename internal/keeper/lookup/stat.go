@@ -64,7 +64,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		c = copies[i]
 	}
 	code := c.record.Code
-	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root, Kind: c.place.Entry.Kind}
+	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root, Kind: c.place.Entry.Kind, Term: c.place.Entry.Term}
 	report.Slots, report.State = s.slotsOf(ctx, v, c)
 	sameRoot := func(f catalog.Found) bool { return f.Group != c.record.ID && f.Place.Entry == c.place.Entry }
 	if report.State == api.FileLost && slices.ContainsFunc(s.Catalog.FindUnlisted(cid, code.K), sameRoot) {
@@ -75,7 +75,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
 		for _, c := range append([]copyOf{c}, others[:min(len(others), api.MaxRoots-1)]...) {
-			report.Roots = append(report.Roots, api.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v), Kind: c.place.Entry.Kind})
+			report.Roots = append(report.Roots, api.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v), Kind: c.place.Entry.Kind, Term: c.place.Entry.Term})
 		}
 		report.Roots[0].State, report.MoreRoots = report.State, 1+len(others)-len(report.Roots)
 	}

@@ -26,6 +26,7 @@ type Network struct {
 	Closed             bool
 	Scope              identity.Scope
 	PartSize           int64
+	Terms              settings.Terms
 	RevokedInvitations []identity.InvitationID
 	Sides              identity.Sides
 	NoSides            bool
@@ -51,7 +52,7 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 // Set signs a set of all the keepers that [Network.Keeper] has given or will
 // give, less those removed.
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
-	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize, Former: n.Former}
+	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members, Closed: n.Closed, PartSize: n.PartSize, Former: n.Former, Terms: n.Terms}
 	set.Sides, set.NoSides = n.Sides, n.NoSides
 	set.Scope = n.Scope
 	set.RevokedInvitations = slices.Sorted(slices.Values(n.RevokedInvitations))
