@@ -35,8 +35,8 @@ its own. cmd/drill/doc.go has the cases.`,
 			if p.Swarm.Link <= 0 || min(p.RoundTrip, p.Calm, p.For) <= 0 || min(p.Bulk, p.Popular, p.Big) < 1 || min(p.Samples, p.Readers) < 1 || p.Readers > 200 {
 				return fmt.Errorf("sizes, counts, times and --link must be above zero, and --readers at most 200")
 			}
-			if mtu < 1500 || mtu > 65000 || p.OperatorLink < 0 {
-				return fmt.Errorf("--mtu must be from 1500 to 65000, and --operator-link cannot be negative")
+			if mtu < 1500 || mtu > 65000 || p.OperatorLink < 0 || p.Timeline < 0 {
+				return fmt.Errorf("--mtu must be from 1500 to 65000, and --operator-link and --timeline cannot be negative")
 			}
 			network, err := netns.Enter()
 			if err != nil {
@@ -65,5 +65,6 @@ its own. cmd/drill/doc.go has the cases.`,
 	f.IntVar(&p.Samples, "samples", 200, "files behind each p99 with slow hosts")
 	f.IntVar(&p.Readers, "readers", 100, "operators who want the popular file")
 	f.Var(&p.Popular, "popular", "size of that file")
+	f.DurationVar(&p.Timeline, "timeline", 0, "in the cases that store or get a big file, and get-small, print how busy the links were in steps of this length")
 	return cmd
 }

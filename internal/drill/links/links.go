@@ -38,6 +38,7 @@ type Params struct {
 	Popular unit.Size
 
 	Calm, For time.Duration // how long a case with a fault measures before it, and after
+	Timeline  time.Duration // between the samples of a timeline; zero for none
 }
 
 // A trial is one case, which prints its own figures.

@@ -22,7 +22,7 @@ var smallSizes = load.Mix{Min: int64(64 * unit.KiB), Max: int64(256 * unit.KiB)}
 // timeRead reports on a read of some bytes. Read returns its client's peak memory, or zero if that is not known.
 func (s *stage) timeRead(name string, to netns.Addrs, size int64, read func() (peak int64, _ error)) error {
 	var peak int64
-	took, sent, err := s.traffic(s.hostIPs(), to, func() (err error) { peak, err = read(); return err })
+	took, sent, err := s.traffic(s.hostIPs(), to, s.withTimeline(to[0], func() (err error) { peak, err = read(); return err }))
 	if err != nil {
 		return err
 	}

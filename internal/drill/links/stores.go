@@ -25,7 +25,7 @@ func (s *stage) timeStore(name string, from netip.Addr, size int64, store func()
 	if err != nil {
 		return err
 	}
-	took, sent, err := s.traffic(netns.Addrs{from}, hosts, store)
+	took, sent, err := s.traffic(netns.Addrs{from}, hosts, s.withTimeline(from, store))
 	if err != nil {
 		return err
 	}

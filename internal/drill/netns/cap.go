@@ -127,3 +127,33 @@ func (s *shaper) script() string {
 		filter add dev %[1]s parent 1: prio 1 protocol ip u32 match u32 0 0 hashkey mask 0xff at %d link 2:
 		`, s.device, s.fieldAt) + strings.Join(s.classes, "")
 }
+
+// Carried is what one direction of a link has passed and dropped so far.
+type Carried struct{ Bytes, Drops int64 }
+
+// Carried returns the counts of each link that [Network.Cap] has limited both ways, like all before it.
+func (n *Network) Carried() (up, down map[netip.Addr]Carried, _ error) {
+	out, err := run("", "tc", "-json", "-statistics", "qdisc", "show")
+	if err != nil {
+		return nil, nil, err
+	}
+	var queues []struct {
+		Kind, Dev, Parent string
+		Carried
+	}
+	if err := json.Unmarshal(out, &queues); err != nil {
+		return nil, nil, fmt.Errorf("read tc's statistics: %w", err)
+	}
+	up, down = map[netip.Addr]Carried{}, map[netip.Addr]Carried{}
+	for _, q := range queues {
+		var class int
+		if _, err := fmt.Sscanf(q.Parent, "1:%x", &class); err != nil || q.Kind != "bfifo" || class < 1 || class > len(n.capped) {
+			continue
+		} else if q.Dev == "lo" {
+			up[n.capped[class-1].Addr] = q.Carried
+		} else {
+			down[n.capped[class-1].Addr] = q.Carried
+		}
+	}
+	return up, down, nil
+}
