@@ -13,6 +13,8 @@ import (
 const (
 	// spareConnections is how many a gateway takes beyond its transfers: those that wait for a turn, or rest between requests.
 	spareConnections = 320
+	// neverResting is how many of those are kept from connections that rest.
+	neverResting = spareConnections / 2
 	// maxHeaderBytes allows for the longest key with every byte escaped. net/http adds 4 KiB, which is for the rest.
 	maxHeaderBytes = 3 * client.MaxKey
 	// maxHeaderLines bounds the memory of those bytes: cut into short fields, they would take 25 times their size.
@@ -30,9 +32,19 @@ type connections struct {
 }
 
 // limitConnections has a server accept no connection while it has the most that it may, until ctx ends.
-// While one waits, none is kept open between requests, and one that has stalled outside a transfer makes way.
+// While one waits, one that has stalled outside a transfer makes way.
+//
+// Near the limit each reply says that its connection ends, so those that rest between requests leave room for new ones.
+// A resting connection that the server closed instead might have a store on its way, which would get no answer.
 func limitConnections(ctx context.Context, server *http.Server, most int) {
 	c := &connections{open: make(chan struct{}, most), spare: map[net.Conn]time.Time{}}
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(c.open) > most-neverResting {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, spareKey{}, func(spare bool) { c.setSpare(conn, spare) })
 	}
@@ -42,7 +54,7 @@ func limitConnections(ctx context.Context, server *http.Server, most int) {
 		}
 		switch state {
 		case http.StateNew: // The server accepts no other until this returns.
-			c.admit(ctx, server)
+			c.admit(ctx)
 		case http.StateClosed:
 			select {
 			case <-c.open:
@@ -54,14 +66,12 @@ func limitConnections(ctx context.Context, server *http.Server, most int) {
 }
 
 // admit waits until there is room for one more.
-func (c *connections) admit(ctx context.Context, server *http.Server) {
+func (c *connections) admit(ctx context.Context) {
 	select {
 	case c.open <- struct{}{}:
 		return
 	default:
 	}
-	server.SetKeepAlivesEnabled(false)
-	defer server.SetKeepAlivesEnabled(true)
 	for {
 		select {
 		case c.open <- struct{}{}:

@@ -129,3 +129,32 @@ func TestHeadersHaveTenSecondsAtAGatewayThatIsNotFull(t *testing.T) {
 		}
 	})
 }
+
+// B1705. The server used to close every resting connection when it was full, and with them the stores that were on their way.
+func TestAConnectionThatHasJustRestedIsNotClosedForNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := servePipes(t, New(&shelf{}, Config{Open: true}))
+		store := func(conn net.Conn) (*http.Response, error) {
+			go io.WriteString(conn, "POST /files HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\nx")
+			res, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			if err == nil {
+				_, err = io.Copy(io.Discard, res.Body)
+			}
+			return res, err
+		}
+		var kept []net.Conn
+		for range 600 {
+			conn := listener.dial(t)
+			if res, err := store(conn); err != nil {
+				t.Fatal(err)
+			} else if !res.Close {
+				kept = append(kept, conn)
+			}
+		}
+		for _, conn := range kept {
+			if _, err := store(conn); err != nil {
+				t.Fatalf("a store on a connection that the gateway had kept: %v", err)
+			}
+		}
+	})
+}
