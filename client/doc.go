@@ -11,8 +11,7 @@
 // # Retries
 //
 // Stores and fetches retry by themselves. A store that the swarm is too busy for waits until its
-// context's deadline, or if there is none, for half a minute in which it takes
-// none of the client's other files. It gives up sooner once hosts
+// context's deadline, or for half a minute at most if there is none. It gives up sooner once hosts
 // have spoiled 18 tries (under the default code), each of which may leave a copy. Stores that keep
 // each other from the swarm, as many do on a slow uplink, go on one at a time.
 //

@@ -50,7 +50,7 @@ are not searched. Leave keys out with --exclude.
 A link in a folder is not followed, and counts as a failure. Only files' paths and
 bytes are stored: not their modes or times, nor empty folders.
 
-A busy swarm is waited for until --timeout, or else until it has taken no file for half a minute.`,
+A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		Example: `  holdfast put block.dat
   holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/
   holdfast put --name mainnet-era era/

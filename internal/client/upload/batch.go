@@ -89,7 +89,7 @@ func (s *store) tryInBatches(ctx context.Context) (*store, error) {
 		s.release()
 		s.lastErr = b.tried.lastErr
 		var next step
-		if policy, next = policy.after(tryResult{ended: s.refusedAs(s.lastErr), took: time.Since(began)}, s.lastErr); next.giveUp {
+		if policy, next = policy.after(tryResult{ended: offerRefused, took: time.Since(began)}, s.lastErr); next.giveUp {
 			return nil, s.lastErr
 		} else if !pause.For(ctx, next.pause) {
 			return nil, ctx.Err()

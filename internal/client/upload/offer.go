@@ -41,21 +41,9 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 func (u *Uploader) noteAnswer(reply api.OfferReply, err error) {
 	now := time.Now().UnixNano()
 	u.offered.Store(now)
-	if err == nil && reply.Hosts != nil {
-		u.tickets.Add(1)
-	}
 	if reply.Queued || errors.Is(err, api.ErrOverloaded) {
 		u.limiter.queued.Store(now)
 	}
-}
-
-// refusedAs says how an offer that failed counts for the [retryPolicy].
-func (s *store) refusedAs(err error) ending {
-	tickets, before := s.uploader.tickets.Load(), s.ticketsSeen
-	if s.ticketsSeen = tickets; tickets > before && errors.Is(err, api.ErrOverloaded) {
-		return othersHadTurns
-	}
-	return offerRefused
 }
 
 // offerTo follows a keeper's referral, since the keeper knows better which of

@@ -36,7 +36,6 @@ type ending int
 const (
 	offerRefused    ending = iota
 	otherWasSending        // another client was at work on the file, which is as good as progress
-	othersHadTurns         // the swarm is overloaded, but takes this client's other stores, and so this one in time
 	ticketFailed           // or the copy that the swarm had already
 )
 
@@ -80,7 +79,7 @@ func (r retryPolicy) after(try tryResult, err error) (retryPolicy, step) {
 	switch try.ended {
 	case offerRefused:
 		next = r.refused(err, try.took, try.avoiding)
-	case otherWasSending, othersHadTurns:
+	case otherWasSending:
 		next = r.waited(try.took)
 	case ticketFailed:
 		next = r.failed(err, try.took, try.copiesLeft)

@@ -44,7 +44,6 @@ type store struct {
 	doubted        []identity.ID // keepers whose word did not hold, the latest last
 	readBackFailed bool          // a copy that had passed its challenge could not be read
 	quickGiveUps   int           // see [maxQuickGiveUps]
-	ticketsSeen    int64         // the uploader's count, at this store's start or its latest refusal
 	admitted       bool          // by the limiter
 	queued         bool          // it was still waiting for the limiter when its time ran out
 	lastErr        error         // the latest reason why the file is not stored yet
@@ -61,7 +60,7 @@ type history struct {
 }
 
 func (u *Uploader) newStore(o Options) *store {
-	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}, bad: badHosts{shared: &u.bad}, ticketsSeen: u.tickets.Load()}
+	return &store{uploader: u, core: u.core, options: o, confirmed: confirmedCopies{}, bad: badHosts{shared: &u.bad}}
 }
 
 func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.ContentID, error) {
@@ -149,7 +148,9 @@ func (s *store) takeTurn(ctx context.Context) error {
 }
 
 func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
+	defer s.uploader.refused.leave(s)
 	for {
+		policy.refusedFor += s.awaitOlder(ctx, policy)
 		tried, err := s.try(ctx)
 		if err == nil {
 			return nil
@@ -187,9 +188,10 @@ func (s *store) try(ctx context.Context) (tryResult, error) {
 	defer s.release()
 	asked, ended := time.Now(), ticketFailed
 	keeper, reply, err := s.offerToAny(ctx)
+	s.noteOverload(err)
 	switch {
 	case err != nil:
-		ended = s.refusedAs(err)
+		ended = offerRefused
 	case len(s.recodings) > 0:
 		ended, err = offerRefused, errRecode
 	case reply.MustWait():

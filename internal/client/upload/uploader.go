@@ -56,6 +56,7 @@ type Uploader struct {
 	batcher      batcher
 	inParts      partsQueue
 	limiter      *ticketLimiter
+	refused      refusedQueue
 	uplink       *uplink
 	relays       *scatter.Sender
 
@@ -63,7 +64,6 @@ type Uploader struct {
 	keeperWatch keeperWatch
 	heldUp      atomic.Int64 // see [Uploader.HeldUp]
 	offered     atomic.Int64 // when a keeper last answered an offer, in Unix nanoseconds
-	tickets     atomic.Int64 // how many keepers have given
 }
 
 func since(unixNano *atomic.Int64) time.Duration { return time.Since(time.Unix(0, unixNano.Load())) }
