@@ -100,3 +100,26 @@ func BenchmarkRegenerate(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkFetch decodes as a fetch from far hosts does: from trimmed blocks, whose hosts change after so many stripes.
+func BenchmarkFetch(b *testing.B) {
+	for _, stripes := range []int{1, 8, 1000} {
+		b.Run(fmt.Sprint("stripes=", stripes), func(b *testing.B) {
+			s := newStripe(laned(8, 24, 16), StripeSize)
+			room, blocks := make([]byte, s.K*len(s.blocks[0])), [][]byte(nil)
+			b.SetBytes(StripeSize)
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if i%stripes == 0 { // The bytes do not matter to the time.
+					blocks = make([][]byte, s.N)
+					for trim, a := range s.rng.Perm(s.N)[:s.K] {
+						blocks[a] = s.blocks[a][trim*s.ShareSize(len(s.blocks[a])):]
+					}
+				}
+				whole, err := s.Coder.(Trimmer).Untrim(room, blocks)
+				check(b, err)
+				check(b, s.Decode(s.data, whole))
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -27,9 +28,14 @@ const tileSide = 10
 // ever to use its matrix.
 const tileWorth = 4 << 10
 
+// tileAfter is how often a kernel is applied before it gets tiles. A fetch has other hosts, and so other matrices, for each batch of eight
+// stripes. Without GFNI each tile has a [sync.Pool], which keeps it through two collections: those took a restore to 960 MiB.
+const tileAfter = 16
+
 // kernel multiplies symbols by a matrix. It is safe for concurrent use.
 type kernel struct {
 	matrix matrix
+	uses   atomic.Int32 // up to about tileAfter
 	once   sync.Once
 	tiles  []tile
 }
@@ -50,7 +56,7 @@ func (k *kernel) apply(out, in [][]byte, add bool) error {
 				copy(out[i], in[i])
 			}
 		}
-	case len(out)*len(out[0]) < tileWorth:
+	case len(out)*len(out[0]) < tileWorth, k.uses.Load() < tileAfter && k.uses.Add(1) <= tileAfter:
 		k.applyByTerms(out, in, add)
 	default:
 		k.once.Do(func() { k.tiles = tilesOf(k.matrix) })
