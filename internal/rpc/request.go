@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -29,6 +30,10 @@ type request struct {
 	spent   bool      // body has been read from, or the call was queued, so there is no second try
 }
 
+// A body of up to shortRequest bytes gets memory of its own, with headRoom for the head's fixed parts. A restore has
+// a thousand short requests under way, and a chunk for each was a third of its memory.
+const shortRequest, headRoom = 2 << 10, 256
+
 func (r *request) prepare(message any, body io.Reader, size int64) error {
 	encoded, err := codec.Marshal(message)
 	if err != nil {
@@ -38,8 +43,14 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 		return Errorf(Usage, "a request of %d bytes is over the limit of %s", len(encoded), r.path)
 	}
 	length := int64(len(encoded)) + size
-	r.chunk = getChunk()
-	head := fmt.Appendf(r.chunk[:0], "POST %s HTTP/1.1\r\nHost: holdfast\r\nContent-Length: %d\r\n%s: %d\r\n%s: %d\r\n",
+	var head []byte
+	if length <= shortRequest {
+		head = make([]byte, 0, headRoom+len(r.path)+int(length))
+	} else {
+		r.chunk = getChunk()
+		head = r.chunk[:0]
+	}
+	head = fmt.Appendf(head, "POST %s HTTP/1.1\r\nHost: holdfast\r\nContent-Length: %d\r\n%s: %d\r\n%s: %d\r\n",
 		r.path, length, headerProtocol, ThisProtocol, headerMessage, len(encoded))
 	if r.meter.class == Repair {
 		head = append(head, headerRepair+": 1\r\n"...)
@@ -52,7 +63,7 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 		return nil
 	}
 	head = append(append(head, "\r\n"...), encoded...)
-	r.opening = head[:len(head)+int(size)]
+	r.opening = slices.Grow(head, int(size))[:len(head)+int(size)]
 	return readBody(body, r.opening[len(head):])
 }
 
