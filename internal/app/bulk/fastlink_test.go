@@ -10,19 +10,24 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/client/fetch"
 )
 
-func TestARestoreOfSmallFilesWidensAsFarAsItsLinkBears(t *testing.T) {
-	const size, roundTrips = 64 << 10, 120 * time.Millisecond
+func TestARestoreOfSmallFilesWidensAsFarAsItsLinkAndItsMemoryBear(t *testing.T) {
+	const roundTrips = 120 * time.Millisecond
 	for _, c := range []struct {
-		link        float64 // bytes a second
-		least, most int
-	}{{125e6, widestRestore, widestRestore}, {2.5e6, narrowest, restoreWidth + narrowest}} {
+		link              float64 // bytes a second
+		size, least, most int
+	}{
+		{125e6, 64 << 10, widestRestore, widestRestore},
+		{2.5e6, 64 << 10, narrowest, restoreWidth + narrowest},
+		{1250e6, smallFile, 2 * restoreWidth, restoreBudget / (2 * smallFile)},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &memory{}
-			cid := m.add(strings.Repeat("x", size))
+			cid := m.add(strings.Repeat("x", c.size))
 			var items []Item
-			for i := range 3 * widestRestore {
+			for i := range min(3*widestRestore, 100<<20/c.size) {
 				items = append(items, Item{Path: fmt.Sprint(i), CID: cid})
 			}
 			var mu sync.Mutex
@@ -36,7 +41,8 @@ func TestARestoreOfSmallFilesWidensAsFarAsItsLinkBears(t *testing.T) {
 			}
 			shared := sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
 				defer add(-1)
-				time.Sleep(roundTrips + time.Duration(float64(add(1)*size)/c.link*float64(time.Second)))
+				fetch.NoteSize(ctx, int64(c.size))
+				time.Sleep(roundTrips + time.Duration(float64(add(1)*c.size)/c.link*float64(time.Second)))
 				return m.Find(ctx, file)
 			})
 			check(t, (&Restore{Source: shared, Report: func(r Result) { check(t, r.Err) }}).Run(t.Context(), items, t.TempDir()))

@@ -13,11 +13,15 @@ import (
 )
 
 const (
-	// restoreWidth is the most fetches in flight, unless small files are coming quickly. No more large files than that ever are.
+	// restoreWidth is the most fetches in flight, unless small files are coming quickly.
 	restoreWidth = 16
-	// widestRestore is the most while they are. At 60 ms that many files of 150 kB fill 1 Gbit/s.
-	widestRestore = 128
-	// smallFile is the most that is read when a file is found, and so what each place beyond restoreWidth may hold.
+	// widestRestore is the most while they are, if their memory allows.
+	widestRestore = 192
+	// A fetch holds fetchOverhead for its connections, and twice its file, but mostPerFetch at most: two batches. It counts
+	// for the most until its size is known. All together stay within restoreBudget, so restoreWidth of them always fit.
+	fetchOverhead, mostPerFetch = 256 << 10, 5 << 20
+	restoreBudget               = restoreWidth * mostPerFetch
+	// smallFile is the most that is read when a file is found.
 	smallFile = 1 << 20
 	// roomyPace is the bytes a second at which a small file mostly waited for round trips, so that the link has room for another.
 	roomyPace = 256 << 10
@@ -52,8 +56,8 @@ type fetchWindow struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	width    int
-	extra    int           // places beyond the width; see [fetchWindow.notePace]
-	large    chan struct{} // has an element for each large file that is being copied
+	extra    int   // places beyond the width; see [fetchWindow.notePace]
+	held     int64 // bytes of the budget
 	inFlight int
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
@@ -79,7 +83,7 @@ type finding struct {
 // newFetchWindow returns a window that opens fully in the second half of ctx's time if its fetches are stuck,
 // so that a wrong guess about the link keeps no file from being tried. While they keep ending, more would only crowd them.
 func newFetchWindow(ctx context.Context) *fetchWindow {
-	w := &fetchWindow{width: narrowest, large: make(chan struct{}, restoreWidth)}
+	w := &fetchWindow{width: narrowest}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout := time.Until(deadline)
 		w.halfTime, w.stuck = deadline.Add(-timeout/2), timeout/8
@@ -187,21 +191,29 @@ func (w *fetchWindow) giveWay() {
 	}
 }
 
-// through runs fetch when there is room.
-func (w *fetchWindow) through(fetch func() error) error {
+// through runs fetch when there is room. That tells sized of its file's size as soon as it can.
+func (w *fetchWindow) through(fetch func(sized func(int64)) error) error {
 	w.mu.Lock()
-	for w.inFlight >= w.width+w.extra {
+	for w.inFlight >= w.width+w.extra || w.held+mostPerFetch > restoreBudget {
 		w.changed.Wait()
 	}
-	began := time.Now()
-	w.inFlight, w.entered = w.inFlight+1, began
+	began, share := time.Now(), int64(mostPerFetch)
+	w.inFlight, w.entered, w.held = w.inFlight+1, began, w.held+share
 	w.mu.Unlock()
 
-	err := fetch()
+	err := fetch(func(size int64) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if now := min(fetchOverhead+2*min(size, mostPerFetch), mostPerFetch); share > 0 && now != share {
+			w.held, share = w.held+now-share, now
+			w.changed.Broadcast()
+		}
+	})
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
+	w.held, share = w.held-share, 0
 	if !errors.Is(err, errGaveWay) {
 		w.ended = time.Now()
 	}
@@ -227,15 +239,6 @@ func (w *fetchWindow) places() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return restoreWidth + w.extra
-}
-
-// copying waits until there is memory to copy a file that has been found. Large files get it in the order in which they ask.
-func (w *fetchWindow) copying(size int64) (done func()) {
-	if size <= smallFile {
-		return func() {}
-	}
-	w.large <- struct{}{}
-	return func() { <-w.large }
 }
 
 // findOrGiveWay runs find, which has a place in the window. It returns [errGaveWay] if that place is needed for another file.

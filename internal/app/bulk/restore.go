@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -227,9 +228,12 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	} else if info, err := root.Stat(d.name); err == nil && info.IsDir() {
 		return 0, false, errFolderInTheWay // Other paths of the list may lead through it.
 	}
-	err = r.window.through(func() (err error) {
+	err = r.window.through(func(sized func(int64)) (err error) {
 		defer func(began time.Time) { r.window.notePace(size, time.Since(began), err) }(time.Now())
-		file, err := r.find(ctx, d)
+		if d.Size > 0 {
+			sized(d.Size)
+		}
+		file, err := r.find(fetch.WhenSized(ctx, sized), d)
 		if err != nil {
 			return err
 		}
@@ -237,7 +241,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 			return fmt.Errorf("make its folder: %w", err)
 		}
 		size = file.Size()
-		defer r.window.copying(size)()
+		sized(size)
 		return p.fetch(ctx, file)
 	})
 	if err == errInTheWay && d.before == nil {

@@ -13,7 +13,7 @@ import (
 const keeperGarbage, clientGarbage = 400, 100
 
 // limitGarbage has a large heap collected sooner than Go would, until ctx ends. A keeper's is mostly the catalog, and
-// that of a command on a name is mostly its paths, which are never garbage.
+// that of a command is mostly its paths and its windows of bytes, which are never garbage.
 func limitGarbage(ctx context.Context, mostPercent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent, going := 0, true; going; going = pause.For(ctx, time.Second) {

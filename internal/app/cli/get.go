@@ -66,6 +66,7 @@ that the config knows of have gone too, give the address of any other with --hos
 			return usagef("--strip needs --name")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			go limitGarbage(ctx, clientGarbage)
 			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Keeper: c.FirstKeeper, Expect: c.Expect, Latest: *latest, Replace: *replace}
 			if *name != "" {
 				return getName(ctx, cmd, &bulk.NameRestore{Restore: job, Client: c, Strip: int(*strip), Into: *into}, *name, flags.quiet)

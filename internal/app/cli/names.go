@@ -94,7 +94,6 @@ func getName(ctx context.Context, cmd *cobra.Command, job *bulk.NameRestore, arg
 	if job.Version, job.Prefix, err = readName(ctx, job.Client, arg); err != nil {
 		return err
 	}
-	go limitGarbage(ctx, clientGarbage)
 	job.Moved = func(moved bulk.Moved) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
 	}

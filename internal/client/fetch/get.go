@@ -34,10 +34,25 @@ type File struct {
 	tail   []byte // what Find read
 }
 
+type sizedKey struct{}
+
+// WhenSized has [Fetcher.Find] call f with the size that a location claims, before it reads any of the file.
+func WhenSized(ctx context.Context, f func(size int64)) context.Context {
+	return context.WithValue(ctx, sizedKey{}, f)
+}
+
+// NoteSize calls the function of [WhenSized], if ctx has one.
+func NoteSize(ctx context.Context, size int64) {
+	if sized, ok := ctx.Value(sizedKey{}).(func(int64)); ok {
+		sized(size)
+	}
+}
+
 // Find reads a file's last stripe, or all of a short one. Its root may be zero.
 func (r *Fetcher) Find(ctx context.Context, cid slot.ContentID, root slot.Hash) (*File, error) {
 	f := &File{search: r.newSearch(cid, root)}
 	err := f.search.read(ctx, func(ctx context.Context, loc api.Location, size int64) (bool, error) {
+		NoteSize(ctx, size)
 		var tail streams.Appender
 		_, err := f.search.fetch(ctx, loc, &tail, tailOf(size), size)
 		f.size, f.tail = size, tail
