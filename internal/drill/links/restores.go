@@ -44,6 +44,7 @@ func (s *stage) timeGet(ctx context.Context, name string, files []load.File, dir
 	get.Stdin = strings.NewReader(stdin)
 	err := s.timeRead(name, netns.Addrs{commandsIP}, load.TotalSize(files), func() (int64, error) {
 		usage, err := swarm.Run(get)
+		s.report("  get", "processor %.1f s", usage.CPU.Seconds())
 		return usage.PeakMemory, err
 	})
 	for _, f := range files {

@@ -53,7 +53,8 @@ func (s *stage) timeBig(ctx context.Context, name string, from netip.Addr, store
 
 func (s *stage) timePut(ctx context.Context, name string) error {
 	return s.timeBig(ctx, name, commandsIP, func(_ load.File, path string) error {
-		_, err := swarm.Run(s.swarm.Command(ctx, "put", path))
+		usage, err := swarm.Run(s.swarm.Command(ctx, "put", path))
+		s.report("  put", "processor %.1f s; peak %d MiB", usage.CPU.Seconds(), usage.PeakMemory>>20)
 		return err
 	})
 }

@@ -36,9 +36,9 @@ func (n *Network) mtu() int { return cmp.Or(n.MTU, usualMTU) }
 // waiting. Other addresses stay unlimited, and so does anyone's traffic with
 // 127.0.0.1, which is the drill's. Call it once.
 func (n *Network) Cap(links []Link, queue time.Duration) error {
-	// A device shapes only what it sends, so downloads take a turn through a second one.
+	// A device shapes only what it sends, so downloads take a turn through a second one. With one queue, one core would take in every packet.
 	if err := ip(fmt.Sprintf(`link set lo mtu %d gso_max_segs 1 txqueuelen 10000
-		link add name downlinks mtu %[1]d txqueuelen 10000 type ifb
+		link add name downlinks numtxqueues 16 mtu %[1]d txqueuelen 10000 type ifb
 		link set downlinks up`, n.mtu())); err != nil {
 		return err
 	}

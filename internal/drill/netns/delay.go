@@ -13,7 +13,7 @@ import (
 const (
 	// lanes is how many queues the kernel spreads connections over, each with
 	// its own goroutines.
-	lanes = 4
+	lanes = 8
 	// laneLength is a second of packets at 200 Mbit/s. More wait in the device.
 	laneLength = 16 << 10
 )
