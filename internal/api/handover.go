@@ -109,6 +109,9 @@ type OtherSlots struct {
 // host challenges a successor. That lasts at most one move, once in a period.
 var ErrHandingOver = &rpc.Error{Code: rpc.Busy, Message: "the shelf is being handed over", Cause: "handing_over"}
 
+// ErrSuccessorOutOfReach matches the refusal of a drop by a host whose calls to the successor have had no answer for half a deadline.
+var ErrSuccessorOutOfReach = &rpc.Error{Code: rpc.Unavailable, Message: "the successor cannot be reached", Cause: "successor_out_of_reach"}
+
 // HoldsOtherShelf is the refusal of a shelf by a host that has another of its group.
 func HoldsOtherShelf(index int) error {
 	e := rpc.Errorf(rpc.Conflict, "the host has shelf %d of that group, and may hold only one", index)

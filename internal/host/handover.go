@@ -33,6 +33,8 @@ type handovers struct {
 	mu         sync.Mutex
 	challenged map[group.ShelfID]time.Time // when each shelf's successor was last challenged
 	lacked     map[group.ShelfID]int       // how many drops of each shelf found slots without a successor
+
+	unreached unreachedSuccessors
 }
 
 func newHandovers() *handovers {
@@ -173,7 +175,7 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	} else if err != nil {
 		return api.DropReply{}, refusal(err)
 	}
-	if ho.unnamed, err = h.store.Unnamed(id, func() (group.List, error) { return ho.successorsSlots(ctx, h.deadline().Move()) }); err != nil {
+	if ho.unnamed, err = h.store.Unnamed(id, func() (group.List, error) { return h.successorsSlots(ctx, ho) }); err != nil {
 		return api.DropReply{}, refusal(err)
 	}
 	if err = h.askAhead(ctx, ho, kept); err == nil {
@@ -225,14 +227,14 @@ type lackingError group.List
 func (e lackingError) Error() string { return fmt.Sprintf("the successor lacks %d slots", len(e)) }
 
 // successorsSlots returns the slots that the successor says that it keeps.
-func (ho handover) successorsSlots(ctx context.Context, timeout time.Duration) (group.List, error) {
+func (h *Host) successorsSlots(ctx context.Context, ho handover) (group.List, error) {
 	if ho.Successor == nil {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, h.deadline().Move())
 	defer cancel()
 	places, err := api.ListSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed})
-	if err != nil {
+	if err = h.noteReach(ctx, ho, err); err != nil {
 		return nil, ho.successorFailed(err)
 	}
 	return places, nil
@@ -240,7 +242,11 @@ func (ho handover) successorsSlots(ctx context.Context, timeout time.Duration) (
 
 // successorFailed drops the successor's error code, which a keeper would take for this host's own.
 func (ho handover) successorFailed(err error) error {
-	return rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
+	failure := rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
+	if _, ok := errors.AsType[outOfReachError](err); ok {
+		failure.Cause = api.ErrSuccessorOutOfReach.Cause
+	}
+	return failure
 }
 
 // askAhead returns nil if the successor says that it has all the kept slots, and the holders say so too of those that it keeps for other seats.
@@ -249,6 +255,9 @@ func (h *Host) askAhead(ctx context.Context, ho handover, kept group.List) error
 	defer cancel()
 	return h.inParts(ctx, ho, kept, func(index int, places group.List) (group.List, error) {
 		offsets, err := askHolder(ctx, h, ho, api.AskSuccessor, h.askSuccessor, index, api.SuccessorRequest{Places: places})
+		if index == ho.Label.Shelf.Index {
+			err = h.noteReach(ctx, ho, err)
+		}
 		return atOffsets(places, offsets), err
 	})
 }

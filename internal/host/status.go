@@ -29,6 +29,8 @@ type Status struct {
 	Stuck    int   `json:"shelves_stuck"` // that have slots that no successor could take
 	Up       Flow  `json:"up"`
 	Down     Flow  `json:"down"`
+	// Unreached names the successors that did not answer when the host last tried to hand a shelf over.
+	Unreached []string `json:"successors_unreached,omitempty"`
 	// NoHoles means that it takes nothing new, as it could not keep to its limit without sparse files.
 	NoHoles bool `json:"no_sparse_files,omitempty"`
 	// Unwritable means that it takes nothing new, as it can make no file in its folder.
@@ -60,6 +62,7 @@ func (h *Host) Status() Status {
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()
 	s.Stuck = len(slices.DeleteFunc(h.handovers.stuck(), func(id group.ShelfID) bool { return !h.store.Has(id) }))
+	s.Unreached = h.handovers.unreached.names(h.store.Has)
 	s.NoHoles, s.Unwritable, s.Estimated = h.store.NoHoles(), h.writes.failing.Load(), !traffic.Counted
 	if h.store.TrashMayGo() { // or the keepers have not been asked
 		s.Overstayed = h.store.Overstayed()

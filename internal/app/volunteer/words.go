@@ -61,6 +61,8 @@ func (r *Report) warnings() (all []string) {
 	if s := r.Running; s != nil {
 		warn(s.Problem != "", "%s. What to do: %s", s.Problem, s.Advice)
 		warn(r.Traffic > 0 && s.Month.Up+s.Month.Down > r.Traffic, "it has gone over --traffic in the last month, since it must serve what it holds. To hold less, lower --space")
+		warn(r.Leaving && len(s.Unreached) > 0, "it cannot reach the successor that is to take a shelf: %s. The keepers draw another if that lasts, but only once. "+
+			"If both are behind one router, turn on its NAT loopback", firstFew(s.Unreached))
 		warn(s.NoHoles, "this file system has no sparse files, so the host could not keep to --space, and takes nothing new. Move its folder to another, or start it with --space 0 for no limit")
 		warn(s.Unwritable, "it can make no file in its folder, and so takes nothing new. Check the disk, its inodes and quota, and who owns the folder")
 		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))

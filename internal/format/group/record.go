@@ -71,6 +71,8 @@ type Record struct {
 	Struck bool `cbor:"21,keyasint,omitempty"`
 	// Redraw has the seats that are to have new hosts, because the admin suspects a stolen key.
 	Redraw Redraw `cbor:"22,keyasint,omitzero"`
+	// SecondDraws has the seats that are to have new hosts, so that a leaving host can hand its shelf over.
+	SecondDraws SecondDraws `cbor:"600,keyasint,omitzero"`
 	// Checked means that every file of the group came by a commit that checked its encoding. That is not
 	// so once the list has grown in another way, nor of a group that was recovered or that an earlier version opened.
 	Checked bool `cbor:"30,keyasint,omitempty"`
@@ -88,6 +90,15 @@ type Loss struct {
 	Tried []HostNum `cbor:"3,keyasint,omitempty"`
 	// EndsMS is set once the seat has a new holder. The loss is over if that host stays up until then.
 	EndsMS int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// AwaitsDraw reports whether any seat is to have a new host, whatever the state of its holder.
+func (r *Record) AwaitsDraw() bool { return r.Redraw.Due.Count() > 0 || r.SecondDraws.Due.Count() > 0 }
+
+// SecondDraws has the seats whose holders a leaving host could not call as its successors.
+type SecondDraws struct {
+	Due  Indexes `cbor:"1,keyasint,omitempty"` // that have yet to move
+	Done Indexes `cbor:"2,keyasint,omitempty"` // whose holders come from such a draw
 }
 
 // Redraw is what one order to untrash has asked of a group's seats.
@@ -160,6 +171,7 @@ func (r *Record) Clone() *Record {
 		c.Losses[i].Tried = slices.Clone(c.Losses[i].Tried)
 	}
 	c.Redraw.Asked, c.Redraw.Due = slices.Clone(r.Redraw.Asked), slices.Clone(r.Redraw.Due)
+	c.SecondDraws = SecondDraws{slices.Clone(r.SecondDraws.Due), slices.Clone(r.SecondDraws.Done)}
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
 	}

@@ -44,7 +44,7 @@ func (x *index) note(rec *group.Record) {
 		x.unindexed[rec.ID] = &progress{contents: rec.Contents, listed: map[Holding]bool{}, failing: map[Holding]time.Time{}}
 	}
 	include(x.open, rec.ID, rec.Stage == group.Open)
-	include(x.faulty, rec.ID, Damaged(rec) || rec.IndexOf(group.Vacant) >= 0 || rec.Redraw.Due.Count() > 0)
+	include(x.faulty, rec.ID, Damaged(rec) || rec.IndexOf(group.Vacant) >= 0 || rec.AwaitsDraw())
 	// A map never shrinks, and after a lost catalog each copy of this one would still cost a million entries.
 	if x.mostFaulty = max(x.mostFaulty, len(x.faulty)); x.mostFaulty > 4*len(x.faulty)+1024 {
 		x.faulty, x.mostFaulty = maps.Collect(maps.All(x.faulty)), len(x.faulty)

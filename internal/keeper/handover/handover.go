@@ -195,6 +195,9 @@ func (s *Service) handOver(ctx context.Context, stray Stray, rec *group.Record, 
 	}
 	if err == nil {
 		s.noteDrop(stray, reply)
+		s.callOffSecondDraw(ctx, stray, rec)
+	} else if errors.Is(err, api.ErrSuccessorOutOfReach) {
+		s.drawAgain(ctx, stray, rec)
 	} else if rpc.CodeOf(err) == rpc.Unavailable {
 		s.above.OnFailedSuccessor(shelf)
 	}

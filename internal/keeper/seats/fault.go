@@ -171,6 +171,7 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	endLoss(rec, r.Index)
 	if r.Host != seat.Host {
 		rec.Redraw.Due.Remove(r.Index)
+		noteNewHolder(rec, r.Index)
 	}
 	seat.Host = r.Host
 	Fence(rec, r.Index, r.Order)

@@ -81,7 +81,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 // NeedsInto is [Needs], written over buffer. It is for a walk through many groups: a lost catalog has 24 million needs.
 func NeedsInto(buffer []Need, rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	needs := buffer[:0]
-	sound := len(rec.Faults) == 0 && rec.Redraw.Due.Count() == 0
+	sound := len(rec.Faults) == 0 && !rec.AwaitsDraw()
 	for i, seat := range rec.Seats {
 		h := holder(seat.Host)
 		if sound && h == (Holder{}) { // A storm has this run for millions of seats.
@@ -92,7 +92,7 @@ func NeedsInto(buffer []Need, rec *group.Record, holder func(group.HostNum) Hold
 			fault = FaultOf(rec, i)
 		}
 		reason, since := reasonFor(rec, fault, h)
-		if reason == 0 && rec.Redraw.Due.Has(i) {
+		if reason == 0 && (rec.Redraw.Due.Has(i) || rec.SecondDraws.Due.Has(i)) {
 			reason, since = Departing, h.SinceMS
 		}
 		if reason == 0 || !OwesAny(rec, i) {
