@@ -144,6 +144,8 @@ type HostDetail struct {
 	Slots   int64         `cbor:"11,keyasint"`
 	Bytes   int64         `cbor:"12,keyasint"` // on all its shelves
 	Shelves []ShelfReport `cbor:"13,keyasint"` // the least healthy first
+
+	Standbys int `cbor:"600,keyasint,omitempty"` // which are not among those
 }
 
 // ShelfReport is one shelf in a [HostDetail].

@@ -64,6 +64,9 @@ type SwarmReport struct {
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // some of those had their seats, so a key may be stolen
 
+	// Standbys lost their seats while their hosts were away, and may get them back. Each is also a stray, or in the trash, and counts as no slot.
+	Standbys int64 `json:"shelves_standby" cbor:"600,keyasint,omitempty"`
+
 	// NamesAtRisk says which loss of hosts would stop names and S3, though not files. It is no fault, and so no warning.
 	NamesAtRisk string `json:"names_at_risk,omitempty" cbor:"390,keyasint,omitempty"`
 

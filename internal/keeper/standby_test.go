@@ -58,6 +58,8 @@ func TestTwoHostsThatAreAwayInTurnShareOneSeatWithNoRebuild(t *testing.T) {
 		for round := range 4 {
 			if n := s.standbysOf(standby); n != 1 || s.standbysOf(holder) != 0 {
 				t.Fatalf("in round %d the host that was away has %d standbys", round, n)
+			} else if n := s.anyStatus().Standbys; n != 1 {
+				t.Fatalf("in round %d status counts %d standbys", round, n)
 			}
 			if round == 2 {
 				s.restartAndSettle()

@@ -53,6 +53,8 @@ func calm() api.SwarmOverview {
 func storm() api.SwarmOverview {
 	o := calm()
 	o.Age = 25 * time.Second
+	o.Report.BytesOffered, o.Report.BytesUsed, o.Report.BytesFree, o.Report.BytesAdmissible = 12<<50, 7<<50, 4<<50, 300<<40
+	o.Report.LimitedBy, o.Report.Standbys = api.LimitLinks, 1200
 	copy(o.Spare[9:], []int64{1, 12_000, 250_000, 1_400_000, 5_200_000, 13_400_000, 22_100_000, 17_637_999})
 	o.Hosts = api.Headcount{api.Good: 38_000, api.Silent: 1000, api.Gone: 1000}
 	for i := range int64(41) {
@@ -104,7 +106,7 @@ func (f *fake) Host(_ context.Context, id identity.ID) (api.HostDetail, error) {
 	if id != someHost.ID {
 		return api.HostDetail{}, rpc.Errorf(rpc.NotFound, "no such host")
 	}
-	return api.HostDetail{Host: someHost, Up: 12_500_000, Shelves: []api.ShelfReport{{Slots: 60, Bytes: 250 << 20, State: "suspect"}}}, nil
+	return api.HostDetail{Host: someHost, Up: 12_500_000, Standbys: 17, Shelves: []api.ShelfReport{{Slots: 60, Bytes: 250 << 20, State: "suspect"}}}, nil
 }
 
 func (f *fake) File(_ context.Context, cid slot.ContentID) (api.FileReport, error) {
@@ -147,6 +149,12 @@ func TestPages(t *testing.T) {
 	}{
 		{allPages[0], 200, "72,000,000 slots lost or on silent hosts, with 20 min of the deadline left. The weakest file could lose 9 more slots."},
 		{allPages[0], 200, "would heal in</dt><dd>23 min"},
+		{allPages[0], 200, "Offered</dt><dd>12 PiB"},
+		{allPages[0], 200, "Used</dt><dd>7 PiB"},
+		{allPages[0], 200, "Free</dt><dd>4 PiB"},
+		{allPages[0], 200, "Would take</dt><dd>300 TiB<small>of files, limited by the hosts' links"},
+		{allPages[0], 200, "<b>1,200</b> on standby"},
+		{allPages[2], 200, "Standbys</dt><dd>17"},
 		{allPages[0], 200, "lag <b>1.5 s"},
 		{allPages[0], 200, "These figures are 25 s old"},
 		{allPages[1] + "?page=3", 200, "101 to 150"},

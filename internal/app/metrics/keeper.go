@@ -26,6 +26,7 @@ func OfKeeper(k Keeper) Node {
 		if o := readings.Swarm; o != nil {
 			r.files(o)
 			r.repair(o)
+			r.capacity(o)
 			r.strays(o)
 			r.nodes(o)
 			r.verdicts(o)
@@ -67,19 +68,27 @@ func (r report) repair(o *api.SwarmOverview) {
 	r.gauge("swarm_hosts_overdue", "Hosts with a proof that has been due for over a quarter of the deadline.", float64(o.Report.HostsOverdue))
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
+	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
+	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
+}
+
+func (r report) capacity(o *api.SwarmOverview) {
 	r.gauge("swarm_offered_bytes", "What hosts give the swarm: seated shelves, a day's trash and free room.", float64(o.Report.BytesOffered))
+	r.gauge("swarm_used_bytes", "What seated shelves take of that.", float64(o.Report.BytesUsed))
 	r.gauge("swarm_free_bytes", "Free room on the hosts in good standing.", float64(o.Report.BytesFree))
 	r.gauge("swarm_admissible_bytes", "How many more bytes of files would be taken, before redundancy.", float64(o.Report.BytesAdmissible))
+	for _, limit := range []api.Limit{api.LimitRoom, api.LimitLinks, api.LimitDisks} {
+		r.gauge("swarm_limited_by", "Whether this limit would be the one to stop stores.", oneIf(o.Report.LimitedBy == limit), "limit", string(limit))
+	}
 	if o.Report.FullIn != nil {
 		r.gauge("swarm_full_in_seconds", "Time until stores are refused, at the mean rate of the last day.", *o.Report.FullIn)
 	}
-	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
-	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
 }
 
 func (r report) strays(o *api.SwarmOverview) {
 	r.gauge("swarm_shelves_stray", "Shelves that have no seat, and have not been handed over.", float64(o.Report.Strays))
 	r.gauge("swarm_shelves_stray_stuck", "Stray shelves that only a purge can free.", float64(o.Report.StuckStrays))
+	r.gauge("swarm_shelves_standby", "Stray or trashed shelves that may get their seats back.", float64(o.Report.Standbys))
 	r.gauge("swarm_shelves_awaiting_handover", "Lost shelves for which no host is free until it has handed another over.", float64(o.Report.AwaitingHandover))
 	r.gauge("swarm_shelves_trashed", "Shelves that hosts have moved to the trash within a day.", float64(o.Report.Trashed))
 	r.gauge("swarm_drop_surge", "Whether a keeper's key has ordered that for shelves that had their seats.", oneIf(o.Report.DropSurge))

@@ -40,7 +40,8 @@ func (k fakeKeeper) Ready(context.Context) error {
 var inAStorm = OfKeeper(fakeKeeper{&api.SwarmOverview{
 	Settings: settings.Network{Code: erasure.Code{K: 2, N: 5}, Deadline: settings.DefaultDeadline},
 	Now:      api.Sample{Lost: 12, Oldest: time.Minute}, Spare: []int64{0, 3, 6, 100},
-	Hosts: api.Headcount{api.Good: 9, api.Silent: 2}, Keepers: []api.KeeperReport{{Member: true, Down: true}, {}, {}},
+	Report: api.SwarmReport{BytesOffered: 900, BytesUsed: 300, BytesFree: 500, BytesAdmissible: 70, LimitedBy: api.LimitLinks, Standbys: 4},
+	Hosts:  api.Headcount{api.Good: 9, api.Silent: 2}, Keepers: []api.KeeperReport{{Member: true, Down: true}, {}, {}},
 }})
 
 // want returns a node's answer, which must have a status and some whole lines.
@@ -63,6 +64,11 @@ func TestAKeeper(t *testing.T) {
 	want(t, inAStorm, "/readyz", 200, "ok")
 	want(t, inAStorm, "/metrics", 200, `holdfast_ready{role="keeper"} 1`, "holdfast_swarm_least_spare_slots 1", `holdfast_swarm_files_by_spare{spare="3"} 100`,
 		"holdfast_swarm_oldest_loss_seconds 60", `holdfast_swarm_hosts{standing="banned"} 0`, "holdfast_swarm_members_down 1")
+}
+
+func TestAKeeperReportsCapacityAndTheLimitThatBinds(t *testing.T) {
+	want(t, inAStorm, "/metrics", 200, "holdfast_swarm_offered_bytes 900", "holdfast_swarm_used_bytes 300", "holdfast_swarm_free_bytes 500", "holdfast_swarm_admissible_bytes 70",
+		`holdfast_swarm_limited_by{limit="links"} 1`, `holdfast_swarm_limited_by{limit="room"} 0`, "holdfast_swarm_shelves_standby 4")
 }
 
 func TestAKeeperWithoutAQuorumDoesNotSpeakForTheSwarm(t *testing.T) {

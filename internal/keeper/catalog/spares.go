@@ -63,6 +63,21 @@ func (c *Catalog) SparesOn(host group.HostNum) map[group.ShelfID]shelves.State {
 	})
 }
 
+// Standbys returns how many standbys there are in all.
+func (c *Catalog) Standbys() int64 {
+	return read(c, func(s *state) int64 { return s.spares.standbys[s.untrash.value.Name()] })
+}
+
+// StandbysOn returns how many standbys a host has.
+func (c *Catalog) StandbysOn(host group.HostNum) (n int) {
+	for _, state := range c.SparesOn(host) {
+		if state == shelves.Standby {
+			n++
+		}
+	}
+	return n
+}
+
 // UpdateSpares applies change to the stored rows of a group's table, and does so again if it loses a race.
 func (c *Catalog) UpdateSpares(ctx context.Context, id group.ID, change func(shelves.Table) shelves.Table) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
@@ -97,10 +112,19 @@ type spares struct {
 	records  []versioned[sparesRecord]
 	position map[group.ID]uint32
 	ofHost   map[group.HostNum][]uint32
+	standbys map[uint64]int64 // by the Untrash of their records
+}
+
+func (x *spares) countStandbys(r sparesRecord, step int64) {
+	for _, row := range r.Rows {
+		if row.State == shelves.Standby {
+			x.standbys[r.Untrash] += step
+		}
+	}
 }
 
 func newSpares() spares {
-	return spares{position: map[group.ID]uint32{}, ofHost: map[group.HostNum][]uint32{}}
+	return spares{position: map[group.ID]uint32{}, ofHost: map[group.HostNum][]uint32{}, standbys: map[uint64]int64{}}
 }
 
 func (x *spares) of(id group.ID) versioned[sparesRecord] {
@@ -121,6 +145,8 @@ func (x *spares) take(id group.ID, ch change) error {
 		x.position[id], x.records = at, append(x.records, versioned[sparesRecord]{})
 	}
 	old, rows := x.records[at].value.Rows, v.value.Rows
+	x.countStandbys(x.records[at].value, -1)
+	x.countStandbys(v.value, 1)
 	x.records[at] = v
 	firstOf := func(t shelves.Table, host group.HostNum) int {
 		return slices.IndexFunc(t, func(row shelves.Row) bool { return row.Host == host })

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
-	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -42,15 +41,10 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	}
 	a := api.Account{
 		Standing: h.Standing, Conduct: s.members.ConductOf(h), Seats: s.Catalog.ShelfCount(h.Num), Complete: complete, Grace: s.Deadline.Grace(),
-		NeedsPublicAddr: v.Host(h.Num).NeedsPublicAddr,
+		NeedsPublicAddr: v.Host(h.Num).NeedsPublicAddr, Standbys: s.Catalog.StandbysOn(h.Num),
 	}
 	if seen := v.Host(h.Num); h.Standing == api.Good && seen.Record.Standing == api.Good {
 		a.Standing = seen.Standing()
-	}
-	for _, state := range s.Catalog.SparesOn(h.Num) {
-		if state == shelves.Standby {
-			a.Standbys++
-		}
 	}
 	var unknown []group.ShelfID
 	for _, shelf := range req.Shelves {

@@ -74,7 +74,7 @@ func (s *Service) statHost(ctx context.Context, from rpc.Caller, id identity.ID)
 	detail := api.HostDetail{
 		Host: s.hostReport(h), Keeper: keeper, SinceMS: h.Record.SinceMS, HeardMS: max(0, h.StatusAt.UnixMilli()),
 		Lies: h.Record.Offences[judge.Lie].Count, FailedReads: h.Record.Offences[judge.FailedRead].Count,
-		Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Building: len(h.Status.Building),
+		Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Building: len(h.Status.Building), Standbys: s.Catalog.StandbysOn(h.Record.Num),
 	}
 	if since, silent := h.ApparentSilence(); silent && detail.Host.Standing == api.Silent {
 		detail.SinceMS = since

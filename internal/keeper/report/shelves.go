@@ -20,6 +20,7 @@ func (s *Service) countWriteOffs(r *api.SwarmReport) {
 func (s *Service) reportStrays(v *view.View, r *api.SwarmReport) {
 	c := s.members.StrayTotals(v)
 	r.SlotsUnlisted, r.Strays, r.StuckStrays, r.AwaitingHandover = c.UnlistedSlots, c.Shelves, c.Stuck, c.AwaitingHandover
+	r.Standbys = s.Catalog.Standbys()
 	if r.AwaitingHandover > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the repair of %d shelves waits for a handover: "+
 			"every host that could take them still has an old shelf of the same group. Add hosts if this lasts",
