@@ -31,7 +31,7 @@ var calls = []any{
 	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, DiscardSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, ListSuccessor, AskSuccessor, AskOtherShelves, ProveSuccessor, RestoreTrash, SinceScrub, ListDrops, ShowDrop, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
-	ListSeeds, SaveRoster, ShowRoster, Locate, AssembleSlot, RelayStripe, GiveBlocks,
+	ListSeeds, ShowKeepers, SaveRoster, ShowRoster, Locate, AssembleSlot, RelayStripe, GiveBlocks,
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,

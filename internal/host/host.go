@@ -205,6 +205,7 @@ func (h *Host) route() {
 	api.Ping.Handle(h.server, h.ping)
 	api.Distrust.Handle(h.server, h.distrust)
 	api.AdoptSet.Handle(h.server, h.adoptSet)
+	api.ShowKeepers.Handle(h.server, h.showKeepers)
 	api.GiveVoucher.Handle(h.server, h.takeVoucher)
 	api.PingProbe.Handle(h.server, h.pingProbe)
 	api.Echo.Handle(h.server, echo)

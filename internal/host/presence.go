@@ -111,6 +111,11 @@ func (h *Host) adoptSet(_ context.Context, _ rpc.Caller, set identity.SignedSet)
 	return rpc.None{}, refusal(h.state.save())
 }
 
+func (h *Host) showKeepers(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+	trust := h.cfg.Self.Trust()
+	return api.Welcome{Set: trust.SignedSet(), Overruled: trust.Overruled(), Keepers: h.state.get().Keepers}, nil
+}
+
 func (h *Host) distrust(_ context.Context, _ rpc.Caller, list identity.Signed[identity.Revocations]) (rpc.None, error) {
 	if err := h.state.revoke(list); err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)

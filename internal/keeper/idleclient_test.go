@@ -1,13 +1,11 @@
 package keeper_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/wiring"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -25,19 +23,19 @@ func TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper(t *testing.T) {
 	})
 }
 
-// The first keeper stops between two of the client's questions. The client knows hosts, which the new keeper calls.
+// B2430. The first keeper stops between two of the client's questions. The client knows hosts, which the new keeper calls.
 func TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		s.put(1000)
 		time.Sleep(time.Minute)
+		idle := s.clientWith(s.operator, nil, func(o *wiring.Options) { o.KeepersOnly = false })
+		s.must(idle.Ping(t.Context()))
 		added := s.addKeeper()
+		time.Sleep(time.Minute) // Hosts hear of it. The client asks nothing meanwhile.
 		s.keeper.stop()
-		s.client.FollowHosts()
-		var cutOff error
-		if time.Sleep(time.Minute); !slices.Contains(wiring.Of(s.client).Core.Keepers.Ranked(nil), added.peer()) {
-			cutOff = errors.New("it knows no keeper that runs")
+		idle.FollowHosts()
+		if time.Sleep(time.Minute); !slices.Contains(wiring.Of(idle).Core.Keepers.Ranked(nil), added.peer()) {
+			t.Error("it knows no keeper that runs")
 		}
-		knownbug.Shows(t, "B2430", cutOff)
 	})
 }

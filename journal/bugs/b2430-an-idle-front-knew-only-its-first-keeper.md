@@ -1,6 +1,6 @@
 # B2430: a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model saw an S3 write fail just after one member had become three, with the first stopped. Another repeated it on real processes, with two fronts whose configs named only that keeper (P28, P261).
@@ -13,14 +13,14 @@ A client asked who the keepers are only when it had a request.
 ## Fix
 `Client.FollowHosts` also asks that, every ten seconds. The front now calls it, as the gateway did.
 
-## Cost
-An idle front or gateway makes a small call or two to a keeper every ten seconds, and tries once a second while none answers.
+A second model reopened this, since a program whose keepers all stopped within ten seconds of the others' start stayed cut off. Hosts now give anyone their newest set and the keepers that they know.
+While no keeper answers, such a program asks three of its hosts every ten seconds. It takes a list of keepers only from one that is in the signed set and has answered, so a host cannot displace a true address.
+Commands that run once do not ask hosts, so a config that has lain unused still needs a keeper that it names.
 
-## What is left
-A program whose keepers all stop within ten seconds of the others' start stays cut off, like one that was not running. Give it a new config.
-A model that wrote none of the fix reopened this. The hosts that it knows could tell it of the new keepers, which has not been tried.
+## Cost
+An idle front or gateway makes a small call or two to a keeper every ten seconds, and tries once a second while none answers. It then also makes up to twelve calls every ten seconds, to hosts and the keepers that they name.
 
 ## Tests
-`TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` in `internal/keeper`, which failed without the fix.
-On real processes, in one run of the second finder's script, all seven fronts and gateways went on after the first keeper was removed, and after their own restart.
-Expected failure: `TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt`.
+The expected failure could never have passed, since its client was set to ask no host. It now has the usual client, and hosts have a minute to hear of the keeper.
+`TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` and `TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt` in `internal/keeper`, which failed without their fixes, and `TestAHostCannotMisleadAClientAboutKeepers` in `internal/client/core`.
+On real processes, in one run of the second finder's script, all seven fronts and gateways went on after the first keeper was removed, and after their own restart. That was before hosts were asked.

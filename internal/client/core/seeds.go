@@ -119,11 +119,19 @@ func (s *Seeds) refresh() {
 	})
 }
 
-// FollowHosts keeps up the lists of keepers and seeds until the client is closed.
+// searchInterval is the pause between two searches for keepers through hosts.
+const searchInterval = 10 * time.Second
+
+// FollowHosts keeps up the lists of keepers and seeds until the client is closed. While no keeper that it knows answers, it asks hosts for others.
 func (c *Core) FollowHosts() {
 	go func() {
+		searched := time.Now()
 		for c.Seeds.refresh(); pause.For(c.Life, time.Second); {
 			_, _ = c.Welcome(c.Life) // It asks only for a list that is due. If no keeper answers, both stand.
+			if time.Since(searched) >= searchInterval && !c.Keepers.InTouch() && !c.Seeds.off {
+				c.Keepers.FindThrough(c.Life, c.Seeds.Known(), c.Seeds.MinScope(netip.Addr{}), c.LookupTime())
+				searched = time.Now()
+			}
 		}
 	}()
 }

@@ -1,17 +1,21 @@
 package core_test
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	. "github.com/ferrowood/holdfast/internal/client/clienttest"
 	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -46,4 +50,34 @@ func TestARunningClientUsesHostsThatWereWrittenDownSinceItStarted(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestAHostCannotMisleadAClientAboutKeepers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := NewSwarm(t, 2, 0)
+		first, second := s.Keepers[0].Peer, s.Keepers[1].Peer
+		host := rpctest.Start(t, s.Network.Anyone())
+		var named atomic.Pointer[rpc.Peer]
+		api.ShowKeepers.Handle(host.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+			return api.Welcome{Set: s.Set, Keepers: []rpc.Peer{*named.Load()}}, nil
+		})
+		api.Hello.Handle(host.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+			return api.Welcome{Set: s.Set, Keepers: []rpc.Peer{{ID: second.ID, Addr: host.Peer.Addr}}}, nil
+		})
+		for name, c := range map[string]struct {
+			keeper rpc.Peer
+			learns bool
+		}{
+			"a keeper":                     {second, true},
+			"a keeper at a wrong address":  {rpc.Peer{ID: second.ID, Addr: host.Peer.Addr}, false},
+			"a key that is not in the set": {host.Peer, false},
+		} {
+			named.Store(&c.keeper)
+			keepers := api.NewKeepers(rpctest.Client(t, s.Network.Anyone()), []rpc.Peer{first})
+			keepers.FindThrough(t.Context(), []rpc.Peer{host.Peer}, rpc.ThisMachine, time.Second)
+			if known := keepers.Ranked(nil); slices.Contains(known, second) != c.learns || !c.learns && len(known) != 1 {
+				t.Errorf("told of %s, it knows %v", name, known)
+			}
+		}
+	})
 }

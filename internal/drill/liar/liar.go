@@ -124,6 +124,7 @@ func New(config Config) *Host {
 	pass(h, api.Locate)
 	pass(h, api.SaveRoster)
 	pass(h, api.ShowRoster)
+	pass(h, api.ShowKeepers)
 	pass(h, api.Verify)
 	pass(h, api.SaveCommitNote)
 	pass(h, api.ShowCommitNotes)
