@@ -153,7 +153,9 @@ func TestAStolenKeeperThatCallsTheNetworkOpenGetsNothingAcknowledged(t *testing.
 	op.awaitStoring(1, 4)
 	want(t, done, "invitation", "hosts", "--dir", in("net"), "--close")
 	want(t, done, "invitation", "hosts", "--dir", in("net"), "--close", "--yes")
-	want(t, usage, "invitation", "list", "--dir", in("stolen")) // That old copy would call the network open.
+	if o := want(t, done, "invitation", "list", "--dir", in("stolen")); strings.Contains(o.String(), "network is open") {
+		t.Errorf("the old copy goes by its own set: %v", o)
+	}
 	op.put(someFiles(63, 1000)...)
 	stopHosts()
 	stopKeeper()

@@ -5,7 +5,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -63,11 +61,7 @@ func testOwnKey(t *testing.T, d dev) {
 	}
 
 	want(t, 0, "operator", "add", "--dir", d.networkDir(), "--names-of", id, "-o", in("by ID.toml"), "heir")
-	var refused error
-	if o := run(t, "operator", "add", "--dir", d.networkDir(), "--names-of", "explorer", "-o", in("by name.toml"), "second-heir"); o.status != 0 {
-		refused = fmt.Errorf("%v", o)
-	}
-	knownbug.Shows(t, "B3261", refused)
+	want(t, 0, "operator", "add", "--dir", d.networkDir(), "--names-of", "explorer", "-o", in("by name.toml"), "second-heir") // B3261
 }
 
 // copyOf returns a folder with some of the files of a network's.

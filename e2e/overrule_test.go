@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B1401 and B2300. All that is left of the keepers and the admin's folder is a copy from before a change of members and of code.
@@ -69,7 +67,8 @@ func TestAnOldFolderRecoversFilesOfALaterCodeOnceTheDeadMembersAreRemoved(t *tes
 	alice.get(files...)
 }
 
-func TestAnOldFolderCanOverruleThoughAllItsKeepersAreGone(t *testing.T) {
+// B2432.
+func TestAnOldFolderBuildsOnTheNewestSetThoughAllItsKeepersAreGone(t *testing.T) {
 	t.Parallel()
 	root, port := t.TempDir(), freePorts(13)
 	admin, old := filepath.Join(root, "network"), filepath.Join(root, "old")
@@ -90,9 +89,21 @@ func TestAnOldFolderCanOverruleThoughAllItsKeepersAreGone(t *testing.T) {
 	want(t, done, "keeper", "members", "--dir", admin, "3")
 	alice.awaitStoring(3, 4)
 	stopFirst()
-	var refused error
-	if o := run(t, "keeper", "announce", "--overrule", "--dir", old, "--timeout", "1s"); !bytes.Contains(o.stdout.Bytes(), []byte(loopback(port+3))) {
-		refused = fmt.Errorf("it has not found the keepers that run: %v", o)
+	eventually := func(args ...string) {
+		t.Helper()
+		before(t, time.Now().Add(waitLimit), func() error { // The first member may have been the leader.
+			if o := run(t, args...); o.status != done {
+				return errors.New(o.String())
+			}
+			return nil
+		})
 	}
-	knownbug.Shows(t, "B2432", refused)
+	eventually("operator", "quota", "--dir", old, "operator", "1GB")
+	if o := want(t, done, "keeper", "announce", "--overrule", "--dir", old, "--timeout", waitLimit.String()); bytes.Count(o.stdout.Bytes(), []byte("member ")) != 3 {
+		t.Fatalf("it has not kept the members that run: %v", o)
+	}
+	eventually("code", "--dir", old, "rs")
+	files := someFiles(62, 1000)
+	alice.tryPut(done, files, "--timeout", waitLimit.String())
+	alice.get(files...)
 }

@@ -90,6 +90,7 @@ An entry describes the code as it was then, so it may name files that have since
 | entry | in short |
 |---|---|
 | [The network's key signs the set of keepers, the code and the deadline](the-network-signs-a-set.md) | A removed keeper can give no more orders. |
+| [An old copy of the admin's folder takes the newest set](an-old-folder-takes-the-newest-set.md) | A backup goes on from where the lost folder stopped, and undoes nothing. |
 | [The trash, `untrash` and `purge`](the-trash-and-the-ways-out.md) | A week in which to undo an attack. |
 | [One table of offences and one probe, but not one limiter](one-table-and-one-probe.md) | What was merged, and what had to stay apart. |
 | [Repair must not feed itself](repair-must-not-feed-itself.md) | One stall is one offence, dismissals pause, and test reads keep to a share of a link. |

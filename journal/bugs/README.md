@@ -642,9 +642,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
 | [B2403](b2403-a-pack-was-restored-as-a-file.md) | `get --list` of what `verify --json --name` printed wrote a pack under a file's path | fixed |
-| [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start | **partly fixed** |
+| [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start | fixed |
 | [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
-| [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | **open** |
+| [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | fixed |
 | [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | **open** |
 | [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if an overrule brings it back | **open** |
 | [B2435](b2435-the-old-release-refuses-a-changed-folder.md) | after a change of members, release 0.1.0 cannot read the admin's folder | no bug |
@@ -694,7 +694,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that was listed late, and could not be rebuilt, cost sound hosts their seats | **open** |
 | [B2880](b2880-a-lost-catalog-forgets-an-invitation.md) | after a lost catalog, an upgraded network stored with no limit and without its admin's word on sides | fixed |
 | [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | fixed |
-| [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | **open** |
+| [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | fixed |
 | [B2900](b2900-keys-passed-in-letters-and-some-tars.md) | keys passed the search in letters, and in some plain tars | fixed |
 | [B2901](b2901-a-secret-in-a-terse-note.md) | a secret in a note that neither begins nor is named like one is stored | **limit** |
 | [B3000](b3000-one-invitation-waits-for-sides.md) | an upgraded network with one invitation takes no store after a lost catalog, until its admin signs that it has no sides | **open** |
@@ -708,9 +708,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
 | [B3260](b3260-an-unmarked-retry-was-dated-late.md) | Debian's aws-cli does not mark its retries, so its sync still missed a rewrite | fixed |
-| [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` does not take the name of an operator that made its own key | **open** |
+| [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` did not take the name of an operator that made its own key | fixed |
 | [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | after a time with no keeper and a clock that was put back, `proved_after` was too late | fixed |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
+| [B3281](b3281-host-leave-waited-for-a-successor-out-of-reach.md) | `host leave` waited in silence for a successor that it could not call | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
 | [B3340](b3340-a-file-from-a-closed-gap-replaced-another.md) | a restore put one file over another, and exited 0 | fixed |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |

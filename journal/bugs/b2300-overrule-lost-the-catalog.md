@@ -17,7 +17,9 @@ A copy with two `keeper remove`s after the overrule holds: all 16 files were lis
 
 We did not build a refusal while there is no quorum, since it would leave no way out when the other members are gone.
 
-**What is left:** a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has. Overrule those only while all members run, and `status` has no warning.
+An old copy now [takes the newest set](../an-old-folder-takes-the-newest-set.md) if most of its members answer, and `--overrule` then changes nothing.
+
+**What is left,** if they do not, or the copy has changes of its own: a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has.
 A later model found a third case. If a mistaken overrule has made a removed keeper the lone member, overruling from the right copy loses the catalog, since [B2307](b2307-overrule-brought-back-a-removed-keeper.md)'s fix keeps removed keys out. Files stay readable.
 
 ## Tests

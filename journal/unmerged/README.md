@@ -9,4 +9,3 @@ So did those at B840, B1705 and B2286, of which all but the first are plain diff
 That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
 That at B3140 has never been compiled.
-`leave-capacity-and-sets.patch` has a second draw for a successor that a leaving host cannot reach, capacity in the metrics and the dashboard, and sets from hosts. Its own tests pass, but the whole suites have not run, and the judge does not know of the second draw.

@@ -15,7 +15,7 @@ func (n *Network) GrantOf(name string) string { return filepath.Join(n.dir, name
 // AdmitKey is [Network.AddSuccessor] for a key that its operator has made. It writes a grant, which holds no secret.
 // If it is cut off, or the grant is lost, it can be called again.
 func (n *Network) AdmitKey(id identity.ID, grant identity.Grant, path string, owner *identity.ID) error {
-	operator := Operator{ID: id, Name: grant.Name, Quota: grant.Quota, Owner: owner}
+	operator := Operator{ID: id, Name: grant.Name, Quota: grant.Quota, Owner: owner, OwnKey: true}
 	known, again := n.issued()[id]
 	switch {
 	case exists(path):

@@ -58,8 +58,8 @@ func (n *Network) enrol(addr string) *identity.Self {
 // appendKeeper records a keeper under the next free folder name.
 func (n *Network) appendKeeper(peer rpc.Peer) {
 	k := keeper{peer, 1}
-	if len(n.record.Keepers) > 0 {
-		k.Number += n.record.Keepers[len(n.record.Keepers)-1].Number
+	for _, other := range n.record.Keepers {
+		k.Number = max(k.Number, other.Number+1)
 	}
 	for exists(filepath.Join(n.dir, k.folder())) { // A removed keeper's may still be in use.
 		k.Number++

@@ -29,6 +29,7 @@ type Network struct {
 	record record
 	// resumed means that [Network.FinishWrites] has found a command cut off.
 	resumed bool
+	foreign *foreignSet // nil unless [Network.CatchUp] has had to leave one
 }
 
 // record is the folder's own account of the network.
@@ -37,10 +38,10 @@ type record struct {
 	Keepers  []keeper        `toml:"keepers"` // the members come first
 	Members  int             `toml:"members"`
 	Former   []formerMembers `toml:"former_members,omitempty"`
-	// Sets are all that this folder has signed or overruled, oldest first. One that the swarm has
+	// Sets are all that this folder has signed, taken or overruled, oldest first. One that the swarm has
 	// and this lacks is from another copy of the folder, unless it has been overruled.
 	Sets      []identity.SignedSet `toml:"sets"`
-	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set
+	Overruled uint64               `toml:"overruled,omitzero"`  // the number of the last such set, or of the last that it has skipped
 	Unwritten bool                 `toml:"unwritten,omitempty"` // the other files may be older than this one; see [Network.publish]
 	Pending   *pending             `toml:"pending,omitempty"`
 	Operators []Operator           `toml:"operators,omitempty"` // that this folder has issued
@@ -68,7 +69,13 @@ type keeper struct {
 	Number int `toml:"number"` // names its folder, whichever keepers are removed
 }
 
-func (k keeper) folder() string { return fmt.Sprint("keeper-", k.Number) }
+// folder goes by the ID for a keeper that came with another copy's set. A number could be that of another keeper in that copy.
+func (k keeper) folder() string {
+	if k.Number == 0 {
+		return "keeper-" + k.ID.Short()
+	}
+	return fmt.Sprint("keeper-", k.Number)
+}
 
 // Exists reports whether dir holds a network.
 func Exists(dir string) bool { return exists(recordFile(dir)) }

@@ -22,7 +22,7 @@ func (n *Network) AskForSeeds(ctx context.Context) (seeds []rpc.Peer, _ error) {
 
 // WriteSeeds names some hosts in the guests' invitation, the readers' config, and the first operator's if that
 // is still in the network's folder. Configs that are made later name them too. It locks the folder.
-func WriteSeeds(dir string, seeds []rpc.Peer) error {
+func WriteSeeds(ctx context.Context, dir string, seeds []rpc.Peer) error {
 	for _, host := range seeds {
 		if _, _, err := config.SplitAddr(host.Addr); err != nil {
 			return err
@@ -38,6 +38,11 @@ func WriteSeeds(dir string, seeds []rpc.Peer) error {
 		return err
 	} else if err := n.FinishWrites(); err != nil {
 		return err
+	}
+	if n.CatchUp(ctx) {
+		if err := n.SaveCaughtUp(); err != nil {
+			return err
+		}
 	}
 	n.record.Seeds = seeds[:min(len(seeds), api.MaxSeeds)]
 	if err := n.publish(); err != nil || !exists(n.OperatorConfig()) {

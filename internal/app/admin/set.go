@@ -124,10 +124,15 @@ func (n *Network) RequireCurrent(ctx context.Context) error {
 }
 
 func (n *Network) checkOwn(newest *identity.Trust) error {
-	if n.isForeign(newest) {
-		return usagef("the swarm obeys a set that another copy of %s signed: use that copy. If it is lost, `holdfast keeper announce --overrule` makes this one's keepers the network's", n.dir)
+	if !n.isForeign(newest) {
+		return nil
 	}
-	return nil
+	why := "has yet to take it: run this again, or"
+	if n.foreign != nil {
+		why = fmt.Sprintf("cannot take it, since %v. Mend that if you can, or", n.foreign.reason)
+	}
+	return usagef("the swarm obeys a set that another copy of %s signed, and this one %s use that copy. "+
+		"As a last resort, `holdfast keeper announce --overrule` makes this one's keepers the network's", n.dir, why)
 }
 
 func (n *Network) isForeign(newest *identity.Trust) bool {
@@ -145,21 +150,29 @@ func (n *Network) awaitSet(ctx context.Context) (_ *identity.Trust, answered boo
 	return nil, false
 }
 
-// askForSet returns a trust that holds the newest set of the keepers that answer, if any do.
+// askForSet returns a trust that holds the newest set of the keepers that answer, if any do, or the one that [Network.CatchUp] could not take.
 func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identity.Trust {
 	newest := identity.NewTrust(n.self.Network())
 	n.callEach(ctx, timeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
 		if err == nil {
-			_, err = newest.Adopt(append([]identity.SignedSet{welcome.Set}, welcome.Overruled...)...)
+			err = adopt(newest, welcome)
 		}
 		return err
 	})
+	if f := n.foreign; f != nil && n.isForeign(f.newest) { // Perhaps only hosts have shown it.
+		_ = adopt(newest, api.Welcome{Set: f.newest.SignedSet(), Overruled: f.newest.Overruled()})
+	}
 	return newest
 }
 
+func adopt(trust *identity.Trust, welcome api.Welcome) error {
+	_, err := trust.Adopt(append([]identity.SignedSet{welcome.Set}, welcome.Overruled...)...)
+	return err
+}
+
 // Overrule signs this folder's keepers and settings again, under a higher number
-// than any that the keepers know of. The network stays closed if the other copy closed it, keeps that one's sides, and what that revoked stays revoked.
+// than any that the keepers know of. The network stays closed if the other copy closed it, keeps that one's sides, with its code if they need it, and what that revoked stays revoked.
 func (n *Network) Overrule(ctx context.Context) error {
 	newest := n.askForSet(ctx, helloTimeout)
 	if !n.isForeign(newest) {
@@ -169,6 +182,9 @@ func (n *Network) Overrule(ctx context.Context) error {
 	n.record.Closed = n.record.Closed || newest.Set().Closed
 	if sides := newest.Set().Sides; len(sides) > 0 {
 		n.record.Sides, n.record.NoSides = sides, false
+		if checkSides(sides, n.describeSet().Code) != nil {
+			n.record.Settings = n.record.Settings.WithCode(newest.Set().Code).Pinned()
+		}
 	}
 	n.record.revoke(newest.Set().RevokedInvitations...)
 	last := max(n.record.Overruled, n.SetNumber())

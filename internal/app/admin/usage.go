@@ -21,6 +21,8 @@ type Operator struct {
 	Quota int64       `json:"quota" toml:"quota,omitzero"` // zero for no limit, or if the name is unknown
 	// Owner is that of the names that it writes to, if they are another key's. Release 0.1.0 neither records nor reads it.
 	Owner *identity.ID `json:"-" toml:"owner,omitempty"`
+	// OwnKey means that the operator made the key itself. The folder then never had its config, and Owner is sure.
+	OwnKey bool `json:"-" toml:"own_key,omitempty"`
 
 	Used    int64 `json:"used" toml:"-"` // in the bytes that a quota counts
 	Revoked bool  `json:"revoked" toml:"-"`
@@ -36,6 +38,12 @@ func operatorOf(c config.Client) Operator {
 
 // OwnerOf returns the owner of the names that a key writes to. If the folder does not know, that is taken to be the key itself.
 func (n *Network) OwnerOf(key identity.ID) identity.ID { return *cmp.Or(n.issued()[key].Owner, &key) }
+
+// KnowsOwnerOf reports whether [Network.OwnerOf] is sure without the key's config.
+func (n *Network) KnowsOwnerOf(key identity.ID) bool {
+	o := n.issued()[key]
+	return o.OwnKey || o.Owner != nil
+}
 
 // QuotaOf returns the quota that a key was made with. It is zero for no limit, or if the folder does not know.
 func (n *Network) QuotaOf(key identity.ID) int64 { return n.issued()[key].Quota }

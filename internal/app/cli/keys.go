@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"time"
@@ -16,13 +17,21 @@ import (
 )
 
 // runOnNetwork has cmd open the network's folder, named by --dir, for run, which must not change it.
+// It sees the swarm's newest set, but the folder may be read-only and keeps its own.
 func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
-	return openNetwork(cmd, admin.Open, run)
+	return openNetwork(cmd, admin.Open, onNewestSet(cmd, run))
 }
 
 // listNetwork is [runOnNetwork] for a command that does not need the network's key.
 func listNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
-	return openNetwork(cmd, admin.OpenToList, run)
+	return openNetwork(cmd, admin.OpenToList, onNewestSet(cmd, run))
+}
+
+func onNewestSet(cmd *cobra.Command, run func(*admin.Network, []string) error) func(*admin.Network, []string) error {
+	return func(network *admin.Network, args []string) error {
+		network.CatchUp(cmd.Context())
+		return run(network, args)
+	}
 }
 
 func openNetwork(cmd *cobra.Command, open func(dir string) (*admin.Network, error), run func(*admin.Network, []string) error) *cobra.Command {
@@ -37,10 +46,24 @@ func openNetwork(cmd *cobra.Command, open func(dir string) (*admin.Network, erro
 	return cmd
 }
 
-// changeNetwork is [runOnNetwork] for a command that may write to the folder. It locks
-// that before it reads it, or else one of two commands could undo the other.
+// changeNetwork is [runOnNetwork] for a command that may write to the folder. That gets the swarm's newest set first.
 func changeNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
-	openAndRun := runOnNetwork(cmd, finishingChanges(cmd, run)).RunE
+	return changeFolder(cmd, func(network *admin.Network, args []string) error {
+		if had := network.SetNumber(); network.CatchUp(cmd.Context()) {
+			if err := network.SaveCaughtUp(); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "This copy of the network's folder had set %d. It has taken set %d from the swarm, with these keepers:\n%s",
+				had, network.SetNumber(), describeKeepers(network))
+		}
+		return run(network, args)
+	})
+}
+
+// changeFolder is [changeNetwork] for a command that needs no swarm. It locks the folder
+// before it reads it, or else one of two commands could undo the other.
+func changeFolder(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
+	openAndRun := openNetwork(cmd, admin.Open, finishingChanges(cmd, run)).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dir := cmd.Flag("dir").Value.String(); admin.Exists(dir) {
 			unlock, err := config.Lock(dir)
@@ -140,7 +163,7 @@ With --public-key no key is made, and the file is a grant, which holds no secret
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
 	namesOf := cmd.Flags().String("names-of", "", "take over the names of this `operator`: its name, ID or config file, or the OWNER in LABEL~OWNER")
 	publicKey := cmd.Flags().String("public-key", "", "admit the key with this `ID`, which its operator has made; the default file is then NAME.grant")
-	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
+	return changeFolder(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]
 		if name != filepath.Base(name) {
 			return usagef("%q is a path: give a name, and the path after -o", name)
@@ -195,8 +218,8 @@ config file, or any node's ID. The files that an operator stored stay.`,
 	})
 }
 
-// resolveKey also returns the owner of the names that the key writes to, which only its config shows.
-// That is zero for a name whose config has gone.
+// resolveKey also returns the owner of the names that the key writes to.
+// That is zero for a name whose config has gone, unless the folder's record says.
 func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ error) {
 	if id, err := identity.ParseID(key); err == nil {
 		return id, id, nil
@@ -213,7 +236,9 @@ func resolveKey(network *admin.Network, key string) (id, owner identity.ID, _ er
 			return client.Self.ID(), client.Self.ID(), nil
 		}
 	}
-	if id, ok := network.OperatorNamed(key); ok {
+	if id, ok := network.OperatorNamed(key); ok && network.KnowsOwnerOf(id) {
+		return id, network.OwnerOf(id), nil
+	} else if ok {
 		return id, identity.ID{}, nil
 	}
 	return id, owner, usagef("%q is neither an ID, nor the name or config of one of this network's operators", key)

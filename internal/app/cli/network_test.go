@@ -78,24 +78,26 @@ func runIn(t *testing.T, dir, line string) (string, error) {
 }
 
 func TestAnOlderCopyRevokesTheInvitationThatHasTheNameNow(t *testing.T) {
-	n := newTestNetwork(t)
-	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
-	n.run(n.dir, "invitation add partner")
-	beforeRevoking := n.copy()
-	n.run(n.dir, "invitation revoke partner")
-	n.run(n.dir, "invitation add partner")
-	_, second, err := config.LoadInvitation(n.InvitationFileOf("partner"))
-	n.check(err)
+	for _, backUp := range []func(testNetwork) string{testNetwork.copy, testNetwork.fork} {
+		n := newTestNetwork(t)
+		api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
+		n.run(n.dir, "invitation add partner")
+		beforeRevoking := backUp(n)
+		n.run(n.dir, "invitation revoke partner")
+		n.run(n.dir, "invitation add partner")
+		_, second, err := config.LoadInvitation(n.InvitationFileOf("partner"))
+		n.check(err)
 
-	n.run(beforeRevoking, "keeper announce --overrule")
-	if n.run(beforeRevoking, "invitation revoke partner"); n.trust.Set().Honours(second.ID()) {
-		t.Error("the invitation of that name still works")
+		n.run(beforeRevoking, "keeper announce --overrule")
+		if n.run(beforeRevoking, "invitation revoke partner"); n.trust.Set().Honours(second.ID()) {
+			t.Error("the invitation of that name still works")
+		}
 	}
 }
 
 func TestOverrulingForgetsNoCode(t *testing.T) {
 	n := newTestNetwork(t)
-	older := n.copy()
+	older := n.fork()
 	n.run(n.dir, "code msr")
 	between := n.trust.Set().Code
 	n.run(n.dir, "code rs")
@@ -173,16 +175,21 @@ func TestAPrivateInvitationIsRefusedAsAnArgument(t *testing.T) {
 	}
 }
 
-func TestAnOlderCopyHandsOutNoInvitation(t *testing.T) {
+func TestAnOlderCopyHandsOutNoInvitationWithAnOldSet(t *testing.T) {
 	n := newTestNetwork(t)
 	api.ListSeeds.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) ([]rpc.Peer, error) {
 		return []rpc.Peer{{ID: identity.ID{1}, Addr: "127.0.0.1:1"}}, nil
 	})
-	older := n.copy()
+	forked, copies := n.fork(), []string{n.copy(), n.copy()}
 	n.run(n.dir, "code msr")
-	for _, line := range []string{"invitation add partner", "invitation refresh"} {
-		if _, err := runIn(t, older, line); rpc.CodeOf(err) != rpc.Usage {
+	for i, line := range []string{"invitation add partner", "invitation refresh"} {
+		if _, err := runIn(t, forked, line); rpc.CodeOf(err) != rpc.Usage {
 			t.Errorf("%s gave %v", line, err)
+		}
+		n.run(copies[i], line)
+		invitation, _, err := config.LoadInvitation(n.open(copies[i]).GuestInvitationFile())
+		if n.check(err); !invitation.Set.Equal(n.trust.SignedSet()) {
+			t.Errorf("%s has written an old set", line)
 		}
 	}
 }
@@ -200,11 +207,11 @@ func TestAnOlderCopyChecksBeforeItRevokesAKeyThatMayBeAKeepers(t *testing.T) {
 	api.Revoke.Handle(n.keeper, func(context.Context, rpc.Caller, identity.Signed[identity.Revocations]) (rpc.None, error) {
 		return rpc.None{}, nil
 	})
-	older := n.copy()
+	behind, forked := n.copy(), n.fork()
 	n.run(n.dir, "keeper add 127.0.0.1:1")
 	keeper := n.trust.Set().Keepers[1]
 	n.run(n.dir, "keeper remove keeper-2")
-	for range 2 {
+	for _, older := range []string{behind, behind, forked, forked} {
 		if _, err := runIn(t, older, "operator revoke "+keeper.String()); rpc.CodeOf(err) != rpc.Conflict {
 			t.Errorf("under set %d it gave %v", n.trust.Set().Number, err)
 		}

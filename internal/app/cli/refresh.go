@@ -42,5 +42,5 @@ func refreshSeeds(ctx context.Context, cmd *cobra.Command, network *admin.Networ
 	if err != nil {
 		return 0, err
 	}
-	return len(seeds), admin.WriteSeeds(cmd.Flag("dir").Value.String(), seeds)
+	return len(seeds), admin.WriteSeeds(ctx, cmd.Flag("dir").Value.String(), seeds)
 }

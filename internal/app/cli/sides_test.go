@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -93,15 +92,15 @@ func TestSidesThatMakeNoSenseOrWouldStopStoresAreRefused(t *testing.T) {
 	}
 }
 
+// B2882.
 func TestAnOldFolderCanOverruleThoughTheSidesDoNotFitItsCode(t *testing.T) {
 	n := newTestNetwork(t)
 	n.withHosts(map[string]int{"default": 30, "lab": 30})
 	n.run(n.dir, "code rs --k 12 --n 16")
-	older := n.copy()
+	older := n.fork()
 	n.run(n.dir, "code rs --k 8 --n 24")
 	n.run(n.dir, "invitation sides default lab --yes")
-	_, err := runIn(t, older, "keeper announce --overrule")
-	knownbug.Shows(t, "B2882", err)
+	n.run(older, "keeper announce --overrule")
 	if n.trust.Set().SidesInForce() != 2 {
 		t.Error("overruling has undone the sides")
 	}

@@ -41,7 +41,7 @@ func (s *swarm) launch(ctx context.Context, nodes *fleet.Fleet) error {
 	if err := w.await(ctx); err != nil {
 		return err
 	}
-	if err := admin.WriteSeeds(networkDir(s.dir), w.answeringHosts()); err != nil || !w.mayFound() {
+	if err := admin.WriteSeeds(ctx, networkDir(s.dir), w.answeringHosts()); err != nil || !w.mayFound() {
 		return err
 	}
 	if err := s.network.ConfirmNew(); err != nil { // No other copy of this folder runs these hosts.
