@@ -73,12 +73,14 @@ func plot(title string, samples []api.Sample, label func(float64) string, r rule
 		}
 		c.Paths = append(c.Paths, path{t.class, "M" + points.String(), fmt.Sprintf("M%.0f,100 %s1000,100Z", x(samples[0]), &points)})
 	}
-	c.Grid = []level{{100, "0"}}
+	if r.level == 0 || r.level > 0.3*top { // or the labels would collide
+		c.Grid = append(c.Grid, level{100, "0"})
+	}
 	if r.level > 0 {
 		c.Rule = &level{percent(y(r.level)), r.name}
 		c.Grid = append(c.Grid, level{c.Rule.Y, label(r.level)})
 	}
-	if r.level < 0.7*top { // or the labels would collide
+	if r.level < 0.7*top { // likewise
 		c.Grid = append(c.Grid, level{0, label(top)})
 	}
 	return c
