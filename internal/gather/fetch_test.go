@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -477,6 +478,7 @@ func TestFetchReturnsTheCallersOwnErrors(t *testing.T) {
 		if _, err := s.Fetch(t.Context(), s.location(0), failingWriter{io.ErrClosedPipe}, 0, 5*mib); err != io.ErrClosedPipe {
 			t.Errorf("got %v, want the writer's error", err)
 		}
+		synctest.Wait() // for the reads that it has cancelled
 		for _, h := range s.hosts {
 			h.silent = true
 		}
