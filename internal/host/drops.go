@@ -32,7 +32,7 @@ func loadDrops(fsys disk.FS) *savedDrops {
 	return d
 }
 
-// keepOrder records the order of a handover. One with no successor can drop only a shelf that has no kept slot.
+// keepOrder records the order of a handover. One with no successor can drop only a shelf that keeps no slot for good.
 // A full disk must not keep a shelf from leaving, so a failure is only logged.
 func (h *Host) keepOrder(ho handover) {
 	if ho.Successor == nil {

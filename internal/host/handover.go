@@ -155,7 +155,7 @@ func (h *Host) checkWaiver(ho handover) error {
 	return h.store.CheckWaiver(ho.Label.Shelf, ho.waived, ho.nonce)
 }
 
-// handOver moves a shelf to the trash once its successor has proved every kept slot. It first asks the
+// handOver moves a shelf to the trash once its successor has proved every kept slot, but for temporary ones in a group that has ended. It first asks the
 // successor what it lacks. That reveals no challenge, so the shelf goes on serving meanwhile, and keeps its
 // turn.
 func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error) {
@@ -169,7 +169,11 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	} else if slices.Contains(h.rebuilder.Building(), id) {
 		return api.DropReply{}, errBeingRebuilt
 	}
-	kept, err := h.store.KeptUnder(ho.Label)
+	owedUnder := h.store.KeptUnder
+	if ho.Expired {
+		owedUnder = h.store.PermanentUnder
+	}
+	kept, err := owedUnder(ho.Label)
 	if errors.Is(err, shelf.ErrMissing) {
 		return api.DropReply{}, nil
 	} else if err != nil {
@@ -198,8 +202,11 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	if !h.handovers.takeTurn(id, settings.Network{Deadline: deadline}.ProofPeriod()) {
 		return rpc.Errorf(rpc.Busy, "a handover of this shelf failed less than a period ago")
 	}
-	cause := h.causeOfMove(id)
-	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error {
+	cause, drop := h.causeOfMove(id), h.store.Drop
+	if ho.Expired {
+		drop = h.store.Expire
+	}
+	dropped, err := drop(ho.Label, func(kept group.List) error {
 		if err := h.challengeSuccessor(ctx, ho, kept); err != nil {
 			return err
 		} else if err := h.checkWaiver(ho); err != nil {
@@ -208,7 +215,10 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 		h.keepOrder(ho)                             // before the drop, of which the next ping tells
 		return cmp.Or(h.checkSigner(ho), ctx.Err()) // The keeper calls a drop off if the group is no longer whole.
 	})
-	if dropped {
+	if dropped && ho.Expired && ho.Successor == nil {
+		h.handovers.forget(id)
+		h.log.Info("moved a shelf to the trash, as its term has ended", "group", id.Group, "index", id.Index)
+	} else if dropped {
 		h.handovers.forget(id)
 		h.noteMove(cause)
 		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor, "cause", cause)

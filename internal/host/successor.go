@@ -112,7 +112,14 @@ func (h *Host) proveSuccessor(ctx context.Context, from rpc.Caller, req api.Succ
 		for _, p := range req.Places {
 			c.Offsets = append(c.Offsets, p.Offset)
 		}
-		if answer, err = h.proveBy(ctx, from, c, (*slot.Stored).ProveForHandover); err != nil {
+		// A temporary copy has the same cells as a permanent one, so it could pass for it.
+		proveSame := func(stored *slot.Stored, seed slot.Seed, offset int64) ([]byte, error) {
+			if !req.Places.Has(group.Place{Offset: offset, Entry: stored.Entry}) {
+				return nil, rpc.Errorf(rpc.NotFound, "another file's slot is at offset %d", offset)
+			}
+			return stored.ProveForHandover(seed, offset)
+		}
+		if answer, err = h.proveBy(ctx, from, c, proveSame); err != nil {
 			return err
 		}
 		return sh.Sync()

@@ -18,6 +18,9 @@ func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 // Day is a day at the default deadline: the time for which conduct is remembered.
 func (d Deadline) Day() time.Duration { return 48 * time.Duration(d) }
 
+// ExpiredStay is how long a shelf whose slots all had a term stays in the trash: a day, unless the term was under a week.
+func (d Deadline) ExpiredStay(longest Term) time.Duration { return min(d.Day(), longest.Duration()/7) }
+
 // Scrub is the longest that a host takes to read all of its disk: a week, by default.
 func (d Deadline) Scrub() time.Duration { return 336 * time.Duration(d) }
 

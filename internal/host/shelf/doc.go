@@ -8,7 +8,7 @@
 //   - A slot's header has a tag that only this host can make, and such slots never
 //     overlap. So the headers say where the slots are, whatever the slots contain.
 //     The log of places is checked against them before anything is written or freed.
-//   - Short of a handover or a purge, the host frees only what it has not finished
+//   - Short of a handover, a purge or the end of a slot's own term, the host frees only what it has not finished
 //     writing, and its own uploads of this run that nobody has relied on ([Shelf.free]).
 //     It writes only over zeros, or over the same slot ([Shelf.makeWay]). Bytes of no
 //     slot that lie in a rebuild's way go to the trash first ([Shelf.setAside]).

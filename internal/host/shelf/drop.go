@@ -5,11 +5,16 @@ import (
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
 // KeptUnder returns the kept slots of the shelf that a drop of some label would
 // hit. If it would hit none, the error is [ErrMissing].
 func (s *Store) KeptUnder(label group.Label) (group.List, error) {
+	return s.keptUnder(label, noneWaived)
+}
+
+func (s *Store) keptUnder(label group.Label, waive waiver) (group.List, error) {
 	sh, err := s.getToDrop(label.Shelf)
 	if err != nil {
 		return nil, err
@@ -18,7 +23,12 @@ func (s *Store) KeptUnder(label group.Label) (group.List, error) {
 	if err := sh.underLabel(label, func() error { return nil }); err != nil {
 		return nil, explain(sh.ID, err)
 	}
-	return sh.Kept()
+	kept, err := sh.Kept()
+	if err != nil {
+		return nil, err
+	}
+	owed, _, err := waive(sh, kept)
+	return owed, explain(sh.ID, err)
 }
 
 // Drop moves a shelf to the trash if succeeded, which challenges the successor, returns nil for the kept
@@ -29,10 +39,14 @@ func (s *Store) KeptUnder(label group.Label) (group.List, error) {
 // cannot pass each other's challenge, and no slot that succeeded was not given can be proved, and so
 // acknowledged.
 func (s *Store) Drop(label group.Label, succeeded func(kept group.List) error) (dropped bool, _ error) {
+	return s.drop(label, noneWaived, succeeded)
+}
+
+func (s *Store) drop(label group.Label, waive waiver, succeeded func(owed group.List) error) (dropped bool, _ error) {
 	sh, err := s.getToDrop(label.Shelf)
 	if err == nil {
 		defer sh.Close()
-		err = explain(sh.ID, sh.handOver(label, succeeded))
+		err = explain(sh.ID, sh.handOver(label, waive, succeeded))
 	}
 	if errors.Is(err, ErrMissing) {
 		return false, nil
@@ -48,7 +62,7 @@ func (s *Store) getToDrop(id group.ShelfID) (*Shelf, error) {
 	return sh, err
 }
 
-func (s *Shelf) handOver(label group.Label, succeeded func(kept group.List) error) error {
+func (s *Shelf) handOver(label group.Label, waive waiver, succeeded func(owed group.List) error) error {
 	if err := s.underLabel(label, func() error { return s.handovers.begin(s.opened) }); err != nil {
 		return err
 	}
@@ -57,7 +71,11 @@ func (s *Shelf) handOver(label group.Label, succeeded func(kept group.List) erro
 	kept, err := s.Kept()
 	if err != nil {
 		return err
-	} else if err := succeeded(kept); err != nil {
+	}
+	owed, term, err := waive(s, kept)
+	if err != nil {
+		return err
+	} else if err := succeeded(owed); err != nil {
 		return err
 	}
 	return s.underLabel(label, func() error {
@@ -65,7 +83,7 @@ func (s *Shelf) handOver(label group.Label, succeeded func(kept group.List) erro
 		if blank, err := isBlank(s.file, SlotsAt, 2*maxOffset); len(kept) == 0 && blank && err == nil {
 			return s.discard(permanently)
 		}
-		return s.discard(toTrash)
+		return s.discard(fate{trash: true, term: term})
 	})
 }
 
@@ -116,12 +134,13 @@ func (f servedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-type fate bool
+// fate says where a shelf goes.
+type fate struct {
+	trash bool
+	term  settings.Term // see [trashed]
+}
 
-const (
-	toTrash     fate = true
-	permanently fate = false
-)
+var permanently = fate{}
 
 // discard takes the shelf off the disk. The caller holds s.order.
 func (s *Shelf) discard(fate fate) error {
@@ -129,13 +148,13 @@ func (s *Shelf) discard(fate fate) error {
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
 	fsys := s.store.fs
-	if fate == toTrash {
+	if fate.trash {
 		_ = s.sync() // A rebuild that was given up has not. A failure is remembered, and the successor has the slots.
 		size, err := s.file.Allocated()
 		if err != nil {
 			return err
 		}
-		if err := s.store.space.trash.putIn(s.ID, size); err != nil {
+		if err := s.store.space.trash.putIn(s.ID, size, fate.term); err != nil {
 			return err
 		}
 	} else if err := fsys.Remove(fileName(s.ID)); err != nil {

@@ -45,7 +45,7 @@ func (s *Shelf) trashFile(suffix string, write func(disk.File) error) (*trashed,
 		_ = fsys.Remove(name + disk.TempSuffix) // The next start does that too.
 		return nil, err
 	}
-	return s.store.space.trash.add(s.ID, name, size, 0), fsys.Sync()
+	return s.store.space.trash.add(&trashed{id: s.ID, name: name, size: size}, 0), fsys.Sync()
 }
 
 // purgedSize returns the most disk that [Shelf.trashSlots] takes.

@@ -224,7 +224,7 @@ func (s *space) reserve(n int64, need need) (release func(), err error) {
 			return func() { s.release(n) }, nil
 		} else if hopeless {
 			return nil, ErrFull
-		} else if _, removed := s.trash.giveWay(s.trash.day()); !removed {
+		} else if _, removed := s.trash.giveWay(1); !removed {
 			return nil, ErrFull
 		}
 		s.mu.Lock()

@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// Trashed returns how many shelves have gone to the trash within the last day. Those that have been given a label
+// Trashed returns how many shelves have gone to the trash within the last day, other than by expiry. Those that have been given a label
 // since, and so come back, still count until [Store.Untrash]. Keepers ask for the orders when this number changes.
 func (s *Store) Trashed() int { return s.space.trash.totals().recent + s.space.trash.takenOutLately() }
 
@@ -51,6 +51,8 @@ type trash struct {
 type trashed struct {
 	id     group.ShelfID
 	purged bool // It has only some slots of that shelf, which the admin gave up. Nothing reads or needs them.
+	// term is the longest of its slots' terms, if it has expired and had no other slot. It then stays only [settings.Deadline.ExpiredStay].
+	term   settings.Term
 	size   int64
 	since  time.Time // when it would have been dropped, had the host run ever since
 	name   string
@@ -61,6 +63,14 @@ type trashed struct {
 
 func trashName(id group.ShelfID, age time.Duration, suffix string) string {
 	return freshName(id, fmt.Sprintf(".%d%s", age/time.Second, suffix))
+}
+
+// nameAt returns the name that f has at some age. A term comes before the age.
+func (f *trashed) nameAt(age time.Duration, suffix string) string {
+	if !f.term.IsTemporary() {
+		return trashName(f.id, age, suffix)
+	}
+	return freshName(f.id, fmt.Sprintf(".%v.%d%s", f.term, age/time.Second, suffix))
 }
 
 func isTrashName(name string) bool {
@@ -86,21 +96,26 @@ func (t *trash) found(name string, size int64) {
 	if err != nil {
 		seconds = 0
 	}
-	t.add(id, name, size, time.Duration(seconds)*time.Second)
+	f := &trashed{id: id, name: name, size: size}
+	if len(parts) == 4 {
+		f.term, _ = settings.ParseTerm(parts[2]) // With none it stays longer.
+	}
+	t.add(f, time.Duration(seconds)*time.Second)
 }
 
 // putIn moves a shelf's file to the trash.
-func (t *trash) putIn(id group.ShelfID, size int64) error {
-	name := trashName(id, 0, trashSuffix)
-	if err := t.fs.Rename(fileName(id), name); err != nil {
+func (t *trash) putIn(id group.ShelfID, size int64, term settings.Term) error {
+	f := &trashed{id: id, size: size, term: term}
+	f.name = f.nameAt(0, trashSuffix)
+	if err := t.fs.Rename(fileName(id), f.name); err != nil {
 		return err
 	}
-	t.add(id, name, size, 0)
+	t.add(f, 0)
 	return nil
 }
 
-func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration) *trashed {
-	f := &trashed{id: id, purged: path.Ext(name) != trashSuffix, size: size, since: time.Now().Add(-age), name: name, saved: age}
+func (t *trash) add(f *trashed, age time.Duration) *trashed {
+	f.purged, f.since, f.saved = path.Ext(f.name) != trashSuffix, time.Now().Add(-age), age
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files = append(t.files, f)

@@ -13,12 +13,21 @@ import (
 // destroy it by sending the host more to store.
 const trashDays = 7
 
+// hasStayed reports whether a file has been in the trash for some days. One that has expired has had them all at once.
+func (t *trash) hasStayed(f *trashed, days int) bool {
+	stay := time.Duration(days) * t.day()
+	if f.term.IsTemporary() {
+		stay = min(stay, t.deadline().ExpiredStay(f.term))
+	}
+	return time.Since(f.since) >= stay
+}
+
 // EmptyTrash removes the shelves that have been in the trash for a week and are not useful, and any
 // that a lowered limit has no room for. It leaves those that are needed, and saves the ages of all that stay.
 func (s *Store) EmptyTrash() error {
 	t := s.space.trash
 	for removed := true; removed; {
-		_, removed = t.removeOldest(trashDays*t.day(), false)
+		_, removed = t.removeOldest(trashDays, false)
 	}
 	for s.space.yieldToLoweredLimit() {
 	}
@@ -66,22 +75,20 @@ func (t *trash) isNeeded(f *trashed) bool { return !f.purged && t.needed(f.id) }
 func (t *trash) isUseful(f *trashed) bool { return !f.purged && t.useful(f.id) }
 
 // giveWay removes a file for the sake of its room: one that is useful only if there is no other.
-func (t *trash) giveWay(age time.Duration) (size int64, removed bool) {
-	if size, removed = t.removeOldest(age, false); removed {
+func (t *trash) giveWay(days int) (size int64, removed bool) {
+	if size, removed = t.removeOldest(days, false); removed {
 		return size, true
 	}
-	return t.removeOldest(age, true)
+	return t.removeOldest(days, true)
 }
 
-// removeOldest removes the oldest file that has reached an age, is neither needed nor moving, and can be removed.
-func (t *trash) removeOldest(age time.Duration, evenUseful bool) (size int64, removed bool) {
+// removeOldest removes the oldest file that has stayed for some days, is neither needed nor moving, and can be removed.
+func (t *trash) removeOldest(days int, evenUseful bool) (size int64, removed bool) {
 	day := t.day()
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
-		if time.Since(f.since) < age {
-			break
-		} else if t.isNeeded(f) || f.awaitsMove(day) || !evenUseful && t.isUseful(f) {
+		if !t.hasStayed(f, days) || t.isNeeded(f) || f.awaitsMove(day) || !evenUseful && t.isUseful(f) {
 			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
@@ -102,7 +109,7 @@ func (t *trash) saveAges() (err error) {
 		if age-f.saved < time.Duration(t.deadline()) {
 			continue
 		}
-		name := trashName(f.id, age, path.Ext(f.name))
+		name := f.nameAt(age, path.Ext(f.name))
 		if failure := t.fs.Rename(f.name, name); failure == nil {
 			f.name, f.saved, renamed = name, age, true
 		} else if disk.IsMissing(failure) {
@@ -131,19 +138,18 @@ type trashTotals struct {
 
 func (t *trash) totals() (sum trashTotals) {
 	day := t.day()
-	dayAgo := time.Now().Add(-day)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.files {
 		sum.bytes += f.size
-		if f.since.After(dayAgo) {
-			if !f.purged {
+		if !t.hasStayed(f, 1) {
+			if !f.purged && !f.term.IsTemporary() {
 				sum.recent++
 			}
 			continue
 		}
 		sum.dayOld += f.size
-		sum.expired = sum.expired || time.Since(f.since) >= trashDays*day
+		sum.expired = sum.expired || t.hasStayed(f, trashDays)
 		if t.isNeeded(f) {
 			sum.overstayed++
 		} else if !f.awaitsMove(day) {

@@ -73,7 +73,9 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 func (t *trash) noteTakenOut(f *trashed) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.takenOut = append(t.takenOut, f.since)
+	if !f.term.IsTemporary() {
+		t.takenOut = append(t.takenOut, f.since)
+	}
 }
 
 // takenOutLately counts the files that were dropped within a day, and have come back.
