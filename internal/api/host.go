@@ -41,7 +41,7 @@ var (
 	SealShelf = rpc.Call[SealOrder, rpc.None]{Path: "/v1/seal", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 
 	// Inventory lists one page of a host's shelves, by rising ID. A page of fewer than [InventoryPage] is the last.
-	Inventory = rpc.Call[InventoryRequest, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20, ToRevoked: true}
+	Inventory = rpc.Call[InventoryRequest, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20, ReplyLimit: InventoryPage << 10, ToRevoked: true}
 	// Describe reads out what a shelf says of itself.
 	Describe = rpc.Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: rpc.Control, Limit: 2 << 20, ToRevoked: true}
 	// DescribeTrashed is Describe for a shelf in the trash. It gives no slots but those of the packing list.

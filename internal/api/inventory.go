@@ -7,7 +7,7 @@ import (
 )
 
 // InventoryPage is the number of shelves in a full page of an inventory, at under 100 bytes
-// each. A typical host has 600, but a stolen key can order any number of empty ones.
+// each, or 800 with a label. A typical host has 600, but a stolen key can order any number of empty ones.
 const InventoryPage = 4096
 
 // InventoryRequest asks for one page of an inventory.
@@ -18,6 +18,10 @@ type InventoryRequest struct {
 	Set identity.SignedSet `cbor:"3,keyasint,omitempty"`
 	// WithUnreadable asks also for the shelves that the host cannot open.
 	WithUnreadable bool `cbor:"4,keyasint,omitempty"`
+	// WithLabels asks for each shelf's signed label, so that a lost catalog needs no call for each seat.
+	WithLabels bool `cbor:"5,keyasint,omitempty"`
+	// ExamineTrash has the host read the heads of the shelves in its trash too.
+	ExamineTrash bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Includes reports whether a shelf belongs on the page that r asks for, or on a later one.
@@ -35,12 +39,15 @@ type Holding struct {
 	Unlisted   int       `cbor:"5,keyasint"`
 	List       slot.Hash `cbor:"6,keyasint"` // of that list, by its seal
 	Generation uint64    `cbor:"7,keyasint"` // from its label
-	// Trashed means that the shelf is in the trash. No other field but Shelf is then set.
+	// Trashed means that the shelf is in the trash. No other field but Shelf is then set, unless the
+	// request has ExamineTrash and the host can read the shelf's head. Then Sealed, Void, List and Label are.
 	Trashed bool `cbor:"8,keyasint,omitempty"`
 	// Unreadable means that an error of the disk or the system keeps the host from reading the shelf's head. No other field but Shelf is then set.
 	Unreadable bool `cbor:"9,keyasint,omitempty"`
 	// HidesFiles means that errors of the disk kept the host from counting the unlisted slots.
 	HidesFiles bool `cbor:"10,keyasint,omitempty"`
+	// Label is there if the request has WithLabels.
+	Label *identity.Signed[group.Label] `cbor:"11,keyasint,omitempty"`
 }
 
 // Description is what a shelf says of itself.

@@ -53,9 +53,10 @@ type SwarmReport struct {
 	CatalogLost  bool `json:"catalog_lost" cbor:"90,keyasint"`  // at some time, so an unknown file is unavailable for good
 	HostsUnheard int  `json:"hosts_unheard" cbor:"70,keyasint"` // known hosts that may have files that the catalog has forgotten
 
-	SeatsAwaited     int64 `json:"seats_awaited" cbor:"23,keyasint"`     // that hosts must show, nearly all, before the catalog is complete
-	SeatsHeard       int64 `json:"seats_heard" cbor:"24,keyasint"`       // those of them that have been shown
-	FilesUnprotected int64 `json:"files_unprotected" cbor:"25,keyasint"` // that may have been acknowledged, and are in no packing list
+	SeatsAwaited     int64 `json:"seats_awaited" cbor:"23,keyasint"`             // that hosts must show, nearly all, before the catalog is complete
+	SeatsHeard       int64 `json:"seats_heard" cbor:"24,keyasint"`               // those of them that have been shown
+	SeatsUnproved    int64 `json:"seats_unproved" cbor:"731,keyasint,omitempty"` // that came back on their labels, and have yet to pass a challenge
+	FilesUnprotected int64 `json:"files_unprotected" cbor:"25,keyasint"`         // that may have been acknowledged, and are in no packing list
 
 	Strays           int64 `json:"shelves_leftover" cbor:"26,keyasint"`          // that have no seat, and have not been handed over
 	StuckStrays      int64 `json:"shelves_leftover_stuck" cbor:"27,keyasint"`    // those of them that only a purge can free

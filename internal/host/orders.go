@@ -109,7 +109,7 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 		case err == nil:
 			holdings = append(holdings, held)
 		case req.WithTrash && errors.Is(err, shelf.ErrMissing) && h.store.HasTrashed(id):
-			holdings = append(holdings, api.Holding{Shelf: id, Trashed: true})
+			holdings = append(holdings, h.trashedHolding(id, req.ExamineTrash))
 		case shelf.IsLoss(err):
 			h.suspect(id, noSlot)
 		case disk.IsLasting(err):
@@ -121,7 +121,34 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 			holdings = append(holdings, api.Holding{Shelf: id, Unreadable: true})
 		}
 	}
+	if !req.WithLabels {
+		for i := range holdings {
+			holdings[i].Label = nil
+		}
+	}
 	return holdings, nil
+}
+
+// trashedHolding leaves out what it cannot read. The keeper then asks for a description, and is told the error.
+func (h *Host) trashedHolding(id group.ShelfID, examine bool) api.Holding {
+	held := api.Holding{Shelf: id, Trashed: true}
+	if !examine {
+		return held
+	}
+	sh, err := h.store.GetTrashed(id)
+	if err != nil {
+		return held
+	}
+	defer sh.Close()
+	if head, err := sh.Head(); err == nil {
+		held.Sealed, held.Void, held.List, held.Label = head.Sealed(), h.isVoid(head), head.Seal.Contents.List, &head.SignedLabel
+	}
+	return held
+}
+
+func (h *Host) isVoid(head shelf.Head) bool {
+	trust := h.cfg.Self.Trust()
+	return head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
 }
 
 func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
@@ -140,11 +167,9 @@ func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
 	if err != nil {
 		return api.Holding{}, err
 	}
-	trust := h.cfg.Self.Trust()
-	void := s.SignedLabel.Void(trust) || s.Sealed() && s.SignedSeal.Void(trust)
 	return api.Holding{
-		Shelf: id, Assigned: s.Label.Assigned, Sealed: s.Sealed(), Void: void, Unlisted: s.Unlisted,
-		List: s.Seal.Contents.List, Generation: s.Label.Mark.Generation, HidesFiles: s.HidesFiles,
+		Shelf: id, Assigned: s.Label.Assigned, Sealed: s.Sealed(), Void: h.isVoid(s.Head), Unlisted: s.Unlisted,
+		List: s.Seal.Contents.List, Generation: s.Label.Mark.Generation, HidesFiles: s.HidesFiles, Label: &s.SignedLabel,
 	}, nil
 }
 

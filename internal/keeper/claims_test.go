@@ -3,15 +3,19 @@ package keeper_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -86,4 +90,61 @@ func (s *swarm) restartWithSlowWrites(shelfSize int64, erased bool) *slowWrites 
 	k.configure = func(cfg *keeper.Config) { writes.Store, cfg.Etcd, cfg.Settings.ShelfSize = cfg.Etcd, writes, shelfSize }
 	s.start(k)
 	return writes
+}
+
+func TestALostCatalogSeatsAHostByItsLabelsAndCountsOnNoneUntilItIsProved(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const n, groups, size = 4, 40, 16 << 10
+		s := startSwarmOf(t, n, n, settings.Deadline(10*time.Minute), false)
+		s.restartWithSlowWrites(size/8, false)
+		var files []file
+		for range groups {
+			files = append(files, s.put(size))
+		}
+		time.Sleep(s.deadline.Grace()) // for the seals
+
+		// This host comes late, when the others have brought every group back.
+		var described, sampled atomic.Int64
+		late, joins, answers := s.putFrontOn(s.hosts[0]), make(chan struct{}), make(chan struct{})
+		after := func(ctx context.Context, event chan struct{}) {
+			select {
+			case <-event:
+			case <-ctx.Done():
+			}
+		}
+		api.Inventory.Handle(late.Server, func(ctx context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
+			after(ctx, joins)
+			return api.Inventory.Do(ctx, late.client, late.real, req)
+		})
+		api.Describe.Handle(late.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+			described.Add(1)
+			return api.Describe.Do(ctx, late.client, late.real, id)
+		})
+		api.Prove.Handle(late.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			if c.List {
+				after(ctx, answers)
+			} else {
+				sampled.Add(1)
+			}
+			return api.Prove.Do(ctx, late.client, late.real, c)
+		})
+		s.keeper.stop()
+		s.erase(s.keeper)
+		s.start(s.keeper)
+		s.await("the other hosts' proofs", func() bool {
+			r := s.anyStatus()
+			return r.Groups == groups && r.SlotsLost == groups && r.SeatsUnproved == 0
+		})
+		close(joins)
+		s.await("its seats", func() bool { return s.anyStatus().SlotsLost == 0 })
+		const spotChecks = 8
+		if r := s.anyStatus(); r.SeatsUnproved != groups-spotChecks || described.Load() != spotChecks || sampled.Load() != spotChecks {
+			t.Errorf("%d seats are unproved, after %d descriptions and %d samples", r.SeatsUnproved, described.Load(), sampled.Load())
+		} else if !slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "yet to pass a challenge") }) {
+			t.Errorf("status warns only %q", r.Warnings)
+		}
+		close(answers)
+		s.await("its proofs", func() bool { return s.anyStatus().SeatsUnproved == 0 })
+		s.awaitWhole(files[0])
+	})
 }

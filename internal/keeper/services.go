@@ -118,6 +118,7 @@ func (k *services) tick() *view.View {
 	guard.Run(func() { k.fitness.Tick(v) })
 	guard.Run(func() { k.intake.Tick(v) })
 	guard.Run(func() { k.groups.Tick(v, k.intake.IsOpen) })
+	guard.Run(k.groups.StartRecordingProofs)
 	guard.Run(func() { k.recovery.Tick(v) })
 	guard.Run(func() { k.names.Tick(v) })
 	guard.Run(func() { k.audit.Tick(v) })

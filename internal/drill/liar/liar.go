@@ -51,6 +51,10 @@ type Conduct struct {
 	Groups []group.ID    // the shelves that it lies about; none means all
 	Delay  time.Duration // before every answer, true or not
 	League *League       // whose lies it tells, if it has no vice of its own
+	// Feigned are lines that it adds to its inventory, with their labels, for shelves that it does not have.
+	Feigned []api.Holding
+	// ProofDelay comes before each answer to a keeper's challenge of a whole shelf, and so puts off those of its other shelves.
+	ProofDelay time.Duration
 }
 
 // Config says whom a liar stands in for.
@@ -111,7 +115,7 @@ func New(config Config) *Host {
 	pass(h, api.ShowDrop)
 	pass(h, api.PurgeShelf)
 	passOr(h, api.AskSuccessor, lackAll)
-	passOr(h, api.Inventory, falseInventory)
+	handle(h, api.Inventory, h.inventory, falseInventory)
 	passOr(h, api.Describe, inventFile)
 	pass(h, api.DescribeTrashed)
 	passOr(h, api.ShowOrders, showOldOrders)
@@ -187,6 +191,21 @@ func (h *Host) rebuild(ctx context.Context, from rpc.Caller, order api.RebuildOr
 		})
 }
 
+// Holdings returns the real host's inventory with its labels, as a keeper would get it.
+func (h *Host) Holdings(ctx context.Context, keeper identity.ID) ([]api.Holding, error) {
+	return api.Inventory.Do(ctx, h.as(rpc.Caller{ID: keeper}), h.real, api.InventoryRequest{WithLabels: true})
+}
+
+func (h *Host) inventory(ctx context.Context, from rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
+	page, err := relay(h, api.Inventory)(ctx, from, req)
+	for _, feigned := range h.conduct.Load().Feigned {
+		if req.Includes(feigned.Shelf) && !slices.ContainsFunc(page, func(held api.Holding) bool { return held.Shelf == feigned.Shelf }) {
+			page = append(page, feigned)
+		}
+	}
+	return page, err
+}
+
 func (h *Host) awaitRebuild(ctx context.Context, from rpc.Caller, req api.RebuildWait) (api.Progress, error) {
 	if h.viceFor(req.Shelf.Group) == Dawdle {
 		return endlessProgress(ctx, req, nil)
@@ -229,6 +248,9 @@ func (h *Host) told(vice Vice, id group.ID) {
 }
 
 func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+	if delay := h.conduct.Load().ProofDelay; delay > 0 && c.List {
+		load.Sleep(ctx, delay) // If ctx has ended, the call fails next.
+	}
 	return answer(ctx, h, from, api.Prove, c, c.Shelf.Group, h.told)
 }
 

@@ -27,6 +27,8 @@ type Kind struct {
 	harsh bool
 	// whole kinds have a client store a file of over 256 KiB, and need it in one piece.
 	whole bool
+	// manyShelves kinds need dozens of shelves on each host, and so make the groups small.
+	manyShelves bool
 	// added must be set on every new kind. The original kinds are drawn together, so one
 	// more among them would change the faults of every seed. An added kind is drawn
 	// from the seed and its own name alone.
@@ -168,6 +170,7 @@ var Kinds = []Kind{
 	{Name: "exodus", Text: "more than n-k hosts are away, and come back", inject: exodus, wide: true, needs: cuts, extra: true},
 	{Name: "exodus-rollback", Text: "and meanwhile the keepers come back with old or empty disks", inject: exodusWithRollback, wide: true, needs: cuts, extra: true},
 	{Name: "lost-group", Text: "the catalog is lost, and with it all but fewer than k shelves of an open group", inject: lostGroup, wide: true, extra: true},
+	{Name: "false-labels", Text: "the catalog is lost, and a host shows labels for shelves that it has lost or forged, as another returns with strays", inject: falseLabels, wide: true, needs: simulator, added: true, undrawn: true, manyShelves: true},
 	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, extra: true},
 }
 

@@ -61,6 +61,9 @@ func Draw(seed uint64, named ...Kind) Simulation {
 		return k.needs&kernel != 0 || k.needs&threeKeepers != 0 && s.Shape.Keepers < 3
 	})
 	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
+	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Kind.manyShelves }) {
+		s.Shape.Settings.ShelfSize = 4 << 10
+	}
 	s.drawParts(randFor(seed, "parts"))
 	return s
 }

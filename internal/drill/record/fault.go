@@ -37,6 +37,7 @@ const (
 	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
+	Feigned   Effect = "feigned"   // the host goes on showing the labels of shelves that it has lost, to a catalog that is lost too
 	Misled    Effect = "misled"    // a host takes a stolen key's order about a shelf, which may cost it its seat
 	Junk      Effect = "junk"      // such a key has put one file that nobody has in a group's list
 	Unwatched Effect = "unwatched" // its watch fails with it, and may miss its last writes

@@ -114,6 +114,7 @@
 //   - No slot is dropped while the holder of another has been silent for half a grace, if the keepers are
 //     calm, some host is free and nothing delayed the order. A successor whose slot the drill has destroyed
 //     is still that holder for a period.
+//   - Nor while another slot is on no disk, and its host only showed its label to a catalog that was lost.
 //   - A slot whose repair was cut short is whole once the drill has undone its own damage.
 //
 // # Rule: trash

@@ -62,6 +62,8 @@ func checkKept(h *history, f *Finding) {
 			f.violate(d.went, "host %s lost slot %d of %v, which no other host could prove: %s", d.host, d.index, d.placing, story)
 		case len(unmatched(after)) > len(unmatched(before)):
 			f.violate(d.went, "host %s left slot %d of %v to %v, which must keep another of its slots: %s", d.host, d.index, d.placing, after[d.index], story)
+		case h.feignedIndexAt(d) >= 0:
+			f.violate(d.went, "host %s dropped slot %d of %v, whose slot %d only a label stood for: %s", d.host, d.index, d.placing, h.feignedIndexAt(d), story)
 		case silent >= 0:
 			f.violate(d.went, "host %s dropped slot %d of %v while the holder of slot %d was silent: %s", d.host, d.index, d.placing, silent, h.story(d.placing.holdings[silent]))
 		default:
@@ -104,6 +106,20 @@ func (h *history) silentIndexAt(d drop) int {
 			continue
 		}
 		if h.undisturbed(lately) && !h.stoppedFor(d.placing, i).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
+			return i
+		}
+	}
+	return -1
+}
+
+// feignedIndexAt returns an index that no host had at a drop, and whose last holder only showed a lost catalog its label, or -1.
+func (h *history) feignedIndexAt(d drop) int {
+	for i, holdings := range d.placing.holdings {
+		held := func(c *holding) bool { return c.perhaps().Touches(d.went.Widen(h.grace/2, 0)) }
+		feigned := func(c *holding) bool {
+			return slices.ContainsFunc(h.faultsOf[c.host], func(f record.Fault) bool { return f.Has(record.Feigned) && f.Covers(d.group) && f.To < d.went.From })
+		}
+		if slices.ContainsFunc(holdings, feigned) && !slices.ContainsFunc(holdings, held) && !h.mayMakeWay(d, d.went) {
 			return i
 		}
 	}

@@ -80,6 +80,8 @@ type Record struct {
 	ShareWaived bool `cbor:"60,keyasint,omitempty"`
 	// Losses has at most one entry for a seat.
 	Losses []Loss `cbor:"35,keyasint,omitempty"`
+	// Unproved has the seats that a recovery gave on a label alone, and whose holders have passed no challenge since.
+	Unproved Indexes `cbor:"73,keyasint,omitempty"`
 }
 
 // Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder.
@@ -166,7 +168,7 @@ func (r *Record) Clone() *Record {
 		t.Holes, t.ExtraSources = slices.Clone(t.Holes), slices.Clone(t.ExtraSources)
 	}
 	c.WriteOffs, c.Partial, c.RescuedFrom = slices.Clone(r.WriteOffs), slices.Clone(r.Partial), slices.Clone(r.RescuedFrom)
-	c.Genuine, c.Losses = slices.Clone(r.Genuine), slices.Clone(r.Losses)
+	c.Genuine, c.Losses, c.Unproved = slices.Clone(r.Genuine), slices.Clone(r.Losses), slices.Clone(r.Unproved)
 	for i := range c.Losses {
 		c.Losses[i].Tried = slices.Clone(c.Losses[i].Tried)
 	}

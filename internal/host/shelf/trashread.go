@@ -28,6 +28,9 @@ func (s *Store) GetTrashed(id group.ShelfID) (*TrashedShelf, error) {
 // Slot is as [Shelf.Slot].
 func (s *TrashedShelf) Slot(offset int64) (*slot.Stored, error) { return s.slots.at(offset) }
 
+// Head is as [Shelf.Head].
+func (s *TrashedShelf) Head() (Head, error) { return readHead(s.file, s.id) }
+
 // Describe returns the shelf's head and its packing list, or the head alone with [ErrDamaged].
 // If it fails after an error of the disk, it returns that error too, since the shelf may yet be whole.
 func (s *TrashedShelf) Describe() (Head, group.List, error) {

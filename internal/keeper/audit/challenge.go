@@ -122,9 +122,13 @@ func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catal
 		s.Health.NoteWork(node.ErrNoList)
 		return judge.Void
 	} else if len(q.Places) == 0 {
+		s.groups.NoteProved(rec, held) // It owes nothing.
 		return judge.Excused
 	}
 	outcome := s.awaitAnswer(ctx, permit, w, held, q)
+	if outcome == judge.Passed {
+		s.groups.NoteProved(rec, held)
+	}
 	var err error
 	switch now, fault, _ := s.latest(held); {
 	case outcome == judge.Stalled:

@@ -153,6 +153,7 @@ type Totals struct {
 	MiscodedSlots int64 // that have been written off
 	// RecoveredSeats counts those of the first k seats that have holders, in the groups that were found on the shelves.
 	RecoveredSeats int64
+	UnprovedSeats  int64 // see [group.Record.Unproved]
 }
 
 // Totals returns the sums over all groups, open or not.
@@ -182,6 +183,9 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 	}
 	for i, seat := range rec.Seats {
 		if seat.Host != group.Vacant && rec.Contents.Files > 0 {
+			if rec.Unproved.Has(i) {
+				t.UnprovedSeats += sign
+			}
 			if t.Seats += sign; rec.RecoveredMS != 0 && i < rec.Code.K {
 				t.RecoveredSeats += sign
 			}

@@ -20,6 +20,7 @@ type Service struct {
 
 	index        index
 	unknownCodes unknownCodes
+	firstProofs  firstProofs
 }
 
 // Rivals finds out whether a host has heard from another catalog, and if so begins a generation above that one's.
@@ -43,6 +44,7 @@ func New(n *node.Node, rivals Rivals, copies Copies) *Service {
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
 	listsCall.Handle(server, s.serveLists)
+	firstProofsCall.Handle(server, s.acceptFirstProofs)
 }
 
 // Note takes in a group's record whenever the catalog loads or changes it.

@@ -78,7 +78,7 @@ func (s *Service) NoteSpare(ctx context.Context, host group.HostNum, shelf group
 const maxRepairSources = 512
 
 // RepairSources returns the sources for a rebuild. It names the spares only if the group is endangered, has
-// holes, or may be on a thief's hosts. Otherwise the seats are enough, and many a spare's host lost its seat for lying or stalling.
+// holes or unproved seats, or may be on a thief's hosts. Otherwise the seats are enough, and many a spare's host lost its seat for lying or stalling.
 func (s *Service) RepairSources(v *view.View, rec *group.Record) []api.Source {
 	return s.RepairSourcesAnd(v, rec, nil)
 }
@@ -86,7 +86,7 @@ func (s *Service) RepairSources(v *view.View, rec *group.Record) []api.Source {
 // RepairSourcesAnd is [Service.RepairSources] with some of the shelves that keep files beyond the list.
 func (s *Service) RepairSourcesAnd(v *view.View, rec *group.Record, unlisted func(catalog.Unlisted) bool) []api.Source {
 	short := func(n seats.Need) bool { return n.Endangered || len(seats.FaultOf(rec, n.Shelf.Index).Holes) > 0 }
-	spares := slices.ContainsFunc(seats.Needs(rec, v.Holder), short) || rec.Redraw.Due.Count() > 0
+	spares := slices.ContainsFunc(seats.Needs(rec, v.Holder), short) || rec.Redraw.Due.Count() > 0 || rec.Unproved.Count() > 0
 	sources := s.Sources(v, rec, Reach{Fresh: true, Spares: spares, Unlisted: unlisted})
 	return sources[:min(len(sources), maxRepairSources)]
 }

@@ -95,6 +95,14 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	code, counts := c.record.Code, map[string]int{}
 	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
+	if c.record.Unproved.Count() > 0 { // A first proof reaches the record only together with the group's others.
+		c.record = c.record.Clone()
+		for i, at := range proved {
+			if at.After(overdue) {
+				seats.MarkProved(c.record, i)
+			}
+		}
+	}
 	states := s.slotStates(ctx, v, c)
 	for i, peer := range s.PeersOf(c.record) {
 		state, after := states[i], time.Time{}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,17 +11,26 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 64}
+var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 512}
 
-// maxQueuedClaims take about 200 MB. One of the target's 32 keepers gets 750,000 in all.
-const maxQueuedClaims = 1 << 20
+// A keeper's queue and writers go by its share of the groups.
+const (
+	// allClaims are the target's seats, and half as many spares.
+	allClaims = 42_000_000
+	// maxQueuedClaims take about 350 MB, and are the share of one of four keepers.
+	maxQueuedClaims = allClaims / 4
+	// allWriters keep etcd at 10,000 writes a second, if each waits 200 ms for its turn, the quorum and the mirror.
+	allWriters = 2048
+)
 
 // Claims are a flood while they come faster than one in each claimCost, which is twice a keeper's share of what etcd can write.
 // It takes floodAfter of such costs to begin one, and it ends at most maxCost after the last claim.
@@ -36,64 +46,86 @@ const (
 type claimQueue struct {
 	mu      sync.Mutex
 	order   []group.ID
-	byGroup map[group.ID][]queuedClaim
+	byGroup map[group.ID]groupClaims
 	claims  int
+	keepers int       // that share the groups, as of the last claims
 	paidAt  time.Time // when the costs of the claims so far will have run out
 }
 
+// groupClaims are the claims that were checked against one packing list of a group.
+type groupClaims struct {
+	list   slot.Hash
+	claims []queuedClaim
+}
+
+// queuedClaim is a [seatClaim] in 24 bytes.
 type queuedClaim struct {
-	seatClaim
+	by         *claimant
 	generation uint64
+	order      uint32
+	index      uint16
+	kind       claimKind
+}
+
+// claimant is what the claims of one call have in common.
+type claimant struct {
+	generation uint64 // of the catalog
 	host       identity.ID
 }
 
-// add reports false if there is no room.
-func (q *claimQueue) add(claims hostClaims) bool {
+func (q *claimQueue) room() int { return min(maxQueuedClaims, allClaims/max(1, q.keepers)) }
+
+// add reports false if there is no room. It drops a claim whose list is not that of the group's earlier ones.
+func (q *claimQueue) add(claims hostClaims, keepers int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.claims+len(claims.Seats) > maxQueuedClaims {
+	if q.keepers = keepers; q.claims+len(claims.Seats) > q.room() {
 		return false
 	} else if q.byGroup == nil {
-		q.byGroup = map[group.ID][]queuedClaim{}
+		q.byGroup = map[group.ID]groupClaims{}
 	}
+	by := &claimant{claims.Generation, claims.Host}
 	for _, c := range claims.Seats {
-		id := c.Shelf.Group
-		if _, queued := q.byGroup[id]; !queued {
-			q.order = append(q.order, id)
+		g, queued := q.byGroup[c.Shelf.Group]
+		if len(g.claims) > 0 && g.list != c.List || c.Shelf.Index != int(uint16(c.Shelf.Index)) {
+			continue
+		} else if !queued {
+			q.order = append(q.order, c.Shelf.Group)
 		}
-		q.byGroup[id] = append(q.byGroup[id], queuedClaim{c, claims.Generation, claims.Host})
+		q.byGroup[c.Shelf.Group] = groupClaims{c.List, append(g.claims, queuedClaim{by, c.Generation, c.Order, uint16(c.Shelf.Index), c.Kind})}
+		q.claims++
 	}
-	q.claims += len(claims.Seats)
 	cost := max(0, time.Until(q.paidAt)) + time.Duration(len(claims.Seats))*claimCost
 	q.paidAt = time.Now().Add(min(cost, maxCost))
 	return true
 }
 
-// next takes all the claims of the first group, or returns nil. The group has no further turn until [claimQueue.done].
-func (q *claimQueue) next() []queuedClaim {
+// next takes all the claims of the first group, if there is one. The group has no further turn until [claimQueue.done].
+func (q *claimQueue) next() (id group.ID, g groupClaims, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.order) == 0 {
-		return nil
+		return id, g, false
 	}
-	claims := q.byGroup[q.order[0]]
-	q.byGroup[q.order[0]] = nil
-	q.order, q.claims = q.order[1:], q.claims-len(claims)
-	return claims
+	id = q.order[0]
+	g, q.byGroup[id] = q.byGroup[id], groupClaims{}
+	q.order, q.claims = q.order[1:], q.claims-len(g.claims)
+	return id, g, true
 }
 
 // putBack undoes [claimQueue.next], but for the group's turn.
-func (q *claimQueue) putBack(claims []queuedClaim) {
+func (q *claimQueue) putBack(id group.ID, g groupClaims) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	id := claims[0].Shelf.Group
-	q.byGroup[id], q.claims = append(claims, q.byGroup[id]...), q.claims+len(claims)
+	if later := q.byGroup[id]; len(later.claims) == 0 || later.list == g.list {
+		q.byGroup[id], q.claims = groupClaims{g.list, append(g.claims, later.claims...)}, q.claims+len(g.claims)
+	}
 }
 
 func (q *claimQueue) done(id group.ID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.byGroup[id]) > 0 {
+	if len(q.byGroup[id].claims) > 0 {
 		q.order = append(q.order, id)
 	} else if delete(q.byGroup, id); len(q.byGroup) == 0 {
 		q.order, q.byGroup = nil, nil // A map never shrinks.
@@ -104,10 +136,10 @@ func (q *claimQueue) done(id group.ID) {
 func (q *claimQueue) writers() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if time.Until(q.paidAt) > floodAfter && q.claims < maxQueuedClaims*3/4 {
+	if time.Until(q.paidAt) > floodAfter && q.claims < q.room()*9/10 {
 		return 1
 	}
-	return writeClaimsTask.Limit
+	return min(writeClaimsTask.Limit, allWriters/max(1, q.keepers))
 }
 
 func (q *claimQueue) groups() int {
@@ -117,7 +149,7 @@ func (q *claimQueue) groups() int {
 }
 
 func (s *Service) acceptClaims(_ context.Context, _ rpc.Caller, claims hostClaims) (rpc.None, error) {
-	if !s.claims.add(claims) {
+	if !s.claims.add(claims, len(s.View().Working)) {
 		return rpc.None{}, rpc.Errorf(rpc.Busy, "too many seats are waiting to be written")
 	}
 	s.startWritingClaims()
@@ -135,57 +167,90 @@ func (s *Service) startWritingClaims() {
 // may be all of a group's, and second inventories would write them one by one.
 func (s *Service) writeQueuedClaims(ctx context.Context, writer int) error {
 	for writer < s.claims.writers() {
-		claims := s.claims.next()
-		if claims == nil {
+		id, g, ok := s.claims.next()
+		if !ok {
 			break
 		}
-		err := guard.Do(func() error { return s.writeClaims(ctx, claims) })
+		err := guard.Do(func() error { return s.writeClaims(ctx, id, g) })
 		if errors.Is(err, catalog.ErrNoQuorum) {
-			s.claims.putBack(claims)
+			s.claims.putBack(id, g)
 		}
-		if s.claims.done(claims[0].Shelf.Group); err != nil && !errors.Is(err, catalog.ErrConflict) {
+		if s.claims.done(id); err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return err
 		}
 	}
 	return nil
 }
 
-// writeClaims gives one group's seats to those claims that still hold. It is a [catalog.ErrConflict] if none does.
-func (s *Service) writeClaims(ctx context.Context, claims []queuedClaim) error {
+// writeClaims gives one group's seats to those claims that still hold, the latest assignments first, and records its spares in the same write.
+func (s *Service) writeClaims(ctx context.Context, id group.ID, g groupClaims) error {
 	// A claim that is dropped keeps its seat vacant until all others are written, and its host may have joined only a moment ago.
-	if slices.ContainsFunc(claims, s.isAheadOfMirror) {
+	if slices.ContainsFunc(g.claims, s.isAheadOfMirror) {
 		if err := s.Catalog.Sync(ctx); err != nil {
 			return err
 		}
 	}
-	_, err := s.Catalog.UpdateGroup(ctx, claims[0].Shelf.Group, func(rec *group.Record) error {
+	slices.SortStableFunc(g.claims, func(a, b queuedClaim) int {
+		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(b.order, a.order))
+	})
+	withSpares := func(t shelves.Table) shelves.Table {
+		for _, c := range g.claims {
+			if host, ok := s.hostOf(c); ok && c.kind == trashed && t.StateOf(int(c.index), host.Num) == 0 {
+				t = t.With(int(c.index), host.Num, shelves.Stray)
+			}
+		}
+		return t
+	}
+	_, err := s.Catalog.UpdateShelves(ctx, id, func(rec *group.Record) error {
+		if rec.Contents.List != g.list {
+			return catalog.ErrConflict
+		}
 		next := rec
-		for _, c := range claims {
+		for _, c := range g.claims {
 			next = s.withClaim(next, c)
 		}
 		if next == rec {
-			return catalog.ErrConflict
+			return errNoSeatGiven
 		}
 		*rec = *next
 		return nil
-	})
+	}, withSpares)
+	if errors.Is(err, errNoSeatGiven) {
+		return s.Catalog.UpdateSpares(ctx, id, withSpares)
+	}
 	return err
 }
 
+var errNoSeatGiven = errors.New("no claim to a seat holds")
+
 func (s *Service) isAheadOfMirror(c queuedClaim) bool {
-	_, known := s.Catalog.HostByID(c.host)
+	_, known := s.Catalog.HostByID(c.by.host)
 	return !known
 }
 
-// withClaim returns rec itself if the seat, the packing list or the catalog has changed since the claim was checked.
+// hostOf reports false if the catalog has changed its generation since a claim was checked, or lacks its host.
+func (s *Service) hostOf(c queuedClaim) (catalog.Host, bool) {
+	host, known := s.Catalog.HostByID(c.by.host)
+	return host, known && c.by.generation == s.Catalog.Generation().Number
+}
+
+// withClaim returns rec itself if a claim is not to a seat, or if the seat or the catalog has changed since the claim was checked.
 func (s *Service) withClaim(rec *group.Record, c queuedClaim) *group.Record {
-	host, known := s.Catalog.HostByID(c.host)
-	if !known || c.generation != s.Catalog.Generation().Number || c.List != rec.Contents.List || seatOf(rec, c.Shelf.Index).Host != group.Vacant {
+	shelf := group.ShelfID{Group: rec.ID, Index: int(c.index)}
+	seat := seatOf(rec, shelf.Index)
+	if c.kind == trashed || seat.Host != group.Vacant || c.kind != sampled && seat.Since != 0 {
+		return rec
+	}
+	host, ok := s.hostOf(c)
+	if !ok {
 		return rec
 	}
 	next, _ := Reconcile(rec, Evidence{
-		Host: host, Held: api.Holding{Shelf: c.Shelf, Assigned: true},
-		Shelf: &seats.Shown{Label: group.Label{Shelf: c.Shelf, Order: c.Order, Assigned: true}},
+		Host: host, Held: api.Holding{Shelf: shelf, Assigned: true},
+		Shelf: &seats.Shown{Label: group.Label{Shelf: shelf, Order: c.order, Assigned: true}},
 	})
+	if c.kind != sampled && next.IndexOf(host.Num) == shelf.Index {
+		next.Unproved.Add(shelf.Index)
+	}
 	return next
 }

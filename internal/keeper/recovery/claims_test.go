@@ -15,22 +15,32 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
+func (k rig) claimBy(h catalog.Host, index uint16, order uint32, kind claimKind) queuedClaim {
+	return queuedClaim{by: &claimant{k.Catalog.Generation().Number, h.Peer.ID}, order: order, index: index, kind: kind}
+}
+
+// write returns the group's record after some claims.
+func (k rig) write(t *testing.T, claims ...queuedClaim) *group.Record {
+	check(t, k.writeClaims(t.Context(), k.Rec.ID, groupClaims{k.Rec.Contents.List, claims}))
+	rec, _ := k.Catalog.Group(k.Rec.ID)
+	return rec
+}
+
 func TestAClaimTakesOnlyASeatThatIsStillAsItWasChecked(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		first, _ := k.AddHost()
 		second, _ := k.AddHost()
 		k.Edit(func(rec *group.Record) { seats.Fence(rec, 3, 9) })
-		claim := func(h catalog.Host, index int) queuedClaim {
-			return queuedClaim{seatClaim{group.ShelfID{Group: k.Rec.ID, Index: index}, 1, k.Rec.Contents.List}, k.Catalog.Generation().Number, h.Peer.ID}
+		claim := func(h catalog.Host, index uint16) queuedClaim { return k.claimBy(h, index, 1, sampled) }
+		otherList, otherGeneration := k.Rec.Contents.List, claim(second, 2)
+		otherList[0]++
+		otherGeneration.by.generation++
+		if err := k.writeClaims(t.Context(), k.Rec.ID, groupClaims{otherList, []queuedClaim{claim(second, 2)}}); !errors.Is(err, catalog.ErrConflict) {
+			t.Errorf("a claim for another list: %v", err)
 		}
-		otherList, otherGeneration := claim(second, 2), claim(second, 2)
-		otherList.List[0]++
-		otherGeneration.generation++
-		check(t, k.writeClaims(t.Context(), []queuedClaim{
-			claim(second, 0), claim(second, 3), claim(second, 4), claim(catalog.Host{}, 2), otherList, otherGeneration,
-			claim(first, 1), claim(second, 1), claim(first, 2),
-		}))
+		k.write(t, claim(second, 0), claim(second, 3), claim(second, 4), claim(catalog.Host{}, 2), otherGeneration,
+			claim(first, 1), claim(second, 1), claim(first, 2))
 		rec, _ := k.Catalog.Group(k.Rec.ID)
 		want := []group.HostNum{k.Host.Num, first.Num, group.Vacant, group.Vacant}
 		if !slices.EqualFunc(rec.Seats, want, func(s group.Seat, num group.HostNum) bool { return s.Host == num }) {
@@ -43,7 +53,7 @@ func TestClaimsThatEtcdWasTooSlowForAreWrittenLater(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		h, _ := k.AddHost()
-		k.claims.add(hostClaims{k.Catalog.Generation().Number, h.Peer.ID, []seatClaim{{group.ShelfID{Group: k.Rec.ID, Index: 1}, 1, k.Rec.Contents.List}}})
+		k.claims.add(hostClaims{k.Catalog.Generation().Number, h.Peer.ID, []seatClaim{{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}, Order: 1, List: k.Rec.Contents.List}}}, 1)
 		late, cancel := context.WithTimeout(t.Context(), 0)
 		defer cancel()
 		if err := k.writeQueuedClaims(late, 0); !errors.Is(err, catalog.ErrNoQuorum) {
@@ -84,7 +94,7 @@ func TestAFloodOfClaimsHasOneWriterUntilItEndsOrFillsTheQueue(t *testing.T) {
 		}
 		send := func(perSecond, seconds int) {
 			for range seconds {
-				q.add(hostClaims{Seats: make([]seatClaim, perSecond)})
+				q.add(hostClaims{Seats: make([]seatClaim, perSecond)}, 1)
 				time.Sleep(time.Second)
 			}
 		}
@@ -94,7 +104,7 @@ func TestAFloodOfClaimsHasOneWriterUntilItEndsOrFillsTheQueue(t *testing.T) {
 		want(1, "in a flood")
 		time.Sleep(maxCost)
 		want(writeClaimsTask.Limit, "after it")
-		q.claims = maxQueuedClaims * 3 / 4
+		q.claims = maxQueuedClaims * 9 / 10
 		send(3000, 2)
 		want(writeClaimsTask.Limit, "with little room left")
 	})
@@ -107,8 +117,8 @@ func TestAClaimIsWrittenThoughItsHostHasYetToReachTheMirror(t *testing.T) {
 		behind.Open(func(catalog.Host) { time.Sleep(time.Second) }, nil)
 		k.AddHost() // holds that mirror up
 		h, _ := k.AddHost()
-		claim := queuedClaim{seatClaim{group.ShelfID{Group: k.Rec.ID, Index: 1}, 1, k.Rec.Contents.List}, behind.Catalog.Generation().Number, h.Peer.ID}
-		check(t, New(behind.Node, Deps{}).writeClaims(t.Context(), []queuedClaim{claim}))
+		claims := groupClaims{k.Rec.Contents.List, []queuedClaim{k.claimBy(h, 1, 1, sampled)}}
+		check(t, New(behind.Node, Deps{}).writeClaims(t.Context(), k.Rec.ID, claims))
 		if rec, _ := behind.Catalog.Group(k.Rec.ID); rec.Seats[1].Host != h.Num {
 			t.Errorf("the seats are %v", rec.Seats)
 		}

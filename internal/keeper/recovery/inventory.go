@@ -109,13 +109,14 @@ func (s *Service) BringInventoryForward(w *members.Monitor) {
 // the host has been heard.
 func (s *Service) runInventory(ctx context.Context, g belief.Generation, h members.OwnHost) error {
 	number := g.Number
-	findings, compared, err := s.takePages(ctx, h.Record, s.claimingSeats(ctx, g, h, s.pagesOf(ctx, h.Record)))
+	findings, compared, err := s.takePages(ctx, h.Record, s.claimingSeats(ctx, g, h))
 	if errors.Is(err, errSeatsClaimed) {
 		return nil
 	}
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
 	// A wait that counted a host whose files found no room, or are in unread trash, could end, and those files would be denied.
 	heard := err == nil && compared.isWhole() && g.KeptItsDisk(h.Record.Peer.ID, h.HasTally, compared.oldest)
+	claimed := false
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {
@@ -125,8 +126,12 @@ func (s *Service) runInventory(ctx context.Context, g belief.Generation, h membe
 		if !settled || !heard || len(findings) == maxFindings {
 			schedule.next = min(schedule.next, soon)
 		}
+		claimed, schedule.claims.proving = schedule.claims.generation == number && !schedule.claims.proving, true
 	})
 	if err != nil {
+		if claimed { // A host must not put off the proofs of its unproved seats by failing its inventory.
+			h.Monitor.ProveSoon()
+		}
 		return err
 	}
 	if h.Status.Scanned != number && g.WentBack() {
@@ -164,7 +169,7 @@ func (s *Service) StartClearing(h catalog.Host) {
 // them compare with the lists, if it got that far. It holds one page at a time, and
 // a bounded amount from the pages before.
 func (s *Service) takeInventory(ctx context.Context, h catalog.Host) ([]finding, *comparison, error) {
-	return s.takePages(ctx, h, s.pagesOf(ctx, h))
+	return s.takePages(ctx, h, s.pagesOf(ctx, h, false))
 }
 
 func (s *Service) takePages(ctx context.Context, h catalog.Host, pages iter.Seq2[[]api.Holding, error]) (findings []finding, compared *comparison, err error) {
@@ -201,9 +206,10 @@ var errEndless = errors.New("the host's inventory does not end")
 
 // pagesOf yields the pages of a host's inventory, up to the last or to an error. No shelf comes
 // twice, since that would cost its seat's holder as many proofs. A host has a day for all its pages.
-func (s *Service) pagesOf(ctx context.Context, h catalog.Host) iter.Seq2[[]api.Holding, error] {
+func (s *Service) pagesOf(ctx context.Context, h catalog.Host, withLabels bool) iter.Seq2[[]api.Holding, error] {
 	return func(yield func([]api.Holding, error) bool) {
-		req := api.InventoryRequest{WithTrash: true, WithUnreadable: true, Set: s.Self.Trust().SignedSet()}
+		req := api.InventoryRequest{WithTrash: true, WithUnreadable: true, Set: s.Self.Trust().SignedSet(), WithLabels: withLabels}
+		req.ExamineTrash = withLabels || !s.View().HasShown(h.Num) // Or each shelf there would have to be described.
 		for began := time.Now(); time.Since(began) < s.Deadline.Day(); {
 			page, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.Inventory, h.Peer, req)
 			if err == nil {

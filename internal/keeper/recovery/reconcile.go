@@ -70,6 +70,7 @@ func Reconcile(rec *group.Record, e Evidence) (*group.Record, Action) {
 		rec = rec.Clone()
 		if other := rec.IndexOf(e.Host.Num); other >= 0 {
 			rec.Seats[other].Host = group.Vacant
+			seats.MarkProved(rec, other)                      // There is nobody left to prove it.
 			seats.AddSource(rec, other, e.Host.Num, e.UnixMS) // It may not have handed that shelf over.
 		}
 		seats.Restore(rec, e.Host.Num, *e.Shelf, slices.Concat(e.Shelf.Lacking(e.List), e.Unproved).Offsets(), e.UnixMS)
@@ -121,7 +122,7 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 	case e.Shelf.SignerRemoved && !e.Scanning:
 		return false // Otherwise a removed key could sign every lost seat over to hosts of its own.
 	case e.HolderGone || seats.FaultOf(rec, label.Shelf.Index).Kind == group.Lost:
-		return !fenced // The holder has nothing to lose.
+		return !fenced || rec.Unproved.Has(label.Shelf.Index) // The holder has nothing to lose, and a label alone fences nobody.
 	case !e.Scanning || !e.isForgotten():
 		return false // Only an assignment that the catalog has lost displaces a sound holder, and only in the scan.
 	case e.Holder == nil:

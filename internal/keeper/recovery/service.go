@@ -14,8 +14,9 @@
 //     each shelf that it seats, and during the scan the highest by a current keeper has the seat.
 //     Afterwards only a seat that is vacant or lost changes hands. Every other shelf is a stray:
 //     a source for its seat while that needs one, and then handed over. A shelf takes a seat
-//     from another only after a proof (actions.go), and a vacant one after a sample. Many
-//     vacant seats of a group are written together (claims.go).
+//     from another only after a proof (actions.go), and a vacant one after a sample. A host
+//     with many shelves gets most vacant seats on their labels, which count for nothing until they have been
+//     proved, and a group's seats and spares are written together (claims.go).
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
 //     those files (unlisted.go). A file that k shelves prove joins the list (extend.go, grow.go),
 //     or gets a group of its own if that one cannot repair it in full (rescue.go).

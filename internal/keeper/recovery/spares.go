@@ -165,7 +165,7 @@ func (s *Service) startRevoked(v *view.View) {
 			defer cancel()
 			var spares []group.ShelfID
 			before := s.Catalog.SparesOn(record.Num)
-			for page, err := range s.pagesOf(ctx, record) {
+			for page, err := range s.pagesOf(ctx, record, false) {
 				if err != nil || s.findSpares(ctx, record, page, &spares, newComparison()) != nil {
 					return nil // Most such hosts have been switched off.
 				}

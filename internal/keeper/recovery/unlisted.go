@@ -110,6 +110,9 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if held.Trashed && !s.mayHaveMore(h, held.Shelf) || !held.Trashed && !known && !held.Void {
 		return nil
 	}
+	if held.Trashed && known && hasListOf(rec, held) {
+		return nil // A shelf in the trash offers no slots but those of its list.
+	}
 	var shelf extras
 	seated := known && held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
 	owned := known && s.isOwned(rec)

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
@@ -14,6 +15,13 @@ func (s *Service) countWriteOffs(r *api.SwarmReport) {
 	if r.SlotsWrittenOff = totals.MiscodedSlots; r.SlotsWrittenOff > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots were wrongly encoded when they were stored, and are written off: "+
 			"they are neither proved nor rebuilt. Store their files again", r.SlotsWrittenOff))
+	}
+}
+
+func (s *Service) countUnproved(r *api.SwarmReport) {
+	if r.SeatsUnproved = s.Catalog.Totals().UnprovedSeats; r.SeatsUnproved > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d seats came back on their labels and have yet to pass a challenge, so more slots may be lost than are counted. "+
+			"Their groups drop no shelf until then, which should take under %v", r.SeatsUnproved, time.Duration(s.Deadline)))
 	}
 }
 

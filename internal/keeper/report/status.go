@@ -94,6 +94,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportPrivateHosts(v, &r)
 	s.reportUnsignedScope(v, &r)
 	s.countWriteOffs(&r)
+	s.countUnproved(&r)
 	s.reportTrash(v, &r)
 	s.names.Report(&r)
 	r.NamesAtRisk = namesAtRisk(v, v.Generation.Witnesses(), s.CodeForNewFiles())

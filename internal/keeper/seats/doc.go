@@ -5,6 +5,9 @@
 //
 //   - A vacant seat has no host. It becomes held when a move ends, or when a shelf shows an assignment to it
 //     and passes a sample of proofs.
+//   - An unproved seat was vacant, and a recovery has given it on its assignment alone. Readers and rebuilders
+//     are sent to it, and it needs no repair. But nothing may rest on it: no whole group, no handover, and no freeing
+//     of trash. It is held once it has passed a challenge. If it fails, its assignment keeps no other shelf out.
 //   - A held seat has a host and no fault. It goes to another host when its own leaves, is gone or is banned,
 //     and a move ends. It becomes vacant if all its slots are written off.
 //   - A late seat owes the answer to a challenge. The record has the seed and the time waited, for the next

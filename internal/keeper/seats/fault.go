@@ -60,6 +60,9 @@ func Answered(rec *group.Record, index int) {
 
 // Lose records that a shelf has failed. If it has holes too, the earlier of the two dates stands.
 func Lose(rec *group.Record, index int, unixMS int64) {
+	if rec.Unproved.Has(index) && rec.RecoveredMS != 0 { // It may have been lost before it was seated.
+		unixMS = min(unixMS, rec.RecoveredMS)
+	}
 	t := FaultOf(rec, index)
 	if t.Kind < group.Lost || unixMS < t.UnixMS {
 		t.UnixMS = unixMS
@@ -169,6 +172,7 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	}
 	setFault(rec, t)
 	endLoss(rec, r.Index)
+	MarkProved(rec, r.Index)
 	if r.Host != seat.Host {
 		rec.Redraw.Due.Remove(r.Index)
 		noteNewHolder(rec, r.Index)

@@ -255,7 +255,7 @@ func HoldAll(rec *group.Record, offset int64, holder func(group.HostNum) Holder)
 	for i, seat := range rec.Seats {
 		fault := FaultOf(rec, i)
 		switch reason, _ := reasonFor(rec, fault, holder(seat.Host)); {
-		case reason == Lost, reason == AtRisk, rec.Redraw.Due.Has(i):
+		case reason == Lost, reason == AtRisk, rec.Redraw.Due.Has(i), rec.Unproved.Has(i):
 			return false
 		case fault.Kind == group.Holed && len(fault.Holes) == 0, Lacks(rec, i, offset):
 			return false
@@ -264,10 +264,10 @@ func HoldAll(rec *group.Record, offset int64, holder func(group.HostNum) Holder)
 	return len(rec.Seats) == rec.Code.N && rec.WriteOffs.Of(offset) == nil
 }
 
-// InDoubt reports whether a seat has any fault other than holes that are known.
+// InDoubt reports whether a seat is unproved, or has any fault other than holes that are known.
 func InDoubt(rec *group.Record, index int) bool {
 	t := FaultOf(rec, index)
-	return t.Kind != 0 && (t.Kind != group.Holed || len(t.Holes) == 0 || t.Overdue != 0)
+	return rec.Unproved.Has(index) || t.Kind != 0 && (t.Kind != group.Holed || len(t.Holes) == 0 || t.Overdue != 0)
 }
 
 func seatsWith(rec *group.Record, offset int64) (n int) {

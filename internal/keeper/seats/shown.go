@@ -55,11 +55,19 @@ func Restore(rec *group.Record, host group.HostNum, shelf Shown, holes []int64, 
 	}
 	setFault(rec, t)
 	endLoss(rec, t.Index)
+	MarkProved(rec, t.Index)
 	seat := &rec.Seats[t.Index]
 	seat.Host = host
 	if !shelf.SignerRemoved { // A stolen key could have signed the highest order there is.
 		seat.Since = max(seat.Since, versionAfter(rec, shelf.Label.Order))
 		rec.Version = max(rec.Version, seat.Since)
+	}
+}
+
+// MarkProved records that a seat no longer rests on its label alone.
+func MarkProved(rec *group.Record, index int) {
+	if rec.Unproved.Remove(index); rec.Unproved.Count() == 0 {
+		rec.Unproved = nil
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 func StandsBy(rec *group.Record, need seats.Need) bool {
 	fault := seats.FaultOf(rec, need.Shelf.Index)
 	sound := fault.Kind <= group.Late || fault.Kind == group.Lost && fault.Stalled
-	return need.Reason == seats.Lost && need.Holder != group.Vacant && sound && len(fault.Holes) == 0 && !rec.Redraw.Due.Has(need.Shelf.Index)
+	return need.Reason == seats.Lost && need.Holder != group.Vacant && sound && len(fault.Holes) == 0 && !rec.Redraw.Due.Has(need.Shelf.Index) &&
+		!rec.Unproved.Has(need.Shelf.Index)
 }
 
 // Swapped returns the table after a seat has gone from one host to another.

@@ -55,7 +55,7 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 		return false
 	}
 	holder := rec.Seats[index].Host
-	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.holderWillDo(rec, index)
+	return holder == num || seats.FaultOf(rec, index).Kind != 0 || rec.Unproved.Has(index) || !v.holderWillDo(rec, index)
 }
 
 // holderWillDo reports whether a seat's holder is in reach, is not gone, and may have the seat.
@@ -87,7 +87,7 @@ func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	switch {
 	case fault.Kind == group.Lost || fault.Overdue == group.Replace || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
 		return Lost
-	case fault.Seed != slot.Seed{} || !v.Host(holder).Reachable() || v.Host(holder).Stale || v.Host(holder).OutOfReach():
+	case fault.Seed != slot.Seed{} || rec.Unproved.Has(index) || !v.Host(holder).Reachable() || v.Host(holder).Stale || v.Host(holder).OutOfReach():
 		return Suspect
 	}
 	return Held
