@@ -37,7 +37,7 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/klauspost/compress v1.20.5
+require github.com/klauspost/compress v1.20.5 // indirect
 
 require github.com/hanwen/go-fuse/v2 v2.12.1
 

@@ -142,20 +142,30 @@
 //
 // # The target's counts on many machines
 //
-// A pack is many real hosts in one process, with made-up shelves on disks in memory. Each group has one file of 256
-// bytes. The keepers begin with no catalog, and get it from the hosts. One host in a hundred answers late once
-// rebuilds begin, and each rebuild is made to take half of a move. A thousand hosts need four cores, and more in a storm.
+// A pack is many real hosts in one process, with made-up shelves of 8-byte files on disks in memory. The keepers begin
+// with no catalog, and get it from the hosts. One host in a hundred answers late once rebuilds begin, and each rebuild
+// is made to take half of a move. A slot takes 1.6 kB of memory, and 130 µs to make. Use 40 or 80 machines for
+// the hosts, so that no group has two on one.
 //
-//	holdfast init --dir network --members 3 k1 k2 ... k32
-//	swarm="--network network --hosts 40000 --shelves 600 --seed 7 --machines 10.0.0.1,...,10.0.0.40"
+//	holdfast init --dir network --members 3 k1 k2 ... k6
+//	swarm="--network network --hosts 24000 --shelves 600 --files 32 --seed 7 --machines 10.0.0.1,...,10.0.0.80"
 //
-//	drill scale pack $swarm --first 1125 --count 125 --trash &   # eight on each machine; they wait for the keepers
-//	drill scale follow $swarm --keeper 4 &                       # then start all the keepers
-//	holdfast end-wait --dir network --yes                        # once all seats are back, until it succeeds
+//	drill scale pack $swarm --first 350 --count 50 --trash --after 4s &   # one for each core; they wait for the keepers
+//	drill scale follow $swarm --keeper 4 &                                # then start all the keepers
+//	drill scale find $swarm                                               # ends once every file can be looked up
+//	holdfast end-wait --dir network --yes                                 # once all seats are back, until it succeeds
+//	drill scale operate $swarm > requests.txt &
 //
-// Add load as for a storm, and stop the packs of the first twentieth of the hosts, which are region-0. When follow
-// counts no seat there, "drill scale seats $swarm" says how many were taken from other hosts. On one machine,
-// "drill scale swarm" does all this.
+// Then stop the packs of the first twentieth of the hosts, which are region-0. When follow counts no seat there,
+// "drill scale seats $swarm" says how many were taken from other hosts. On one machine, "drill scale swarm" does all this.
+//
+// # Profiles
+//
+// With DRILL_PROFILE set to a folder, the drill writes its profiles there for each half minute, and its own and its
+// machine's counters every five seconds. So does cmd/drill/profiled, which is holdfast with that profiler.
+//
+//	go build -o bin ./cmd/drill/profiled
+//	DRILL_PROFILE=$PWD/profiles bin/drill scale swarm --holdfast bin/profiled
 //
 // # The promises on many machines
 //

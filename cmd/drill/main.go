@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/drill/usage"
 )
 
 // cacheVar sets the size of every gateway's cache.
@@ -21,6 +23,7 @@ const cacheVar = "HOLDFAST_CACHE"
 func main() {
 	os.Setenv("HOLDFAST_UPNP", "off") // for every host that a drill starts
 	os.Setenv(cacheVar, "0")          // or a gateway could hide that the swarm has lost a file
+	usage.ProfileIfAsked("drill")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)
 	stop()

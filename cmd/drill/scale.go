@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,9 +19,9 @@ func newScale(c *common) *cobra.Command {
 		Long: `Each of these makes a folder under --dir, and removes it. They need Linux, and a
 holdfast of the drill's own version. docs/performance.md has the results.`,
 	}
-	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
+	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleMirrors(c), newScaleMember(c), newScaleHost(c))
 	cmd.AddCommand(newScaleJoins(c), newScaleSwarm(c), newScaleGrowth(c))
-	cmd.AddCommand(newScalePack(c), newScaleFollow(c), newScaleSeats(c))
+	cmd.AddCommand(newScalePack(c), newScaleFollow(c), newScaleFind(c), newScaleOperate(c), newScaleSeats(c))
 	return cmd
 }
 
@@ -89,6 +90,31 @@ func newScaleStorm(c *common) *cobra.Command {
 	cmd.Annotations = withoutHoldfast
 	addSizeFlags(cmd, &p.Size)
 	cmd.Flags().IntVar(&p.Members, "members", 3, "of etcd")
+	return cmd
+}
+
+func newScaleMirrors(c *common) *cobra.Command {
+	p := &scale.Mirrors{}
+	cmd := benchmarkCommand(c, "mirrors", "Time a store's calls to a full catalog, while many keepers write a storm's moves (20 GB of memory)", p)
+	cmd.Annotations = withoutHoldfast
+	addSizeFlags(cmd, &p.Size)
+	f := cmd.Flags()
+	f.IntVar(&p.Keepers, "keepers", 8, "that each mirror the catalog, and write their share of the moves")
+	f.Float64SliceVar(&p.Rates, "moves", []float64{1800, 3600}, "a second, in each step")
+	f.DurationVar(&p.For, "for", 30*time.Second, "how long a step lasts")
+	f.StringSliceVar(&p.Cores, "member-cores", nil, "of each of the three members, such as 0-3,4-7,8-11. Each step is then repeated while other programs fill those")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		drill, err := os.Executable()
+		p.MemberArgv = []string{drill, "scale", "member"}
+		return err
+	}
+	return cmd
+}
+
+func newScaleMember(c *common) *cobra.Command {
+	cmd := newPiece("member --dir KEEPER", "Run a keeper's member of etcd and nothing else, until interrupted")
+	cmd.Hidden = true
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return scale.RunMember(cmd.Context(), c.dir) }
 	return cmd
 }
 

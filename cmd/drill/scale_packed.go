@@ -39,6 +39,7 @@ func newScaleGrowth(c *common) *cobra.Command {
 func addSwarmFlags(cmd *cobra.Command, p *scale.Swarm, hostsFlag string) {
 	cmd.Flags().IntVar(&p.Hosts, hostsFlag, 4_000, "number of real hosts, a multiple of 160; a thousand need about three cores and 8 GB")
 	cmd.Flags().IntVar(&p.Shelves, "shelves", 600, "on each of them")
+	cmd.Flags().IntVar(&p.Files, "files", 1, "in each group")
 	cmd.Flags().DurationVar(&p.Deadline, "deadline", 30*time.Minute, "of their network; a run takes about one")
 	addJoinFlags(cmd, &p.Joins)
 }
@@ -60,6 +61,7 @@ func withLayout(cmd *cobra.Command, c *common, run func(network string, l scale.
 	network := f.String("network", "", "the `folder` that holdfast init made")
 	f.IntVar(&l.Hosts, "hosts", 40_000, "in the whole swarm, a multiple of 40")
 	f.IntVar(&l.Shelves, "shelves", 600, "on each host")
+	f.IntVar(&l.Files, "files", 1, "in each group")
 	f.StringSliceVar(&l.Machines, "machines", nil, "the IP `addresses` of those that run the hosts, in equal shares (default: loopback)")
 	f.Uint8Var(&l.Subnet, "subnet", 100, "second byte of the hosts' loopback addresses")
 	cmd.MarkFlagRequired("network")
@@ -77,6 +79,7 @@ func newScalePack(c *common) *cobra.Command {
 	cmd := newPiece("pack", "Run some of a swarm's hosts in this process, until interrupted")
 	cmd.Flags().IntVar(&p.First, "first", 0, "number of the first host")
 	cmd.Flags().IntVar(&p.Count, "count", 1, "number of hosts")
+	cmd.Flags().DurationVar(&p.After, "after", 0, "wait so long once the keepers work, to start packs in waves")
 	cmd.Flags().BoolVar(&p.Trash, "trash", false, "have each host ask all keepers about its trash once a grace, as in a full swarm")
 	return withLayout(cmd, c, func(network string, l scale.Layout) error {
 		p.Network, p.Layout = network, l
@@ -99,6 +102,25 @@ func newScaleFollow(c *common) *cobra.Command {
 	cmd := newPiece("follow", "Sum up the status of a swarm of packs at every beat, until interrupted")
 	keeper := cmd.Flags().Int("keeper", 1, "the one to ask, counting from 1")
 	return withObserver(cmd, c, func(o *scale.Observer) error { return o.Follow(cmd.Context(), *keeper-1, newLog(cmd)) })
+}
+
+func newScaleFind(c *common) *cobra.Command {
+	cmd := newPiece("find", "Wait until the keepers can say where every file of a swarm of packs is")
+	return withObserver(cmd, c, func(o *scale.Observer) error { return o.Find(cmd.Context(), newLog(cmd)) })
+}
+
+func newScaleOperate(c *common) *cobra.Command {
+	var t scale.Traffic
+	cmd := newPiece("operate", "Store and fetch in a swarm of packs until interrupted, and print a line for each request")
+	cmd.Flags().Float64Var(&t.Stores, "stores", 10, "a second, of new files")
+	cmd.Flags().Float64Var(&t.Fetches, "fetches", 100, "a second, of the packs' files by Zipf's law")
+	return withObserver(cmd, c, func(o *scale.Observer) error {
+		figures, err := o.Operate(cmd.Context(), t, cmd.OutOrStdout())
+		for _, f := range figures {
+			newLog(cmd).Print(f)
+		}
+		return err
+	})
 }
 
 func newScaleSeats(c *common) *cobra.Command {

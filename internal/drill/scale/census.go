@@ -24,6 +24,8 @@ type Observer struct {
 	client  *rpc.Client
 	peers   []rpc.Peer
 	numbers map[string]int // of the hosts, by address
+	seats   []int          // that each host has at the start
+	network string
 }
 
 // Observe takes the folder that holdfast init made.
@@ -36,12 +38,15 @@ func Observe(network string, l Layout) (*Observer, error) {
 		return nil, err
 	}
 	invitation := n.Invitation()
-	o := &Observer{layout: l, peers: invitation.Keepers, numbers: map[string]int{}}
+	o := &Observer{layout: l, peers: invitation.Keepers, numbers: map[string]int{}, seats: make([]int, l.Hosts), network: network}
 	if o.set, err = invitation.Set.Open(invitation.Network); err != nil {
 		return nil, err
 	}
 	for host := range l.Hosts {
 		o.numbers[l.addr(host)] = host
+	}
+	for s := range l.seats(o.set.Code.N, 0, l.Hosts) {
+		o.seats[s.host]++
 	}
 	o.client = rpc.NewClient(identity.NewAnyone(invitation.Network), rpc.ClientOptions{})
 	return o, nil
@@ -57,14 +62,15 @@ type census struct {
 	standings        map[api.Standing]int // of the hosts outside the lost region
 	good             int                  // in any region
 	seats, seatsLost int                  // in all, and in that region
+	seated, emptied  int                  // hosts that have as many seats as at the start, and those of the lost region that have none
 	slowAndSilent    int                  // hosts outside it that only answer late, and are shown as worse than slow
 }
 
 func (c census) String() string {
-	return fmt.Sprintf("%d keepers, %d hosts, %d good; outside %s %v, %d of the slow ones silent; %d groups, %d seats, %d in %s; "+
-		"%d slots lost, %d moves; %d proofs, lag %.0f s; sure %v, storing %v; status took %.2f s",
-		c.Keepers, len(c.Hosts), c.good, lostRegion, c.standings, c.slowAndSilent, c.Groups, c.seats, c.seatsLost, lostRegion,
-		c.SlotsLost, c.Moving, c.ProofsChecked, c.ProofLag, c.Complete, c.Storing, c.took.Seconds())
+	return fmt.Sprintf("%d keepers, %d hosts, %d good; outside %s %v, %d of the slow ones silent; %d files, %d groups, %d seats, %d in %s; "+
+		"%d hosts seated, %d emptied; %d slots lost, %d moves; %d proofs, lag %.0f s; sure %v, storing %v; status took %.2f s",
+		c.Keepers, len(c.Hosts), c.good, lostRegion, c.standings, c.slowAndSilent, c.Files, c.Groups, c.seats, c.seatsLost, lostRegion,
+		c.seated, c.emptied, c.SlotsLost, c.Moving, c.ProofsChecked, c.ProofLag, c.Complete, c.Storing, c.took.Seconds())
 }
 
 func (o *Observer) census(ctx context.Context, keeper int) (c census, err error) {
@@ -77,8 +83,13 @@ func (o *Observer) census(ctx context.Context, keeper int) (c census, err error)
 		if c.seats += h.Shelves; h.Standing == api.Good {
 			c.good++
 		}
+		if number, known := o.numbers[h.Addr]; known && h.Shelves >= o.seats[number] {
+			c.seated++
+		}
 		if h.Region == lostRegion {
-			c.seatsLost += h.Shelves
+			if c.seatsLost += h.Shelves; h.Shelves == 0 {
+				c.emptied++
+			}
 		} else if c.standings[h.Standing]++; isSlow(o.numbers[h.Addr]) && h.Standing != api.Good && h.Standing != api.Slow {
 			c.slowAndSilent++
 		}
@@ -142,7 +153,7 @@ func (o *Observer) Seats(ctx context.Context, keepers int) (sum SeatCounts, _ er
 	var mu sync.Mutex
 	batches := slices.Collect(slices.Chunk(first, api.MaxLookup*n))
 	err := load.Each(ctx, batches, 8, func(ctx context.Context, batch int, hosts []int32) error {
-		holders, err := o.holders(ctx, batch%min(keepers, len(o.peers)), batch*api.MaxLookup, len(hosts)/n)
+		holders, err := o.holders(ctx, batch%min(keepers, len(o.peers)), consecutive(batch*api.MaxLookup, len(hosts)/n))
 		mu.Lock()
 		defer mu.Unlock()
 		for i, holder := range holders {
@@ -167,11 +178,19 @@ func (o *Observer) Seats(ctx context.Context, keepers int) (sum SeatCounts, _ er
 	return sum, err
 }
 
-// holders returns the host of each seat of some consecutive groups, or -1. A seat's holder is its first source.
-func (o *Observer) holders(ctx context.Context, keeper, first, count int) ([]int, error) {
+func consecutive(first, count int) []int {
+	numbers := make([]int, count)
+	for i := range numbers {
+		numbers[i] = first + i
+	}
+	return numbers
+}
+
+// holders returns the host of each seat of some groups, or -1. A seat's holder is its first source.
+func (o *Observer) holders(ctx context.Context, keeper int, groups []int) ([]int, error) {
 	var req api.LookupRequest
-	for number := first; number < first+count; number++ {
-		cid, err := slot.ParseContentID(o.layout.file(number).Named().CID)
+	for _, number := range groups {
+		cid, err := slot.ParseContentID(o.layout.file(number).CID)
 		if err != nil {
 			return nil, err
 		}
@@ -182,11 +201,11 @@ func (o *Observer) holders(ctx context.Context, keeper, first, count int) ([]int
 		return nil, err
 	}
 	n := o.set.Code.N
-	holders := slices.Repeat([]int{-1}, count*n)
-	for i, found := range reply[:min(count, len(reply))] {
+	holders := slices.Repeat([]int{-1}, len(groups)*n)
+	for i, found := range reply[:min(len(groups), len(reply))] {
 		for _, at := range found.Locations {
 			for _, source := range slices.Backward(at.Sources) {
-				if host, known := o.numbers[source.Peer.Addr]; known && at.Group == o.layout.groupID(first+i) {
+				if host, known := o.numbers[source.Peer.Addr]; known && at.Group == o.layout.groupID(groups[i]) {
 					holders[i*n+source.Index] = host
 				}
 			}

@@ -29,7 +29,7 @@ const emptyHostsPerPack = 750
 
 // Run returns the time for the joins, and what the swarm then costs a keeper.
 func (p Joins) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
-	r, err := p.newRig(b, config.DefaultSettings, 0)
+	r, err := p.newRig(b, config.DefaultSettings, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (p Joins) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	if err := r.start(ctx, emptyHostsPerPack, p.PackArgv); err != nil {
 		return nil, err
 	}
-	began, peak := time.Now(), watchMemory(ctx, r.keepers[0])
+	began, peak := time.Now(), watchMemory(ctx, r.keepers[p.Keepers-1])
 	if _, err := r.await(ctx, "the hosts", func(c census) bool { return c.good == p.Hosts }); err != nil {
 		return nil, err
 	}
@@ -46,6 +46,9 @@ func (p Joins) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	return append(figures, atRest, mebibytes("a keeper's most memory", peak())), err
 }
 
+// members is how many of the first keepers are members of etcd, in a network with packed hosts.
+const members = 3
+
 // packedRig is a closed network with packed hosts.
 type packedRig struct {
 	*rig
@@ -53,15 +56,15 @@ type packedRig struct {
 	stopped []*swarm.Node // on purpose
 }
 
-func (p Joins) newRig(b Bench, s config.Settings, shelves int) (*packedRig, error) {
+func (p Joins) newRig(b Bench, s config.Settings, shelves, files int) (*packedRig, error) {
 	if p.Keepers < 3 || p.Keepers > firstHost {
 		return nil, fmt.Errorf("there must be 3 to %d keepers", firstHost)
 	}
-	r, err := newRigBy(admin.Init, b, s, p.Keepers, 3)
+	r, err := newRigBy(admin.Init, b, s, p.Keepers, members)
 	if err != nil {
 		return nil, err
 	}
-	o, err := Observe(r.networkDir(), Layout{Hosts: p.Hosts, Shelves: shelves, Seed: b.Seed, Subnet: r.block[0] - 100})
+	o, err := Observe(r.networkDir(), Layout{Hosts: p.Hosts, Shelves: shelves, Files: files, Seed: b.Seed, Subnet: r.block[0] - 100})
 	if err != nil {
 		return nil, r.close(err)
 	}
@@ -81,9 +84,8 @@ func (r *packedRig) start(ctx context.Context, perPack int, argv []string) error
 		if count = min(perPack, l.Hosts-first); l.Shelves > 0 {
 			count = min(count, l.Hosts/regions-first%(l.Hosts/regions))
 		}
-		pack := &swarm.Node{Role: swarm.Host, Region: l.region(first), Dir: filepath.Join(r.dir, fmt.Sprint("pack-", first)), Argv: slices.Concat(argv, []string{
-			"--network", r.networkDir(), "--hosts", fmt.Sprint(l.Hosts), "--shelves", fmt.Sprint(l.Shelves), "--seed", fmt.Sprint(l.Seed),
-			"--subnet", fmt.Sprint(l.Subnet), "--first", fmt.Sprint(first), "--count", fmt.Sprint(count),
+		pack := &swarm.Node{Role: swarm.Host, Region: l.region(first), Dir: filepath.Join(r.dir, fmt.Sprint("pack-", first)), Argv: slices.Concat(argv, l.flags(), []string{
+			"--network", r.networkDir(), "--first", fmt.Sprint(first), "--count", fmt.Sprint(count),
 		})}
 		r.hosts = append(r.hosts, pack)
 		if err := errors.Join(os.Mkdir(pack.Dir, 0o700), start(pack)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -20,8 +21,8 @@ const (
 	maxPackedHosts = 256 * 250
 	// firstPort is that of the first host of a machine.
 	firstPort = 8000
-	// fileSize keeps a slot within one page.
-	fileSize = 256
+	// fileSize leaves most of a slot as zeros, so that a file takes 1.6 kB of a [memDisk]. Among 60 million files, two are alike in one layout of 10,000.
+	fileSize = 8
 )
 
 // Layout says where the packed hosts of a swarm are, and which shelves each has at the start. It follows from
@@ -31,6 +32,7 @@ const (
 type Layout struct {
 	Hosts   int
 	Shelves int // on each host, but for a few that a round leaves over
+	Files   int // in each group
 	Seed    uint64
 	// Machines has their addresses, and each runs an equal share of the hosts, on ports from 8000 up.
 	// If there are none, each host has an address of its own in 127.Subnet.0.0/16.
@@ -44,6 +46,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("the hosts must be a multiple of %d, up to %d", columns, maxPackedHosts)
 	case l.Shelves < 0:
 		return errors.New("a host cannot have fewer than no shelves")
+	case l.Shelves > 0 && (l.Files < 1 || l.Files > group.MaxFiles):
+		return fmt.Errorf("a group must have 1 to %d files", group.MaxFiles)
 	case len(l.Machines) > 0 && l.Hosts%len(l.Machines) != 0:
 		return errors.New("every machine must have as many hosts as the others")
 	}
@@ -102,7 +106,19 @@ func (l Layout) groupID(number int) (id group.ID) {
 	return id
 }
 
-// file returns the one file of a group.
-func (l Layout) file(number int) load.File {
-	return load.File{Seed: l.Seed<<32 + uint64(number), Size: fileSize}
+// files returns those of a group, without their content IDs.
+func (l Layout) files(number int) []load.File {
+	files := make([]load.File, l.Files)
+	for i := range files {
+		files[i] = load.File{Seed: l.Seed<<32 + uint64(number*l.Files+i), Size: fileSize}
+	}
+	return files
+}
+
+// file returns the one that stands for a group.
+func (l Layout) file(number int) load.File { return l.files(number)[number%l.Files].Named() }
+
+// flags names the layout to a piece on this machine.
+func (l Layout) flags() []string {
+	return strings.Fields(fmt.Sprintf("--hosts %d --shelves %d --files %d --seed %d --subnet %d", l.Hosts, l.Shelves, l.Files, l.Seed, l.Subnet))
 }

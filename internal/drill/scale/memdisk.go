@@ -2,12 +2,11 @@ package scale
 
 import (
 	"cmp"
+	"encoding/binary"
 	"io"
 	"io/fs"
 	"slices"
 	"sync"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
@@ -18,8 +17,8 @@ const (
 	diskRoom = 150e9
 )
 
-// memDisk is a [disk.FS] in memory that compresses each page. A shelf of one small file is mostly
-// zeros, and takes 3 kB here where a real disk gives it 32, so 24 million shelves fit a few machines.
+// memDisk is a [disk.FS] in memory that leaves out the zeros of each page. A shelf of small files is mostly
+// zeros, and takes a third or less of what a real disk gives it, so 24 million shelves fit a few machines.
 type memDisk struct {
 	// beforeWrite may be nil. It runs outside the lock.
 	beforeWrite func(name string, offset int64)
@@ -35,8 +34,8 @@ type memFile struct {
 }
 
 type memPage struct {
-	index      int64
-	compressed []byte
+	index int64
+	runs  []byte // see [appendRuns]
 }
 
 func newMemDisk() *memDisk { return &memDisk{files: map[string]*memFile{}} }
@@ -101,12 +100,31 @@ func (f *memFile) find(index int64) (at int, found bool) {
 
 var pageBuffers = sync.Pool{New: func() any { return new([2 * pageSize]byte) }}
 
+// appendRuns encodes a page as its runs of words that are not zero, each after its offset and length. A general
+// compressor took a fifth of the hosts' time in a storm, to write out the zeros.
+func appendRuns(runs, page []byte) []byte {
+	const word = 8
+	for at := 0; at < pageSize; at += word {
+		from := at
+		for at < pageSize && binary.LittleEndian.Uint64(page[at:]) != 0 {
+			at += word
+		}
+		if at > from {
+			runs = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(runs, uint16(from)), uint16(at-from))
+			runs = append(runs, page[from:at]...)
+		}
+	}
+	return runs
+}
+
 // load fills page, with zeros if it is a hole.
 func (f *memFile) load(index int64, page []byte) {
-	if at, found := f.find(index); !found {
-		clear(page)
-	} else if _, err := s2.Decode(page, f.pages[at].compressed); err != nil {
-		panic(err) // Only [memFile.edit] writes these bytes.
+	clear(page)
+	if at, found := f.find(index); found {
+		for runs := f.pages[at].runs; len(runs) > 0; {
+			from, length := binary.LittleEndian.Uint16(runs), binary.LittleEndian.Uint16(runs[2:])
+			runs = runs[4+copy(page[from:from+length], runs[4:]):]
+		}
 	}
 }
 
@@ -116,12 +134,11 @@ func (f *memFile) edit(index int64, change func(page []byte)) {
 	defer pageBuffers.Put(scratch)
 	f.load(index, page[:pageSize])
 	change(page[:pageSize])
-	compressed := slices.Clone(s2.Encode(scratch[:], page[:pageSize]))
 	at, found := f.find(index)
 	if !found {
 		f.pages = slices.Insert(f.pages, at, memPage{index: index})
 	}
-	f.pages[at].compressed = compressed
+	f.pages[at].runs = slices.Clone(appendRuns(scratch[:0], page[:pageSize]))
 }
 
 // zero makes a range read as zeros, and frees the pages that lie wholly in it.

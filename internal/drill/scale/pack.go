@@ -28,7 +28,8 @@ type Pack struct {
 	Layout
 	Network      string // the folder that holdfast init made; a keeper's key in it signs the shelves
 	First, Count int
-	Trash        bool // each host is short of room and has a shelf in its trash, so it asks all keepers about that once a grace
+	After        time.Duration // that it waits once the keepers work, so that packs can start in waves
+	Trash        bool          // each host is short of room and has a shelf in its trash, so it asks all keepers about that once a grace
 }
 
 // packReady is what a pack logs once its hosts wait only for the keepers.
@@ -61,13 +62,15 @@ func (p Pack) Run(ctx context.Context, log *log.Logger) error {
 	var inStorm atomic.Bool
 	runs := make([]func(context.Context) error, p.Count)
 	for i, cfg := range configs {
-		slowRebuilds(disks[i], cfg.Self.Trust().Set().Deadline, &inStorm)
+		slowRebuilds(disks[i], cfg.Self.Trust().Set(), p.Files, &inStorm)
 		if runs[i], err = p.open(p.First+i, cfg, &inStorm); err != nil {
 			return err
 		}
 	}
 	log.Print(packReady)
 	if err := awaitKeepers(ctx, invitation); err != nil {
+		return err
+	} else if err := load.Sleep(ctx, p.After); err != nil {
 		return err
 	}
 	log.Printf("starting %d hosts", p.Count)
@@ -117,7 +120,7 @@ func awaitKeepers(ctx context.Context, invitation config.Invitation) error {
 	defer client.Close()
 	for {
 		welcome, _ := api.Hello.Do(ctx, client, invitation.Keepers[0], rpc.None{})
-		if len(welcome.Keepers) >= len(invitation.Keepers) {
+		if len(welcome.Keepers)+len(welcome.Resting) >= len(invitation.Keepers) {
 			return nil
 		} else if err := load.Sleep(ctx, time.Second); err != nil {
 			return err

@@ -31,7 +31,7 @@ func (p Pack) fill(ctx context.Context, configs []host.Config, disks []*memDisk)
 	}
 	set := configs[0].Self.Trust().Set()
 	write := func(s seat, assigned bool) error {
-		files, err := encodeGroup(set.Code, set.Code.N, p.file(s.group))
+		files, err := encodeGroup(set.Code, []int{s.index}, p.files(s.group)...)
 		if err != nil {
 			return err
 		}

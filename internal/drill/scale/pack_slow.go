@@ -9,21 +9,30 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
-// slowRebuilds has the rebuild of a made-up shelf take half of a move on average, about as long as one of 250 MB does. Otherwise a storm would
-// be over before its moves had filled the keepers' budgets. It sets inStorm at the first.
-func slowRebuilds(d *memDisk, deadline settings.Deadline, inStorm *atomic.Bool) {
-	var begun sync.Map
+// slowRebuilds has the rebuild of a made-up shelf take half of a move on average, about as long as one of 250 MB does, with its files
+// at even intervals. Otherwise a storm would be over before its moves had filled the keepers' budgets. It sets inStorm at the first.
+func slowRebuilds(d *memDisk, set identity.Set, files int, inStorm *atomic.Bool) {
+	type pace struct {
+		began   time.Time
+		perFile time.Duration
+	}
+	var paces sync.Map
+	span, marker := slot.Entry{Code: set.Code, Size: fileSize}.Layout().Span(), hex.EncodeToString([]byte(madeUp))+"-"
 	d.beforeWrite = func(name string, offset int64) {
-		if offset < shelf.SlotsAt || !strings.Contains(name, hex.EncodeToString([]byte(madeUp))+"-") {
+		if offset < shelf.SlotsAt || !strings.Contains(name, marker) {
 			return
-		} else if _, again := begun.LoadOrStore(name, true); !again {
-			inStorm.Store(true)
-			time.Sleep(deadline.Move()/4 + rand.N(deadline.Move()/2))
 		}
+		inStorm.Store(true)
+		move := set.Deadline.Move()
+		known, _ := paces.LoadOrStore(name, pace{time.Now(), (move/4 + rand.N(move/2)) / time.Duration(files)})
+		p := known.(pace)
+		time.Sleep(time.Until(p.began.Add(p.perFile * time.Duration(1+(offset-shelf.SlotsAt)/span))))
 	}
 }
 

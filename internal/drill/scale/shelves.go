@@ -26,14 +26,14 @@ type encodedGroup struct {
 	bodies [][][]byte // by file, then index
 }
 
-// encodeGroup keeps only the slots with an index below seats.
-func encodeGroup(code erasure.Code, seats int, files ...load.File) (c encodedGroup, err error) {
+// encodeGroup keeps only the slots of some seats.
+func encodeGroup(code erasure.Code, seats []int, files ...load.File) (c encodedGroup, err error) {
 	var offset int64
 	for _, file := range files {
-		bodies := make([][]byte, seats)
-		head, err := slot.Encode(code, file.Reader(), file.Size, func(blocks [][]byte) error {
-			for index := range bodies {
-				bodies[index] = append(bodies[index], blocks[index]...)
+		bodies := make([][]byte, code.N)
+		head, err := slot.EncodeWide(slot.Entry{Size: file.Size, Code: code}, file.Reader(), 1, func(stripe *slot.EncodedStripe) error {
+			for _, index := range seats {
+				bodies[index] = stripe.AppendBlock(bodies[index], index)
 			}
 			return nil
 		})
@@ -56,7 +56,7 @@ func (r *rig) fillHosts(ctx context.Context, hosts, groups, files int, size int6
 	for i := range contents {
 		contents[i] = load.File{Seed: r.Seed + uint64(i), Size: size}
 	}
-	c, err := encodeGroup(r.settings.Code, seats, contents...)
+	c, err := encodeGroup(r.settings.Code, consecutive(0, seats), contents...)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,9 @@ func (c encodedGroup) stock(store *shelf.Store, keeper *identity.Self, label gro
 		return err
 	}
 	defer sh.Close()
+	if _, err := sh.Expect(c.list); err != nil { // so that the log is written once
+		return err
+	}
 	for i, place := range c.list {
 		if err := sh.Restore(place, c.heads[i], func(w io.Writer) error {
 			_, err := bytes.NewReader(c.bodies[i][id.Index]).WriteTo(w)

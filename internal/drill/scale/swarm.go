@@ -3,21 +3,24 @@ package scale
 import (
 	"context"
 	"errors"
+	"io"
+	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Swarm runs real keepers and packed hosts whose disks are full of small shelves. The keepers begin with no catalog,
 // and rebuild it as all hosts join at once. Then a region freezes and a keeper dies. Throughout, every host
-// asks about its trash; in the storm, one in a hundred answers late.
+// asks about its trash; in the storm, one in a hundred answers late. Last, all keepers lose their disks.
 type Swarm struct {
 	Joins
 	Shelves  int // on each host
+	Files    int // in each group
 	Deadline time.Duration
 }
 
@@ -26,12 +29,12 @@ const fullHostsPerPack = 125
 
 // Run returns how long each step took, what it cost a keeper, and what it cost honest hosts and operators.
 func (p Swarm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
-	if p.Shelves < 1 || p.Keepers < 4 {
-		return nil, errors.New("there must be a shelf on each host, and at least 4 keepers")
+	if p.Shelves < 1 || p.Keepers < members+2 {
+		return nil, errors.New("there must be a shelf on each host, and at least 5 keepers")
 	}
 	settings := config.DefaultSettings
 	settings.Deadline = unit.Duration(p.Deadline)
-	r, err := p.newRig(b, settings, p.Shelves)
+	r, err := p.newRig(b, settings, p.Shelves, p.Files)
 	if err != nil {
 		return nil, err
 	}
@@ -39,17 +42,19 @@ func (p Swarm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	if err := r.start(ctx, fullHostsPerPack, append(slices.Clip(p.PackArgv), "--trash")); err != nil {
 		return nil, err
 	}
-	if figures, err = r.recoverCatalog(ctx); err != nil {
-		return figures, err
+	for _, step := range []func(context.Context) ([]Figure, error){r.recoverCatalog, r.loseRegion, r.loseKeepers} {
+		more, err := step(ctx)
+		if figures = append(figures, more...); err != nil {
+			return figures, err
+		}
 	}
-	more, err := r.loseRegion(ctx)
-	return append(figures, more...), err
+	return figures, nil
 }
 
 // recoverCatalog follows the keepers from an empty catalog to the end of their wait.
 func (r *packedRig) recoverCatalog(ctx context.Context) (figures []Figure, _ error) {
 	l, n := r.layout, r.settings.Code.N
-	began, peak := time.Now(), watchMemory(ctx, r.keepers[0])
+	began, peak := time.Now(), watchMemory(ctx, r.keepers[members])
 	var joined time.Duration
 	_, err := r.await(ctx, "the catalog", func(c census) bool {
 		if joined == 0 && c.good == l.Hosts {
@@ -61,8 +66,8 @@ func (r *packedRig) recoverCatalog(ctx context.Context) (figures []Figure, _ err
 		return nil, err
 	}
 	figures = []Figure{
-		seconds("lost catalog: all hosts are good after", joined), seconds("lost catalog: every seat is back after", time.Since(began)),
-		seconds("lost catalog: a keeper's CPU until then", r.keeperCPU()), mebibytes("lost catalog: a keeper's most memory", peak()),
+		seconds("first catalog: all hosts are good after", joined), seconds("first catalog: every seat is back after", time.Since(began)),
+		seconds("first catalog: a keeper's CPU until then", r.keeperCPU()), mebibytes("first catalog: a keeper's most memory", peak()),
 	}
 	// The hosts have no tally, so only the admin can say that none is missing.
 	if _, err := r.admin.EndWait(ctx, true); err != nil {
@@ -71,10 +76,10 @@ func (r *packedRig) recoverCatalog(ctx context.Context) (figures []Figure, _ err
 		return figures, err
 	}
 	seats, err := r.Seats(ctx, 1)
-	return append(figures, Figure{"lost catalog: seats that changed hands", float64(seats.Healed + seats.Robbed + seats.Missing), ""}), err
+	return append(figures, Figure{"first catalog: seats that changed hands", float64(seats.Healed + seats.Robbed + seats.Missing), ""}), err
 }
 
-// loseRegion freezes a region and kills a keeper, while an operator looks files up, and waits until all has healed.
+// loseRegion freezes a region and kills a keeper, while an operator stores and fetches, and waits until all has healed.
 func (r *packedRig) loseRegion(ctx context.Context) (figures []Figure, err error) {
 	atRest, err := r.atRest(ctx)
 	if err != nil {
@@ -96,7 +101,14 @@ func (r *packedRig) loseRegion(ctx context.Context) (figures []Figure, err error
 	if err := errors.Join(err, r.stopped[0].Kill()); err != nil {
 		return figures, err
 	}
-	began, cpu, peak, failedCalls := time.Now(), r.keeperCPU(), watchMemory(ctx, r.keepers[0]), r.keepLookingUp(ctx)
+	began, cpu, peak := time.Now(), r.keeperCPU(), watchMemory(ctx, r.keepers[members])
+	operating, stop := context.WithCancel(ctx)
+	var operators errgroup.Group
+	var served []Figure
+	operators.Go(func() (err error) {
+		served, err = r.Operate(operating, Traffic{Stores: 2, Fetches: 10}, io.Discard)
+		return err
+	})
 	var worst census
 	_, err = r.await(ctx, "the healing", func(c census) bool {
 		worst.took, worst.Moving, worst.slowAndSilent = max(worst.took, c.took), max(worst.Moving, c.Moving), max(worst.slowAndSilent, c.slowAndSilent)
@@ -106,35 +118,33 @@ func (r *packedRig) loseRegion(ctx context.Context) (figures []Figure, err error
 		Figure{"storm: healed after", float64(time.Since(began)) / float64(r.settings.Deadline), "deadlines"},
 		Figure{"storm: most moves at once", float64(worst.Moving) / float64(r.layout.Hosts), "for each host"},
 		seconds("storm: a keeper's CPU", r.keeperCPU()-cpu), mebibytes("storm: a keeper's most memory", peak()), seconds("storm: slowest status", worst.took),
-		Figure{"storm: most slow hosts shown as silent", float64(worst.slowAndSilent), ""}, Figure{"storm: an operator's calls that failed", float64(failedCalls()), ""})
-	if err != nil {
+		Figure{"storm: most slow hosts shown as silent", float64(worst.slowAndSilent), ""})
+	stop()
+	err = errors.Join(err, operators.Wait())
+	if figures = append(figures, served...); err != nil {
 		return figures, err
 	}
 	seats, err := r.Seats(ctx, 1)
 	return append(figures, Figure{"storm: seats healed", float64(seats.Healed), ""}, Figure{"storm: seats robbed or missing", float64(seats.Robbed + seats.Missing), ""}), err
 }
 
-// keepLookingUp makes ten calls a second to the first keeper, until failed is called.
-func (r *packedRig) keepLookingUp(ctx context.Context) (failed func() int64) {
-	arriving, stop := context.WithCancel(ctx)
-	var failures atomic.Int64
-	done, rng := make(chan struct{}), load.NewRand(r.Seed+5, 0)
-	go func() {
-		defer close(done)
-		load.Arrive(arriving, rng, 10, func() func() {
-			number := rng.IntN(r.layout.groups(r.settings.Code.N))
-			return func() {
-				ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // as a client allows
-				defer cancel()
-				if holders, err := r.holders(ctx, 0, number, 1); err != nil || slices.Max(holders) < 0 {
-					failures.Add(1)
-				}
-			}
-		})
-	}()
-	return func() int64 {
-		stop()
-		<-done
-		return failures.Load()
+// loseKeepers empties every keeper's disk while the hosts run on, and so keep their tallies. One more pack freezes, to leave something to repair.
+func (r *packedRig) loseKeepers(ctx context.Context) (figures []Figure, err error) {
+	r.Log.Print("emptying the keepers' disks")
+	for _, keeper := range r.keepers {
+		err = errors.Join(err, keeper.Kill(), os.RemoveAll(keeper.DataDir()))
+		keeper.Argv = append(keeper.Argv, "--restored")
 	}
+	began, cpu := time.Now(), r.keeperCPU()
+	if err := errors.Join(err, r.hosts[len(r.hosts)-1].Pause(), start(r.keepers...)); err != nil {
+		return nil, err
+	}
+	finding, stop := context.WithTimeout(ctx, 2*time.Duration(r.settings.Deadline))
+	defer stop()
+	if err := r.Find(finding, r.Log); err != nil {
+		return nil, err
+	}
+	figures = []Figure{seconds("lost catalog: every file can be looked up after", time.Since(began)), seconds("lost catalog: a keeper's CPU until then", r.keeperCPU()-cpu)}
+	_, err = r.await(ctx, "repair", func(c census) bool { return c.Moving > 0 })
+	return append(figures, seconds("lost catalog: repair has begun after", time.Since(began))), err
 }

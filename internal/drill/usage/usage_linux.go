@@ -63,3 +63,43 @@ func readMachine(fs procfs.FS) (process, error) {
 	}
 	return machine, err
 }
+
+// addSystemCounters adds what the kernel has counted for this process and its machine, leaving out what it does not say.
+func addSystemCounters(line map[string]float64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	if stat, err := fs.Stat(); err == nil {
+		cpu := stat.CPUTotal
+		line["machine_user_s"], line["machine_kernel_s"] = cpu.User+cpu.Nice, cpu.System+cpu.IRQ+cpu.SoftIRQ
+		line["machine_idle_s"], line["machine_disk_wait_s"], line["machine_stolen_s"] = cpu.Idle, cpu.Iowait, cpu.Steal
+	}
+	if whole, err := readMachine(fs); err == nil {
+		line["machine_memory_bytes"] = float64(whole.memory)
+	}
+	if devices, err := fs.NetDev(); err == nil {
+		for name, d := range devices {
+			line[name+"_in_bytes"], line[name+"_out_bytes"] = float64(d.RxBytes), float64(d.TxBytes)
+		}
+	}
+	self, err := fs.Self()
+	if err != nil {
+		return
+	}
+	if stat, err := self.Stat(); err == nil {
+		line["cpu_s"] = stat.CPUTime()
+	}
+	if status, err := self.NewStatus(); err == nil {
+		line["anonymous_bytes"], line["mapped_bytes"] = float64(status.RssAnon), float64(status.RssFile)
+	}
+	if io, err := self.IO(); err == nil {
+		line["disk_read_bytes"], line["disk_written_bytes"] = float64(io.ReadBytes), float64(io.WriteBytes)
+	}
+	if files, err := self.FileDescriptorsLen(); err == nil {
+		line["descriptors"] = float64(files)
+	}
+	if snmp, err := self.Snmp(); err == nil && snmp.ActiveOpens != nil && snmp.PassiveOpens != nil && snmp.RetransSegs != nil {
+		line["machine_dials"], line["machine_accepts"], line["machine_resent"] = *snmp.ActiveOpens, *snmp.PassiveOpens, *snmp.RetransSegs
+	}
+}
