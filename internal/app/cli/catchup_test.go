@@ -53,13 +53,16 @@ func (n testNetwork) startKeeper(name string) *rpc.Server {
 	return server
 }
 
-// nameHost puts a host in the folder that shows the swarm's set.
-func (n testNetwork) nameHost() {
+// nameHost puts a host in the folder that shows the swarm's set. The context ends once it has been asked.
+func (n testNetwork) nameHost() context.Context {
 	host := rpctest.Start(n.t, identity.NewAnyone(n.Invitation().Network))
+	unasked, asked := context.WithCancel(n.t.Context())
 	api.ShowKeepers.Handle(host.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		asked()
 		return api.Welcome{Set: n.trust.SignedSet()}, nil
 	})
 	n.check(admin.WriteSeeds(n.t.Context(), n.dir, []rpc.Peer{host.Peer}))
+	return unasked
 }
 
 func silence(keeper *rpc.Server) {
@@ -147,10 +150,12 @@ func TestAnOlderCopyFindsTheKeepersThroughItsHosts(t *testing.T) {
 // A keeper that has been removed, or put back from a backup, answers with the folder's own set.
 func TestAnOlderCopyAsksItsHostsThoughAKeeperAnswers(t *testing.T) {
 	n := newTestNetwork(t)
-	n.nameHost()
-	older := n.copy()
-	n.run(n.dir, "code rs")
+	unasked, older := n.nameHost(), n.copy()
+	newest := n.open(n.dir)
+	_, err := newest.AddKeeper("127.0.0.1:4")
+	n.check(errors.Join(err, newest.Announce(t.Context())))
 	api.Hello.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		<-unasked.Done() // or on a starved machine the host might be too late
 		return api.Welcome{Set: n.Invitation().Set}, nil
 	})
 	if _, err := runIn(t, older, "keeper add 127.0.0.1:1"); rpc.CodeOf(err) != rpc.Usage || n.open(older).SetNumber() != 1 {
