@@ -172,6 +172,9 @@ func (d Deadline) CommitLease() time.Duration { return 3 * d.CallTimeout() }
 // KeepAbandoned is how long a shared group goes on taking files after a store in it was abandoned.
 func (d Deadline) KeepAbandoned() time.Duration { return time.Duration(d) / 2 }
 
+// LongIdle is how long a shared group waits for more files, if its keeper has lately sealed many for being idle.
+func (d Deadline) LongIdle() time.Duration { return 4 * time.Duration(d) }
+
 // MaxOpen is when a shared group is sealed although tickets are out.
 func (d Deadline) MaxOpen() time.Duration { return 2 * d.Day() }
 

@@ -476,3 +476,28 @@ func TestPlacesThatAreCommittedTogetherTakeOneWriteAndFailOneByOne(t *testing.T)
 		t.Errorf("they took %d writes", writes)
 	}
 }
+
+func TestOnlyTheOldestOfTooManyBansGivesUpItsNumber(t *testing.T) {
+	a, _ := twoKeepers(t)
+	const remembered = 10_000
+	add := func(id int, standing api.Standing) catalog.Host {
+		h, err := a.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: identity.ID{1, byte(id >> 8), byte(id)}}, Standing: standing, SinceMS: int64(id)})
+		if err != nil {
+			t.Error(err)
+		}
+		return h
+	}
+	seated, oldest := add(1, api.Banned), add(2, api.Banned)
+	must(t, a.CreateGroup(t.Context(), &group.Record{ID: group.NewID(), Code: code, Seats: seats(seated.Num)}, nil))
+	var wg sync.WaitGroup
+	for id := 3; id <= remembered; id++ {
+		wg.Go(func() { add(id, api.Banned) })
+	}
+	wg.Wait()
+	if h := add(remembered+1, api.Banned); h.Num != remembered+1 {
+		t.Errorf("a ban was forgotten too soon, for host %d", h.Num)
+	}
+	if first, second := add(20_000, api.Good), add(20_001, api.Good); first.Num != oldest.Num || second.Num != remembered+2 {
+		t.Errorf("the newcomers are hosts %d and %d", first.Num, second.Num)
+	}
+}

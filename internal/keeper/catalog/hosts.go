@@ -170,12 +170,16 @@ const (
 
 // forgetAfter is the days after which a host that is gone, and has no seat left,
 // gives up its number to a newcomer. Every keeper has tables by number, and at
-// the target they would otherwise grow by 4,000 lines a day. Bans are kept.
+// the target they would otherwise grow by 4,000 lines a day.
 const forgetAfter = 7
 
-// manyHosts is well over the 68,000 numbers that the target uses. A swarm with more
+// manyHosts is over the 170,000 numbers that the next target uses. A swarm with more
 // has had a flood of keys, and forgets those that are gone after one grace.
-const manyHosts = 100_000
+const manyHosts = 200_000
+
+// maxBans is how many banned hosts are remembered: eight months of the target's, if one host in a thousand cheats each day. Beyond that the
+// oldest give up their numbers. Their keys may then join again with no offences, as any new key may.
+const maxBans = 10_000
 
 // enrolment is a call of [Catalog.AddHost] that waits its turn.
 type enrolment struct {
@@ -268,6 +272,7 @@ func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 		memory = c.opts.Deadline.Grace()
 	}
 	free, last := s.forgettable(time.Now().Add(-memory), min(len(batch), maxReused)), s.lastHost
+	free = append(free, s.oldestBans(min(len(s.bannedMS)-maxBans, min(len(batch), maxReused)-len(free)))...)
 	for _, request := range batch {
 		free = slices.DeleteFunc(free, func(num group.HostNum) bool { return num == s.hostNums[request.host.Peer.ID] })
 	}
@@ -309,6 +314,22 @@ func (s *state) forgettable(by time.Time, most int) (nums []group.HostNum) {
 		}
 	}
 	return nums
+}
+
+// oldestBans returns up to most banned hosts that no record names, not even for a spare.
+func (s *state) oldestBans(most int) (nums []group.HostNum) {
+	if most <= 0 {
+		return nil
+	}
+	for num := range s.bannedMS {
+		if len(s.shelves[num])+s.extraSources[num]+len(s.spares.ofHost[num]) == 0 {
+			nums = append(nums, num)
+		}
+	}
+	slices.SortFunc(nums, func(a, b group.HostNum) int {
+		return cmp.Or(cmp.Compare(s.bannedMS[a], s.bannedMS[b]), cmp.Compare(a, b))
+	})
+	return nums[:min(most, len(nums))]
 }
 
 // UpdateHost applies change to a host's record, again if it loses a race. An

@@ -40,6 +40,7 @@ type state struct {
 	hostNums map[identity.ID]group.HostNum
 	judged   map[group.HostNum]int64 // the revisions of their standing keys
 	goneMS   map[group.HostNum]int64 // since when those that are gone have been
+	bannedMS map[group.HostNum]int64 // and those that are banned
 	lastHost group.HostNum
 	roll     versioned[int64]
 	banCount versioned[int64]
@@ -78,6 +79,7 @@ func newState() *state {
 		hosts:        make(map[group.HostNum]Host),
 		judged:       make(map[group.HostNum]int64),
 		goneMS:       make(map[group.HostNum]int64),
+		bannedMS:     make(map[group.HostNum]int64),
 		hostNums:     make(map[identity.ID]group.HostNum),
 		keepers:      make(map[identity.ID]Keeper),
 		posts:        make(map[identity.ID]mirroredPost),
@@ -236,6 +238,9 @@ func (s *state) setHost(v versioned[Host]) Host {
 	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
 	if delete(s.goneMS, h.Num); h.Standing == api.Gone {
 		s.goneMS[h.Num] = h.SinceMS
+	}
+	if delete(s.bannedMS, h.Num); h.Standing == api.Banned {
+		s.bannedMS[h.Num] = h.SinceMS
 	}
 	s.lastHost = max(s.lastHost, h.Num)
 	return h

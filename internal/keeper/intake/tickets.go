@@ -41,7 +41,8 @@ type ticketTable struct {
 
 	reservations map[reservationKey]*ticket // which are among the senders, and in nothing else
 
-	idleSeals *recent.Limiter[struct{}]
+	idleSeals  *recent.Limiter[struct{}]
+	earlySeals *recent.Limiter[struct{}]
 
 	unbilled   map[group.ID]uncommitted // groups that have left it
 	unfinished map[identity.ID]unfinished
@@ -91,6 +92,7 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.loads, tt.groups, tt.opening = map[identity.ID]operatorLoad{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	tt.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
 	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
+	tt.earlySeals = recent.NewLimiter[struct{}](earlySeals, deadline.Day())
 	tt.sending.countFor, tt.sending.started = deadline.Prompt(), map[*ticket]queued{}
 	tt.unbilled, tt.reservations = map[group.ID]uncommitted{}, map[reservationKey]*ticket{}
 	tt.unfinished = map[identity.ID]unfinished{}
@@ -299,14 +301,21 @@ func (tt *ticketTable) has(id group.ID) bool {
 // day. Groups are never merged, and one for each file of a trickle would be 144 a day at one in ten minutes.
 const idleSeals = 4
 
+// earlySeals is the same for a shared group that is not its last. Any others wait for [settings.Deadline.LongIdle], since each burst
+// of stores opens more groups, and the next burst would otherwise find them sealed with little in them.
+const earlySeals = 16
+
 // mayCloseIdle reports whether an idle group is to be closed, and counts it if so. The caller holds the lock.
-func (tt *ticketTable) mayCloseIdle(g *openGroup, now time.Time) bool {
+func (tt *ticketTable) mayCloseIdle(g *openGroup, now time.Time, d settings.Deadline) bool {
+	if !g.forAnyone() {
+		return true
+	}
 	for _, other := range tt.groups {
 		if other != g && other.forAnyone() && !other.closed {
-			return true
+			return now.Sub(g.lastUsed) > d.LongIdle() || tt.earlySeals.Take(struct{}{}, now)
 		}
 	}
-	return !g.forAnyone() || tt.idleSeals.Take(struct{}{}, now)
+	return tt.idleSeals.Take(struct{}{}, now)
 }
 
 // Tick ends lapsed tickets, and seals the groups that are full, idle or old.
@@ -329,7 +338,7 @@ func (s *Service) Tick(v *view.View) {
 			if len(g.uncommitted.operators) > 0 {
 				d.unbilled[id] = g.uncommitted
 			}
-		case g.finished(now, s.Deadline) || g.idle(now, s.Deadline) && d.mayCloseIdle(g, now) ||
+		case g.finished(now, s.Deadline) || g.idle(now, s.Deadline) && d.mayCloseIdle(g, now, s.Deadline) ||
 			!g.alone && g.uncommitted.countKeeping(s.Catalog.UnlistedIn(id)) >= rec.Code.K:
 			// A file that k shelves keep may have been acknowledged, and is listed only after the seal.
 			g.closed = true

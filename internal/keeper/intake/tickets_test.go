@@ -74,3 +74,21 @@ func TestUncommittedSlotsCostWhatTheyWillTakeHoweverOftenAHostNamesThem(t *testi
 		t.Errorf("the charges are %v, with %d bytes unlisted; want %v", costs, unlisted, want)
 	}
 }
+
+func TestOnlyAFewIdleGroupsADayAreSealedEarly(t *testing.T) {
+	const d = settings.DefaultDeadline
+	var table ticketTable
+	table.init(d)
+	now := time.Now()
+	idle := &openGroup{lastUsed: now.Add(-2 * d.Grace())}
+	table.groups[group.ID{1}], table.groups[group.ID{2}] = idle, &openGroup{}
+	sealed := 0
+	for range 100 {
+		if table.mayCloseIdle(idle, now, d) {
+			sealed++
+		}
+	}
+	if idle.lastUsed = now.Add(-d.LongIdle() - time.Second); sealed != earlySeals || !table.mayCloseIdle(idle, now, d) {
+		t.Errorf("%d were sealed early, or one that is long idle stays open", sealed)
+	}
+}

@@ -21,10 +21,10 @@ const (
 	changesPerHost = 4
 
 	// A keeper pings every host that has joined, so those with no seat are limited:
-	// to about what it keeps connections for, and in all to a little over the target's
-	// 40,000, which have no seat when a network begins or its catalog is lost.
+	// to about what it keeps connections for, and in all to a little over the next target's
+	// 100,000, which have no seat when a network begins or its catalog is lost.
 	seatlessPerKeeper = 10_000
-	maxSeatless       = 50_000
+	maxSeatless       = 125_000
 )
 
 // joinMeter bounds what joins can make a keeper dial, write and ping.
