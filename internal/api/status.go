@@ -101,7 +101,16 @@ const (
 	LimitRoom  Limit = "room"  // what is left is kept for repairs, or lies on too few hosts
 	LimitLinks Limit = "links" // a storm would not heal in time over the hosts' links
 	LimitDisks Limit = "disks" // or from their disks
+	LimitIndex Limit = "index" // the keepers could list no more files
 )
+
+// Owner says whose limit it is, as in "the hosts' links".
+func (l Limit) Owner() string {
+	if l == LimitIndex {
+		return "keepers'"
+	}
+	return "hosts'"
+}
 
 // HostReport is one host in a [SwarmReport].
 type HostReport struct {

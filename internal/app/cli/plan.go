@@ -80,9 +80,14 @@ func describePlan(n plan.Network, f plan.Figures) string {
 	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
 		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))
+	row("their index\t%s of each one's disk", size(float64(f.IndexBytes)))
 	row("links\t%.0f%% can help in a storm, once the first hosts have been replaced", 100*f.Usable)
 	row("heal time\t%v, when 5%% of the hosts leave at once", unit.Duration(time.Duration(f.StormHeal)*time.Second))
-	if f.Admitted {
+	if f.IndexBinds && !f.Admitted {
+		row("too much\tthe keepers' index is full at %s, whatever the hosts; %s", size(float64(f.MostBytes)), forecast.PackAdvice)
+	} else if f.IndexBinds {
+		row("room\tstores are admitted up to %s, when the keepers' index is full", size(float64(f.MostBytes)))
+	} else if f.Admitted {
 		row("room\tstores are admitted up to %s", size(float64(f.MostBytes)))
 	} else {
 		row("too much\tover %.0f%% of the deadline of %v, so stores are refused from %s on; add hosts, or faster links or disks",

@@ -84,7 +84,7 @@ func describeSwarm(r client.SwarmReport) string {
 	}
 	fmt.Fprintf(table, "Room\t%s offered, %s used, %s free\n", humanize.IBytes(uint64(r.BytesOffered)), humanize.IBytes(uint64(r.BytesUsed)), humanize.IBytes(uint64(r.BytesFree)))
 	if r.LimitedBy != "" {
-		fmt.Fprintf(table, "Would take\t%s more of files, limited by the hosts' %s\n", humanize.IBytes(uint64(r.BytesAdmissible)), r.LimitedBy)
+		fmt.Fprintf(table, "Would take\t%s more of files, limited by the %s %s\n", humanize.IBytes(uint64(r.BytesAdmissible)), r.LimitedBy.Owner(), r.LimitedBy)
 	}
 	fmt.Fprintf(table, "Full\t%s\n", describeFullIn(r.FullIn))
 	if r.CatalogLost {

@@ -78,7 +78,7 @@ func (r report) capacity(o *api.SwarmOverview) {
 	r.gauge("swarm_used_bytes", "What seated shelves take of that.", float64(o.Report.BytesUsed))
 	r.gauge("swarm_free_bytes", "Free room on the hosts in good standing.", float64(o.Report.BytesFree))
 	r.gauge("swarm_admissible_bytes", "How many more bytes of files would be taken, before redundancy.", float64(o.Report.BytesAdmissible))
-	for _, limit := range []api.Limit{api.LimitRoom, api.LimitLinks, api.LimitDisks} {
+	for _, limit := range []api.Limit{api.LimitRoom, api.LimitLinks, api.LimitDisks, api.LimitIndex} {
 		r.gauge("swarm_limited_by", "Whether this limit would be the one to stop stores.", oneIf(o.Report.LimitedBy == limit), "limit", string(limit))
 	}
 	if o.Report.FullIn != nil {

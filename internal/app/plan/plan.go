@@ -58,6 +58,9 @@ type Figures struct {
 	StormHeal float64 `json:"storm_heal_seconds"`
 	Admitted  bool    `json:"admitted"`
 	MostBytes int64   `json:"most_bytes"` // that these hosts would be let hold
+	// IndexBinds means that it is the keepers' index that takes no more than that.
+	IndexBinds bool  `json:"index_binds"`
+	IndexBytes int64 `json:"index_bytes"` // of each keeper's disk
 
 	// A host's traffic in 30 days, without its readers'.
 	RepairBytes float64 `json:"monthly_repair_bytes"` // each way
@@ -103,6 +106,7 @@ func (n Network) Figures() (Figures, error) {
 		f.HostSpace = int64(float64(f.HostBytes) * (1 + trashDays*perDay))
 	}
 	f.Usable = n.usable(f.Groups)
+	f.IndexBinds, f.IndexBytes = (f.MostBytes/n.FileSize+1)*n.entriesEach() > forecast.MaxFiles, held.Files*forecast.IndexBytes
 
 	heal := forecast.HealTime(n.Network, held)
 	f.StormHeal, f.Admitted = heal.Seconds(), forecast.Admits(n.Network, held)

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 func target(t *testing.T, kind erasure.Kind, k, n int) Network {
@@ -131,5 +132,16 @@ func TestALargeFileCountsAsItsPartsAndTheirList(t *testing.T) {
 	want, _ := entries.Figures()
 	if err != nil || got.Files != 10_000 || got.Groups != want.Groups || got.Proofs != want.Proofs || got.HostBytes != want.HostBytes {
 		t.Errorf("got %+v, want %+v: %v", got, want, err)
+	}
+}
+
+func TestSmallFilesAreLimitedByTheKeepersIndex(t *testing.T) {
+	n := target(t, erasure.Regenerating, 8, 24)
+	if f := figures(t, n); f.IndexBinds {
+		t.Error("the index binds at the target")
+	}
+	n.FileSize, n.Bytes = 64<<10, 1e14
+	if f := figures(t, n); !f.IndexBinds || f.Admitted || f.MostBytes != forecast.MaxFiles*n.FileSize {
+		t.Errorf("with small files: %+v", f)
 	}
 }

@@ -13,6 +13,7 @@ import (
 type Stored struct {
 	Bytes  int64 // on all shelves together
 	Slots  int64
+	Files  int64 // a part counts as one
 	Shares int64 // bytes that helpers would send to rebuild them all
 	Reads  int64 // bytes that helpers would read for that
 	// HelperSlots is the slots that helpers would open for that, and HelperBytes is the whole size of those.
@@ -23,7 +24,7 @@ type Stored struct {
 // The same numbers, negated, take them away again.
 func (s Stored) Plus(code erasure.Code, slots, bytes int64) Stored {
 	return Stored{
-		Bytes: s.Bytes + bytes, Slots: s.Slots + slots,
+		Bytes: s.Bytes + bytes, Slots: s.Slots + slots, Files: s.Files + slots/int64(max(1, code.N)),
 		Shares: s.Shares + int64(float64(bytes)*code.RepairCost()), Reads: s.Reads + int64(float64(bytes)*code.ReadCost()),
 		HelperSlots: s.HelperSlots + slots*int64(code.D), HelperBytes: s.HelperBytes + bytes*int64(code.D),
 	}
@@ -96,8 +97,25 @@ func (s Stored) linkAllowance() float64 {
 	return linkInefficiency + olderCodesInefficiency*min(max(extraBytes, 0), 1)
 }
 
+// Every keeper has every file in its index, so no further keeper or host makes room there.
+const (
+	// IndexBytes is what one file takes of each keeper's disk.
+	IndexBytes = 128
+	// MaxFiles is the next target's 600 million files with their parts, and a sixth more. Those take 89 GiB, and
+	// a keeper that has lost them needs 40 minutes to get them back.
+	MaxFiles = 750_000_000
+)
+
+// PackAdvice is for the operators of a swarm whose index is filling.
+const PackAdvice = "each file counts alike, however small, so store small files as one tar an hour, or in one `put --name`, which packs them"
+
+// FitsIndex reports whether the keepers can list so many files.
+func (s Stored) FitsIndex() bool { return s.Files <= MaxFiles }
+
 // Admits reports whether a swarm may take more files.
-func Admits(network settings.Network, h Holdings) bool { return HealsWithin(AdmitShare, network, h) }
+func Admits(network settings.Network, h Holdings) bool {
+	return h.FitsIndex() && HealsWithin(AdmitShare, network, h)
+}
 
 // HealsWithin reports whether the forecast is under a share of the deadline.
 func HealsWithin(share float64, network settings.Network, h Holdings) bool {

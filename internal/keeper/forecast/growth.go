@@ -47,7 +47,7 @@ func (g *Growth) Lasts(fits func(Stored) bool) (time.Duration, bool) {
 		a, b := from.stored, to.stored
 		return !fits(Stored{
 			Bytes: grown(a.Bytes, b.Bytes), Slots: grown(a.Slots, b.Slots), Shares: grown(a.Shares, b.Shares), Reads: grown(a.Reads, b.Reads),
-			HelperSlots: grown(a.HelperSlots, b.HelperSlots), HelperBytes: grown(a.HelperBytes, b.HelperBytes),
+			Files: grown(a.Files, b.Files), HelperSlots: grown(a.HelperSlots, b.HelperSlots), HelperBytes: grown(a.HelperBytes, b.HelperBytes),
 		})
 	})
 	return time.Duration(seconds) * time.Second, seconds < horizon

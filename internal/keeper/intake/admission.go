@@ -34,13 +34,16 @@ func (s *Service) Refusal(v *view.View) error {
 }
 
 // Admit refuses a file that would leave the swarm holding more than it could
-// prove, or heal in time. The file's redundancy is never what gives.
+// list, prove, or heal in time. The file's redundancy is never what gives.
 func (s *Service) Admit(v *view.View, span int64) error {
 	if s.load.Behind(v.ProofLag) { // An offer may have waited for its turn since [Service.Refusal].
 		return s.behind(v)
 	}
 	network := s.CurrentSettings()
-	if after := v.Holdings.With(network.Code, span); !forecast.Admits(network, after) {
+	if after := v.Holdings.With(network.Code, span); !after.FitsIndex() {
+		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Grace(), Message: "the swarm is full: its keepers' index has all the files that it can list, " +
+			"so new ones need another network; " + forecast.PackAdvice}
+	} else if !forecast.Admits(network, after) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
 			forecast.HealTime(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
@@ -50,6 +51,21 @@ func TestAKeeperThatFallsBehindDelaysStoresUntilItCatchesUp(t *testing.T) {
 		}
 		if time.Sleep(2 * k.Deadline.Move()); admit() != nil {
 			t.Errorf("with no more challenges than places, a store got %v", admit())
+		}
+	})
+}
+
+func TestAFullIndexRefusesAFileAndSaysWhatToDo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		n := nodetest.New(t).Node
+		k, v := New(n, Deps{Load: load.New(n)}), &view.View{}
+		v.Holdings.Links, v.Holdings.Disks, v.Holdings.Files = 1e9, 1e9, forecast.MaxFiles-1
+		if err := k.Admit(v, 4096); err != nil {
+			t.Errorf("the last file: %v", err)
+		}
+		v.Holdings.Files++
+		if err := k.Admit(v, 4096); rpc.CodeOf(err) != rpc.Busy || !strings.Contains(err.Error(), "one tar an hour") {
+			t.Errorf("one more: %v", err)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"time"
 
@@ -25,6 +26,14 @@ func (s *Service) Tick(v *view.View) {
 		s.growth.Note(time.Now(), v.Holdings.Stored, s.Deadline.Day())
 	} else {
 		s.growth.Growth = forecast.Growth{}
+	}
+}
+
+// warnOfIndex speaks while there is still time for operators to change their ways. A small store each minute from 3,000 of them fills the other half in three months.
+func warnOfIndex(files int64, r *api.SwarmReport) {
+	if r.Storing && r.LimitedBy == api.LimitIndex && 2*files > forecast.MaxFiles {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the keepers' index is %d%% full, and will stop all stores before the hosts do; tell operators that %s",
+			100*files/forecast.MaxFiles, forecast.PackAdvice))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
@@ -105,7 +106,9 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	refusal := s.intake.Refusal(v)
 	if refusal != nil {
 		r.Storing, r.Warnings = false, append(r.Warnings, refusal.Error())
-	} else if err := s.intake.Admit(v, slot.Align); err != nil && r.Storing {
+	} else if err := s.intake.Admit(v, slot.Align); err != nil && v.Holdings.Files >= forecast.MaxFiles {
+		r.Storing, r.Warnings = false, append(r.Warnings, err.Error())
+	} else if err != nil && r.Storing {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts, room or faster links")
 	}
 
@@ -117,10 +120,12 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	r.Storing = r.Storing && s.CanWrite(v)
 	r.Full = !r.Storing && s.CanWrite(v) && refusal == nil && s.intake.EnoughHostsButForRoom(v)
 	s.reportGrowth(v, &r)
+	warnOfIndex(v.Holdings.Files, &r)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)
 	s.reportLostLists(v, &r)
 	s.ReportUnprotected(&r)
+	r.Hosts = fittingAReply(r.Hosts)
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}
@@ -130,4 +135,19 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.groups.ReportUnknownCodes(&r)
 	s.reportPlacement(v, s.intake.Limits(v), &r)
 	return r
+}
+
+// fittingAReply leaves out hosts that have no shelf, as far as it must: no longer list can be decoded.
+func fittingAReply(hosts []api.HostReport) []api.HostReport {
+	for _, gone := range []bool{true, false} { // Those that are gone go first.
+		excess := len(hosts) - codec.MaxElements
+		hosts = slices.DeleteFunc(hosts, func(h api.HostReport) bool {
+			left := excess > 0 && h.Shelves == 0 && (h.Standing == api.Gone || !gone)
+			if left {
+				excess--
+			}
+			return left
+		})
+	}
+	return hosts
 }

@@ -56,6 +56,8 @@ func (hr Headroom) Limit(stored forecast.Stored) api.Limit {
 	switch {
 	case !hr.room.Admits(added) || added >= hr.placeable:
 		return api.LimitRoom
+	case !stored.FitsIndex():
+		return api.LimitIndex
 	case forecast.Admits(hr.network, then):
 		return ""
 	case forecast.WaitsForDisks(hr.network, then):

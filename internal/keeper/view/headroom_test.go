@@ -49,3 +49,14 @@ func TestRoomThatLiesOnFewerThanNHostsIsNotAdmissible(t *testing.T) {
 		t.Errorf("it would take %d bytes, limited by %q", bytes, limit)
 	}
 }
+
+func TestSmallFilesFillTheIndexFirst(t *testing.T) {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	v, room := roomOf(100, func(h *Host) { h.Status.Free = 1e12 })
+	const files, span = forecast.MaxFiles - 1000, 4096
+	v.Room, v.Holdings = room, forecast.Holdings{Stored: forecast.Stored{}.Plus(code, 4*files, 4*files*span), Links: 1e15, Disks: 1e15}
+	bytes, limit := v.Headroom(settings.Network{Code: code, Deadline: settings.DefaultDeadline}).Admissible()
+	if more := bytes / (2 * span); limit != api.LimitIndex || more < 990 || more > 1010 {
+		t.Errorf("it would take %d more files, limited by %q", more, limit)
+	}
+}
