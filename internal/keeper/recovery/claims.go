@@ -183,7 +183,7 @@ func (s *Service) claimBySample(ctx context.Context, h catalog.Host, held api.Ho
 		f, err = s.gather(ctx, h, held, true)
 	}
 	if err != nil || f.Shelf == nil {
-		return seatClaim{}, false, !errors.Is(err, catalog.ErrNoQuorum)
+		return seatClaim{}, false, !errors.Is(err, catalog.ErrNoQuorum) && !errors.Is(err, catalog.ErrConflict)
 	}
 	return claimOf(f.Shelf.Label, f.seen.Contents.List, sampled), s.isPlainClaim(f), f.FailedSample
 }
