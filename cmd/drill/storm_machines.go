@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -117,7 +118,13 @@ func newStormPlay(c *common) *cobra.Command {
 func newStormWatch(c *common) *cobra.Command {
 	cmd := newPiece("watch", "Record who holds the archive's slots and when they are proved, until interrupted")
 	path := addRecordFlag(cmd)
-	return withArchive(cmd, c, func(configPath string, _ load.Mix, archive []load.File) error {
+	names := cmd.Flags().String("names", "", "keep the archive's content IDs in this `file`, since to work them out takes a core a second for each GB")
+	return withArchive(cmd, c, func(configPath string, _ load.Mix, archive []load.File) (err error) {
+		if *names != "" {
+			if archive, err = load.NamedOnce(archive, *names); err != nil {
+				return err
+			}
+		}
 		return recording(*path, func(w *record.Writer) error {
 			clients, err := operator.Open(cmd.Context(), operator.Config{Client: configPath, Record: w})
 			if err != nil {
@@ -134,9 +141,17 @@ func newStormSample() *cobra.Command {
 	machine, _ := os.Hostname()
 	cmd.Flags().StringVar(&machine, "machine", machine, "this machine's `name`")
 	every := cmd.Flags().Duration("every", 10*time.Second, "between samples")
+	host := cmd.Flags().String("host", "", "also record, four times a second, what the host in this `folder` is doing")
 	path := addRecordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return recording(*path, func(w *record.Writer) error { return usage.Sample(cmd.Context(), machine, *every, w) })
+		return recording(*path, func(w *record.Writer) error {
+			sampling, ctx := errgroup.WithContext(cmd.Context())
+			sampling.Go(func() error { return usage.Sample(ctx, machine, *every, w) })
+			if *host != "" {
+				sampling.Go(func() error { return usage.Follow(ctx, *host, true, time.Second/4, w) })
+			}
+			return sampling.Wait()
+		})
 	}
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/rebuild"
 	"github.com/ferrowood/holdfast/internal/host/traffic"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -42,6 +43,10 @@ type Status struct {
 
 	Readers    Served `json:"readers"`
 	Rebuilders Served `json:"rebuilders"`
+	// Helping is how many rebuilders' reads it is serving now, and HelpingAtDisk how many of those have a turn at the disk.
+	Helping       int              `json:"helping"`
+	HelpingAtDisk int              `json:"helping_at_disk"`
+	Rebuilds      []rebuild.Timing `json:"rebuilds,omitempty"` // the latest
 }
 
 // Flow is one direction of the host's link. Its figures include packets' headers
@@ -58,6 +63,7 @@ func (h *Host) Status() Status {
 	s.Free, s.FreeByBudget = h.room()
 	s.Month, s.Moved = h.month(), h.recent(h.state.get().Moved)
 	s.Readers, s.Rebuilders = h.readers.totals(), h.rebuilders.totals()
+	s.Helping, s.HelpingAtDisk, s.Rebuilds = int(h.helps.Load()), len(h.disk.repairs), h.rebuilder.Timings()
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()

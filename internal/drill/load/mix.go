@@ -2,9 +2,12 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"slices"
 	"sort"
 )
 
@@ -68,6 +71,20 @@ func named(files []File) []File {
 		return nil
 	})
 	return files
+}
+
+// NamedOnce returns files with their content IDs. It saves those at path, and takes them from there if they are of the same files.
+func NamedOnce(files []File, path string) ([]File, error) {
+	var saved []File
+	same := func(a, b File) bool { return a.Seed == b.Seed && a.Size == b.Size }
+	if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &saved) == nil && slices.EqualFunc(saved, files, same) {
+		return saved, nil
+	}
+	text, err := json.Marshal(named(files))
+	if err != nil {
+		return nil, err
+	}
+	return files, os.WriteFile(path, text, 0o644)
 }
 
 // NewRand returns one of the many independent streams of a run's seed.

@@ -149,6 +149,9 @@ func ReportOf(status api.SwarmReport, when record.Span, deadline settings.Deadli
 		ProofLag: time.Duration(status.ProofLag * float64(time.Second)),
 	}
 	for _, host := range status.Hosts {
+		if host.Standing == api.Silent || host.Standing == api.Gone {
+			report.Silent = append(report.Silent, record.Name(host.ID[:]))
+		}
 		if host.Standing == api.Banned {
 			report.Banned = append(report.Banned, record.Name(host.ID[:]))
 		} else if host.BanWaits && status.BansWaiting > 0 {

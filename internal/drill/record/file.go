@@ -114,4 +114,6 @@ func (r *Record) add(e Record) {
 	r.Inspections = append(r.Inspections, e.Inspections...)
 	r.Proofs = append(r.Proofs, e.Proofs...)
 	r.Usage = append(r.Usage, e.Usage...)
+	r.Work = append(r.Work, e.Work...)
+	r.Rebuilds = append(r.Rebuilds, e.Rebuilds...)
 }

@@ -36,6 +36,8 @@ type Record struct {
 	Inspections []Inspection `json:",omitempty"`
 	Proofs      []Seats      `json:",omitempty"` // asked for often enough to see every proof
 	Usage       []Usage      `json:",omitempty"`
+	Work        []Work       `json:",omitempty"`
+	Rebuilds    []Rebuild    `json:",omitempty"`
 }
 
 // Run is one stretch of load, and the terms that the swarm is held to.
@@ -244,6 +246,7 @@ type Report struct {
 	Span
 	Banned      []string `json:",omitempty"`
 	BanWaits    []string `json:",omitempty"` // would be banned, but for the pause in bans
+	Silent      []string `json:",omitempty"` // or gone
 	BannedShare float64  `json:",omitempty"` // of all bytes, held by the hosts that were banned within a day
 	Proofs      int64
 	Unlisted    int64 `json:",omitempty"` // slots that hosts keep and no packing list names

@@ -77,3 +77,30 @@ type Cost struct {
 	Memory  int64   // anonymous, in all
 	Largest int64
 }
+
+// Work is a sample of one host. All but Helping and AtDisk are running totals.
+type Work struct {
+	At       Time
+	Addr     string
+	Up, Down int64 // bytes, with headers
+	// Shares is the bytes that it has sent to rebuilders, and Read those that it has read for them.
+	Shares, Read    int64
+	Helping, AtDisk int                `json:",omitempty"` // rebuilders' reads that it is serving now, and those of them that have a turn at the disk
+	Machine         `json:",omitzero"` // if it has one to itself
+}
+
+// Machine is the running totals of a machine's processors and disk.
+type Machine struct {
+	Busy                  float64 `json:",omitempty"` // seconds, as the mean of its cores
+	DiskReads, DiskWrites int64   `json:",omitempty"`
+	DiskBytes             int64   `json:",omitempty"`
+}
+
+// Rebuild is the steps of one rebuild, by its host's clock. One that it did not reach is zero.
+type Rebuild struct {
+	Addr, Shelf                      string
+	Bytes, Made                      int64
+	Extra                            bool `json:",omitempty"`
+	Ordered, Fetched, Written, Ended Time
+	OnDisk                           time.Duration
+}

@@ -2,9 +2,11 @@ package usage
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
@@ -102,4 +104,29 @@ func addSystemCounters(line map[string]float64) {
 	if snmp, err := self.Snmp(); err == nil && snmp.ActiveOpens != nil && snmp.PassiveOpens != nil && snmp.RetransSegs != nil {
 		line["machine_dials"], line["machine_accepts"], line["machine_resent"] = *snmp.ActiveOpens, *snmp.PassiveOpens, *snmp.RetransSegs
 	}
+}
+
+// readTotals counts the disk that has moved the most bytes. Its partitions, and what is mapped onto them, would count those again.
+func readTotals() (m record.Machine, _ error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return m, err
+	}
+	whole, err := readMachine(fs)
+	if err != nil {
+		return m, err
+	}
+	m.Busy = whole.cpu / float64(runtime.NumCPU())
+	devices, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return m, err
+	}
+	disks, err := devices.ProcDiskstats()
+	for _, d := range disks {
+		const sector = 512
+		if bytes := int64(d.ReadSectors+d.WriteSectors) * sector; bytes > m.DiskBytes {
+			m.DiskReads, m.DiskWrites, m.DiskBytes = int64(d.ReadIOs), int64(d.WriteIOs), bytes
+		}
+	}
+	return m, err
 }

@@ -29,6 +29,7 @@ type job struct {
 	extra  bool  // as in api.RebuildOrder
 	cancel context.CancelFunc
 	bytes  atomic.Int64 // as in api.Progress
+	onDisk atomic.Int64 // nanoseconds, as in Timing
 	made   *blockSums
 
 	permit atomic.Pointer[api.SignedPermit] // of the latest order. A request may want it after the job has ended
@@ -41,6 +42,7 @@ type job struct {
 	order    *order                       // the latest; nil once it is too late to amend
 	label    identity.Signed[group.Label] // of the latest order
 	polledAt time.Time
+	timing   Timing
 	spoiled  map[int64]bool // slots that have failed their roots so far
 }
 
@@ -50,6 +52,7 @@ func startJob(cfg Config, o *order) *job {
 		shelf: o.shelf, code: o.code, span: spanOf(o.places), extra: o.Extra, cancel: cancel, done: make(chan struct{}),
 		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{}, made: newBlockSums(o.places),
 	}
+	j.timing = Timing{Group: j.shelf.Group, Index: j.shelf.Index, Bytes: j.span, Extra: j.extra, Ordered: time.Now()}
 	j.permit.Store(o.Permit)
 	j.memory = min(j.traffic(j.span), gather.RebuildMemory)
 	go func() {
@@ -79,6 +82,7 @@ func startJob(cfg Config, o *order) *job {
 // sources and a later seal, so any holes are tried again under it. So are those of an extra rebuild, which
 // may have given up on helpers that were serving others.
 func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
+	began := time.Now()
 	sh, err := cfg.Store.Get(j.shelf)
 	if err != nil {
 		return gather.Gaps{}, err
@@ -94,9 +98,11 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 		return gather.Gaps{}, err
 	}
 	taken -= len(missing)
+	j.noteOnDisk(began)
+	timed := &timedShelf{Shelf: sh, job: j, fetched: time.Now()}
 	for yield := j.extra; ; o, yield = j.latest(), false {
 		gaps, err := cfg.Gatherer.Rebuild(ctx, gather.Job{
-			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
+			ID: j.shelf, Shelf: timed, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []api.Source { return j.latest().Sources },
 			Permit:   j.permit.Load,
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
@@ -109,7 +115,11 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			return gather.Gaps{}, err
 		}
 		if starved := yield && len(gaps.Holes) > len(gaps.Miscoded); !starved && j.close(o) {
+			sealing := time.Now()
 			err := sh.Seal(o.Seal, o.List)
+			if j.noteOnDisk(sealing); err == nil {
+				j.noteWritten(timed.fetched)
+			}
 			if err == nil && cfg.Sealed != nil {
 				cfg.Sealed(j.shelf, o.places, o.Sources)
 			}

@@ -48,9 +48,10 @@ type Rebuilder struct {
 	stopped   bool          // guarded by admitting
 	admitted  chan struct{} // wakes Run when it is idle
 
-	mu   sync.Mutex
-	jobs map[group.ShelfID]*job
-	pace pace
+	mu      sync.Mutex
+	jobs    map[group.ShelfID]*job
+	pace    pace
+	timings []Timing // of the latest jobs that have been ended
 }
 
 // New returns a rebuilder. Its work must be ended by a call of [Rebuilder.Run].
@@ -203,6 +204,7 @@ func (r *Rebuilder) endIf(match func(*job) bool) {
 			j.stop()
 			r.mu.Lock()
 			delete(r.jobs, j.shelf)
+			r.remember(j)
 			r.mu.Unlock()
 		}
 	}
