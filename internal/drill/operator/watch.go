@@ -51,7 +51,9 @@ func (o *Operators) Watch(ctx context.Context, archive []load.File, log *log.Log
 			return err
 		}
 	}
-	o.config.Record.Write(record.Record{Storms: []record.Storm{{Deadline: o.Deadline()}}})
+	code := o.settings.Code
+	terms := record.Storm{Deadline: o.Deadline(), SlotScale: code.DiskCost() * float64(code.K) / float64(code.N), RepairCost: code.RepairCost()}
+	o.config.Record.Write(record.Record{Storms: []record.Storm{terms}})
 	log.Printf("watching %d files in %d groups", len(archive), len(groups))
 
 	var watching sync.WaitGroup

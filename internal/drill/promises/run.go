@@ -130,7 +130,7 @@ func (r *run) enrol(n *node, joined record.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes = append(r.nodes, n)
-	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, NoEtcd: n.noEtcd, Joined: joined, Invitation: n.invitation, Side: n.side}}})
+	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, Addr: n.addr.String(), NoEtcd: n.noEtcd, Joined: joined, Invitation: n.invitation, Side: n.side}}})
 }
 
 func (r *run) allNodes() []*node {

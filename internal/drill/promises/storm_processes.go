@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/drill/usage"
 )
 
 // Run plays the storm on processes. If it was played there are figures, even beside
@@ -185,6 +186,10 @@ func (b *processes) meters(hosts []*node) (map[record.Meter]int64, error) {
 		}
 	}
 	return totals, err
+}
+
+func (b *processes) sample(ctx context.Context, host *node, out *record.Writer) error {
+	return usage.Follow(ctx, host.machine.(*process).Dir, false, time.Second, out)
 }
 
 func (b *processes) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {

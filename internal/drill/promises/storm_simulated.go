@@ -163,3 +163,5 @@ func (b *simulatedStorm) inspect(_ context.Context, host *node) (intact []record
 	})
 	return intact, err
 }
+
+func (*simulatedStorm) sample(context.Context, *node, *record.Writer) error { return nil }

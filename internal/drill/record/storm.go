@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/unit"
@@ -98,9 +99,13 @@ type Machine struct {
 
 // Rebuild is the steps of one rebuild, by its host's clock. One that it did not reach is zero.
 type Rebuild struct {
-	Addr, Shelf                      string
+	Addr, Group                      string
+	Index                            int
 	Bytes, Made                      int64
 	Extra                            bool `json:",omitempty"`
 	Ordered, Fetched, Written, Ended Time
 	OnDisk                           time.Duration
 }
+
+// Shelf names the shelf, whichever host rebuilt it.
+func (r Rebuild) Shelf() string { return fmt.Sprintf("%s-%d", r.Group, r.Index) }

@@ -2,7 +2,6 @@ package usage
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
@@ -42,7 +41,7 @@ func endedSince(s *host.Status, since record.Time) (ended []record.Rebuild) {
 	for _, t := range s.Rebuilds {
 		if record.TimeOf(t.Ended) > since {
 			ended = append(ended, record.Rebuild{
-				Addr: s.Addr, Shelf: fmt.Sprintf("%v/%d", t.Group, t.Index), Bytes: t.Bytes, Made: t.Made, Extra: t.Extra,
+				Addr: s.Addr, Group: t.Group.String(), Index: t.Index, Bytes: t.Bytes, Made: t.Made, Extra: t.Extra,
 				Ordered: record.TimeOf(t.Ordered), Fetched: record.TimeOf(t.Fetched), Written: record.TimeOf(t.Written), Ended: record.TimeOf(t.Ended),
 				OnDisk: time.Duration(t.OnDisk * float64(time.Second)),
 			})

@@ -41,6 +41,7 @@ type heal struct {
 	files int
 	short int // the slots that its file lacked, itself among them
 	took  time.Duration
+	at    record.Time
 }
 
 // NewLosses returns the account of a swarm with this deadline.
@@ -93,7 +94,7 @@ func (l *Losses) Observe(s record.Seats) (news bool) {
 		case !healed:
 			continue // The clock runs on from the first loss.
 		default:
-			l.heals = append(l.heals, heal{record.FileSlot{CID: s.CID, Index: i}, host, f.slotBytes, f.files, short, healedAt.Sub(lostAt)})
+			l.heals = append(l.heals, heal{record.FileSlot{CID: s.CID, Index: i}, host, f.slotBytes, f.files, short, healedAt.Sub(lostAt), healedAt})
 			if healedAt.Sub(lostAt) < l.grace && !otherCopy {
 				l.taken[old] += f.files
 			}

@@ -39,6 +39,7 @@ type Service struct {
 	Fetches               int
 	FetchP50, FetchP99    time.Duration // failed fetches count with the time that they took
 	Offered, Acknowledged int           // stores; one still waiting at the end is not acknowledged
+	StoreP50, StoreP99    time.Duration // of those that were
 	Restores              int
 	Restore               float64 // the slowest one's file bytes, as a share of its link
 }
@@ -149,7 +150,7 @@ func (s *Storm) countHarm() {
 // service sums up a phase. A fetch counts where it ended, so that one caught by the
 // storm does not spoil the calm. One that outlasts the storm belongs to it.
 func (s *Storm) service(phase record.Span) (sum Service) {
-	var latencies load.Latencies
+	var latencies, stores load.Latencies
 	for _, f := range s.record.Fetches {
 		if !f.Restore && f.To > phase.From && (f.To <= phase.To || phase == s.During && f.From < phase.To) {
 			latencies.Add(f.Span.Length())
@@ -159,10 +160,11 @@ func (s *Storm) service(phase record.Span) (sum Service) {
 	for _, store := range s.record.Stores {
 		if store.From > phase.From && store.From <= phase.To {
 			if sum.Offered++; store.OK() && store.To <= phase.To {
-				sum.Acknowledged++
+				stores.Add(store.Span.Length())
 			}
 		}
 	}
+	sum.Acknowledged, sum.StoreP50, sum.StoreP99 = stores.Len(), stores.Percentile(50), stores.Percentile(99)
 	if restored := s.rises(record.Restored, phase); len(restored) > 0 && s.Link > 0 {
 		sum.Restores, sum.Restore = len(restored), ratio(slices.Min(restored), int64(s.Link.In(phase.Length())))
 	}

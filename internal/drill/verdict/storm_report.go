@@ -28,6 +28,7 @@ func (s *Storm) Print(w io.Writer) {
 	if s.End == 0 {
 		line("at the end", "%d keepers count %d slots lost, %d holes", status.Keepers, status.Lost, status.Holes)
 	}
+	s.printTime(line)
 	s.printService(line)
 	s.printHarm(line)
 	s.printCosts(line)
@@ -55,6 +56,9 @@ func (s *Storm) printService(line line) {
 		line("slowest restore", "%.2f of its link (calm: %.2f)", storm.Restore, calm.Restore)
 	}
 	line("stores acknowledged", "%.2f, %d of %d (calm: %d of %d)", ratio(storm.Acknowledged, storm.Offered), storm.Acknowledged, storm.Offered, calm.Acknowledged, calm.Offered)
+	if storm.Acknowledged > 0 {
+		line("those stores took", "p50 %d ms, p99 %d ms (calm: %d and %d)", storm.StoreP50.Milliseconds(), storm.StoreP99.Milliseconds(), calm.StoreP50.Milliseconds(), calm.StoreP99.Milliseconds())
+	}
 }
 
 func (s Service) fetches() string {
