@@ -93,6 +93,13 @@
 //   - Honest hosts robbed: those that never left and had a slot moved away, and those that left and lost one
 //     within the grace.
 //
+// Each host is also sampled, to show where the time went:
+//
+//   - Limit: the shares of the shelves that healed, over the links of all hosts that stayed, as if none were slow.
+//   - Phases: when half of the hosts, 90% and the last had passed each step for the last time. Loss noticed is by lost host.
+//   - Uploads waited: the part of the link that was not sending, by what the host was doing at each sample.
+//   - Other rebuilds: rivals and those called off, and those of shelves that were not lost, such as a liar's.
+//
 // A bad figure is not an error. The drill fails on wrong bytes, a healed slot that is not on its disk, a node
 // that dies of itself, or a storm that has not ended after --give-up deadlines.
 //
@@ -110,7 +117,7 @@
 //	holdfast init --dir network --deadline 6m --shelf-size 512KiB k1 k2 k3   # then start keepers and hosts
 //	archive="--config network/operator.toml --seed 1 --files 1250000 --min-size 4KiB --mean-size 8KiB"
 //
-//	drill storm sample --record sample.jsonl &                   # on every machine
+//	drill storm sample --host DIR --record sample.jsonl &        # on every machine; --host where it has one
 //	drill storm fill $archive --part 3 --parts 8 --at-once 768   # a part on each client; wait for all
 //	drill storm watch $archive --record watch.jsonl &            # on one; wait until it says "watching"
 //	drill storm play $archive --fetches 100 --stores 10 --record play.jsonl &   # on any number

@@ -53,8 +53,8 @@ type stormbed interface {
 	capLinks(ctx context.Context, p Storm, slow []*node) (everyone operator.Endpoint, restores []operator.Endpoint, _ error)
 	// meters returns the running totals that it has. Those that hosts keep are summed over the ones given.
 	meters(hosts []*node) (map[record.Meter]int64, error)
-	// sample records what a host is doing until ctx ends, if the bed can tell.
-	sample(ctx context.Context, host *node, out *record.Writer) error
+	// sample records what the hosts are doing, and when one is first called silent, until ctx ends. The simulator does not.
+	sample(ctx context.Context, p Storm, hosts []*node, out *record.Writer) error
 	// stat returns the reports that it got, even beside an error. Like status, it
 	// takes nothing from the hosts' links.
 	stat(ctx context.Context, cids []string) ([]api.FileReport, error)
@@ -168,9 +168,7 @@ func (s *storm) measure(ctx context.Context) (wrong, err error) {
 	if status, err := s.bed.status(ctx); err == nil {
 		terms.Forecast, terms.Full = time.Duration(status.StormHeal*float64(time.Second)), status.Full
 	}
-	for _, h := range s.hosts() {
-		s.background.Go(func() error { return s.bed.sample(playing, h, s.Record) })
-	}
+	s.background.Go(func() error { return s.bed.sample(playing, s.p, s.hosts(), s.Record) })
 	if wrong, err = s.strikeAndHeal(ctx); err != nil {
 		return nil, err
 	} else if terms.End, err = s.readMeters(); err != nil {

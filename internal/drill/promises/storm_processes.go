@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -21,6 +23,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/drill/usage"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
 // Run plays the storm on processes. If it was played there are figures, even beside
@@ -188,8 +191,20 @@ func (b *processes) meters(hosts []*node) (map[record.Meter]int64, error) {
 	return totals, err
 }
 
-func (b *processes) sample(ctx context.Context, host *node, out *record.Writer) error {
-	return usage.Follow(ctx, host.machine.(*process).Dir, false, time.Second, out)
+func (b *processes) sample(ctx context.Context, p Storm, hosts []*node, out *record.Writer) error {
+	var sampling errgroup.Group
+	for _, h := range hosts {
+		sampling.Go(func() error { return usage.Follow(ctx, h.machine.(*process).Dir, false, time.Second, out) })
+	}
+	for silent := 0; silent < p.leaving() && load.Sleep(ctx, p.Deadline/200) == nil; {
+		began := record.Now()
+		if status, err := b.status(ctx); err == nil {
+			report := operator.ReportOf(status, record.Since(began), settings.Deadline(p.Deadline), p.N)
+			out.Write(record.Record{Reports: []record.Report{report}})
+			silent = len(report.Silent)
+		}
+	}
+	return sampling.Wait()
 }
 
 func (b *processes) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {

@@ -164,4 +164,4 @@ func (b *simulatedStorm) inspect(_ context.Context, host *node) (intact []record
 	return intact, err
 }
 
-func (*simulatedStorm) sample(context.Context, *node, *record.Writer) error { return nil }
+func (*simulatedStorm) sample(context.Context, Storm, []*node, *record.Writer) error { return nil }

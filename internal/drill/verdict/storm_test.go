@@ -123,6 +123,25 @@ func TestJudgingAStorm(t *testing.T) {
 			r.Storms[0].Healed = at(61)
 			read(r, record.Wire, "", map[float64]int64{20: 0, 61: 2e6, 70: 5e6})
 		}, []string{"per lost byte: 2.00"}, ""},
+		{"where the time went", lossOfA, func(r *record.Record) {
+			heal(r)
+			r.Reports = append(r.Reports, record.Report{Span: span(24, 24), Silent: []string{"a"}})
+			r.Rebuilds = []record.Rebuild{
+				{Addr: "me:7500", Group: "g", Bytes: 1e5, Made: 2e4, Ordered: at(25), Ended: at(30)},
+				{Addr: "md:7500", Group: "g", Bytes: 1e5, Made: 1e5, Ordered: at(30), Fetched: at(53), Written: at(54), Ended: at(60), OnDisk: 3 * time.Second},
+				{Addr: "md:7500", Group: "other", Bytes: 5e4, Made: 5e4, Ordered: at(25), Fetched: at(39), Written: at(40), Ended: at(41)},
+			}
+			r.Work = []record.Work{
+				{At: at(20), Addr: "mb:7500"}, {At: at(30), Addr: "mb:7500"},
+				{At: at(50), Addr: "mb:7500", Up: 16e3, Shares: 12e3, Helping: 1, AtDisk: 1},
+				{At: at(60), Addr: "mb:7500", Up: 24e3, Shares: 20e3, Machine: record.Machine{Busy: 10, DiskReads: 4000}},
+			}
+		}, []string{
+			"limit: 20.0 s for the shares of 1 shelves", "took 2.00 times", "noticed: 4.0;", "first order: 10.0;", "fetched: 33.0;", "written: 34.0;", "seated: 40.0;",
+			"sending 0.60, of which 0.50 in shares", "0.25 for the first request, 0.10 for the disk, 0.00 for rebuilders to take more, 0.05 for another",
+			"computing: 0.25", "100 reads", "0.70 waiting for helpers, 0.10 for its own disk, 0.20 for its proof",
+			"1 of the same shelves made 0.200 more bytes, and 1 of other shelves 0.500", "me:7500 tried from 5.0 to 10.0",
+		}, ""},
 		{"a storm counts if fetches took twice as long", lossOfA, func(r *record.Record) { serve(r, 2) }, []string{"counts: yes"}, ""},
 		{"but no longer, and not with other harm", lossOfA, func(r *record.Record) {
 			serve(r, 2.1)

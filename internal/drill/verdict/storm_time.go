@@ -217,7 +217,10 @@ func (s *Storm) describe(r record.Rebuild, others []record.Rebuild) string {
 	fmt.Fprintf(&text, "%.1f MB on %s: ordered %.1f, fetched %.1f, written %.1f, seated %.1f s",
 		float64(r.Bytes)/1e6, r.Addr, s.since(r.Ordered), s.since(r.Fetched), s.since(r.Written), s.since(r.Ended))
 	if u, ok := s.uses(record.Span{From: r.Ordered, To: r.Fetched})[r.Addr]; ok {
-		fmt.Fprintf(&text, "; its host was receiving %.2f and computing %.2f", u.receiving, u.computing)
+		fmt.Fprintf(&text, "; its host was receiving %.2f", u.receiving)
+		if u.computing > 0 {
+			fmt.Fprintf(&text, " and computing %.2f", u.computing)
+		}
 	}
 	for _, o := range others {
 		if o.Shelf() == r.Shelf() {
