@@ -188,7 +188,7 @@ func (s *Storm) printShares(line line, during record.Span) {
 func printRebuilds(line line, healing, others []record.Rebuild) {
 	var all, onDisk, unseated time.Duration
 	var took []time.Duration
-	var needed, calledOff, finished int64
+	var needed, ofLost, ofOthers int64
 	for _, r := range healing {
 		took = append(took, r.Ended.Sub(r.Ordered))
 		all, onDisk, unseated, needed = all+r.Ended.Sub(r.Ordered), onDisk+r.OnDisk, unseated+r.Ended.Sub(r.Written), needed+r.Bytes
@@ -201,14 +201,17 @@ func printRebuilds(line line, healing, others []record.Rebuild) {
 	}
 	var rivals int
 	for _, r := range others {
+		// What it made after the last heal held nothing up.
+		ran := record.Span{From: r.Ordered, To: cmp.Or(r.Fetched, r.Ended)}
+		made := int64(float64(r.Made) * min(1, ratio(healing[len(healing)-1].Ended.Sub(ran.From), max(ran.Length(), 1))))
 		if lost[r.Shelf()] {
-			rivals, calledOff = rivals+1, calledOff+r.Made
+			rivals, ofLost = rivals+1, ofLost+made
 		} else {
-			finished += r.Made
+			ofOthers += made
 		}
 	}
 	line("other rebuilds", "%d of the same shelves made %.3f more bytes, and %d of other shelves %.3f",
-		rivals, ratio(calledOff, needed), len(others)-rivals, ratio(finished, needed))
+		rivals, ratio(ofLost, needed), len(others)-rivals, ratio(ofOthers, needed))
 }
 
 // describe tells of one rebuild, with what could have made it late: its size, earlier tries, its host, or the wait for an order.
