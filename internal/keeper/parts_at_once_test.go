@@ -25,11 +25,12 @@ func (f *watchedFile) ReadAt(p []byte, at int64) (int, error) {
 }
 
 func TestPartsAreStoredSeveralAtOnceOnlyOverAFastLink(t *testing.T) {
-	t.Run("fast", func(t *testing.T) { testPartsAtOnce(t, time.Second, true) })
-	t.Run("slow", func(t *testing.T) { testPartsAtOnce(t, time.Minute, false) })
+	t.Run("fast", func(t *testing.T) { testPartsAtOnce(t, time.Second, 4) })
+	t.Run("usual", func(t *testing.T) { testPartsAtOnce(t, 25*time.Second, 2) })
+	t.Run("slow", func(t *testing.T) { testPartsAtOnce(t, time.Minute, 1) })
 }
 
-func testPartsAtOnce(t *testing.T, partTakes time.Duration, wantSeveral bool) {
+func testPartsAtOnce(t *testing.T, partTakes time.Duration, wantAtOnce int64) {
 	const parts = 7
 	simtest.Run(t, func(t *testing.T) {
 		s, f := newSwarmWithSmallParts(t), largeFile(parts*testPart-5)
@@ -47,7 +48,7 @@ func testPartsAtOnce(t *testing.T, partTakes time.Duration, wantSeveral bool) {
 				defer mu.Unlock()
 				acked, most = acked+1, max(most, r.part.Load()+1-acked)
 			}))
-		if err != nil || cid != f.cid || acked != parts || most > 4 || most > 1 != wantSeveral {
+		if err != nil || cid != f.cid || acked != parts || most != wantAtOnce {
 			t.Fatalf("at %v a part, %d were acknowledged, and %d under way at once: %v", partTakes, acked, most, err)
 		} else if !slices.IsSorted(progress) || progress[len(progress)-1] != int64(len(f.data)) {
 			t.Errorf("the progress was %v", progress)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +20,12 @@ import (
 const (
 	// partsAtOnce keep the processor, the link and the hosts' disks busy together.
 	partsAtOnce = 4
-	// A part has the next begin beside it if it has sent one in quickShare of its bytes within quickStart,
-	// which takes about 200 Mbit/s, or 55 through relays. A slower link is full with one, and more would only be more to lose in a kill.
-	quickShare, quickStart = 8, 5 * time.Second
+	// A part's pace is judged once it has sent one in paceShare of its bytes.
+	paceShare = 8
+	// A part that is sent within fastPart, at about 130 Mbit/s, may be held back by its own hosts, so all later ones begin as soon as
+	// they can. A slower link is full with one, and more would only be more to lose in a kill. But if that takes under slowPart, the
+	// next begins beside its last share, or the link would be idle for the three seconds of a commit, a first pass and an offer.
+	fastPart, slowPart = 16 * time.Second, 50 * time.Second
 )
 
 // partWriter stores one file's parts, and then their list. It saves nothing: a store that
@@ -37,6 +41,7 @@ type partWriter struct {
 	ctx     context.Context // ends when a part has failed
 	stores  *errgroup.Group
 	mayNext <-chan struct{} // closed once the latest part lets the next begin
+	fast    atomic.Bool     // some part has been sent within [fastPart]
 
 	mu     sync.Mutex
 	begun  int64 // bytes
@@ -84,14 +89,20 @@ func (w *partWriter) add(r io.ReaderAt, size int64, done func()) error {
 }
 
 func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, letNext func()) error {
-	o, began, sent := w.options, time.Now(), int64(0)
+	if w.fast.Load() {
+		letNext()
+	}
+	o, sent, pace := w.options, int64(0), partPace{size: size}
 	o.as, o.Root, o.Acked, o.Following = slot.PartAt(start), new(slot.Hash), new(Copy), w.following
 	o.Progress = func(done, _ int64) {
-		if done >= size/quickShare && time.Since(began) < quickStart {
-			letNext()
-		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		if takes := pace.note(done); takes < fastPart {
+			w.fast.Store(true)
+			letNext()
+		} else if takes < slowPart && size-done <= size/paceShare {
+			letNext()
+		}
 		w.sent, sent = w.sent+done-sent, done
 		w.options.Progress(w.sent, max(w.size, w.begun))
 	}
@@ -108,6 +119,23 @@ func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, l
 	w.stored++
 	w.unstored.Add(-size)
 	return nil
+}
+
+// partPace times the sending of one part.
+type partPace struct {
+	size  int64
+	began time.Time // when it first reported
+}
+
+// note takes a report of progress, and returns how long the whole part would take at that pace. That is forever
+// until it can tell, and for a duplicate, whose one report says nothing of the link.
+func (p *partPace) note(done int64) time.Duration {
+	if p.began.IsZero() {
+		p.began = time.Now()
+	} else if done >= max(p.size/paceShare, 1) {
+		return time.Duration(float64(time.Since(p.began)) * float64(p.size) / float64(done))
+	}
+	return math.MaxInt64
 }
 
 // following leaves out the parts that have begun, as a keeper may have charged for those already, and those that are free.
