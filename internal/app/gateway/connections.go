@@ -12,9 +12,10 @@ import (
 
 const (
 	// spareConnections is how many a gateway takes beyond its transfers: those that wait for a turn, or rest between requests.
-	spareConnections = 320
+	// With 320, a flood's callers had to connect anew for each refusal, and readers waited behind them to be accepted.
+	spareConnections = 832
 	// neverResting is how many of those are kept from connections that rest.
-	neverResting = spareConnections / 2
+	neverResting = spareConnections / 4
 	// maxHeaderBytes allows for the longest key with every byte escaped. net/http adds 4 KiB, which is for the rest.
 	maxHeaderBytes = 3 * client.MaxKey
 	// maxHeaderLines bounds the memory of those bytes: cut into short fields, they would take 25 times their size.

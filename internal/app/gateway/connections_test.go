@@ -30,6 +30,8 @@ func caller(t *testing.T, g *Gateway) func(request string) <-chan int {
 	}
 }
 
+const mostConnections = DefaultMaxUploads + DefaultMaxDownloads + spareConnections
+
 const unfinished = "GET /healthz HTTP/1.1\r\nHost: x\r\n"
 
 func TestUnfinishedRequestsAreBoundedInNumberAndSize(t *testing.T) {
@@ -38,7 +40,7 @@ func TestUnfinishedRequestsAreBoundedInNumberAndSize(t *testing.T) {
 		if status := <-call(unfinished + strings.Repeat("a: b\r\n", 1500) + "\r\n"); status != http.StatusRequestHeaderFieldsTooLarge {
 			t.Errorf("9 kB of headers got %d", status)
 		}
-		for range 512 {
+		for range mostConnections {
 			call(unfinished)
 		}
 		began := time.Now()
@@ -51,7 +53,7 @@ func TestUnfinishedRequestsAreBoundedInNumberAndSize(t *testing.T) {
 func TestConnectionsThatRestKeepNoOtherWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		call, began := caller(t, New(&shelf{}, Config{})), time.Now()
-		for i := range 600 {
+		for i := range mostConnections + 88 {
 			if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) > 0 {
 				t.Fatalf("connection %d got %d after %v", i, status, time.Since(began))
 			}
@@ -76,7 +78,7 @@ func TestConnectionsThatStallOutsideATransferMakeWay(t *testing.T) {
 	for name, request := range map[string]string{"silent": "", "no body": unfinished + "Content-Length: 1\r\n\r\n"} {
 		synctest.Test(t, func(t *testing.T) {
 			call, began := caller(t, New(&shelf{}, Config{})), time.Now()
-			for range 1100 {
+			for range 2*mostConnections + 76 {
 				call(request)
 			}
 			if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) > 4*time.Second {
@@ -143,7 +145,7 @@ func TestAConnectionThatHasJustRestedIsNotClosedForNewOnes(t *testing.T) {
 			return res, err
 		}
 		var kept []net.Conn
-		for range 600 {
+		for range mostConnections + 88 {
 			conn := listener.dial(t)
 			if res, err := store(conn); err != nil {
 				t.Fatal(err)

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// mostWaiting leaves readers half of the connections that are in no transfer.
-	mostWaiting = spareConnections / 2
+	// mostWaiting is a second of small stores. It leaves most of the spare connections to readers and refusals.
+	mostWaiting = 160
 	// standingAfter is the wait that tells a queue which will not drain from a burst.
 	standingAfter = time.Second
 )
