@@ -19,7 +19,7 @@ func TestARestoreOfSmallFilesWidensAsFarAsItsLinkAndItsMemoryBear(t *testing.T) 
 		link              float64 // bytes a second
 		size, least, most int
 	}{
-		{125e6, 64 << 10, widestRestore, widestRestore},
+		{125e6, 64 << 10, 128, widestRestore},
 		{2.5e6, 64 << 10, narrowest, restoreWidth + narrowest},
 		{1250e6, smallFile, 2 * restoreWidth, restoreBudget / (2 * smallFile)},
 	} {
@@ -40,9 +40,12 @@ func TestARestoreOfSmallFilesWidensAsFarAsItsLinkAndItsMemoryBear(t *testing.T) 
 				return inFlight
 			}
 			shared := sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
+				time.Sleep(roundTrips / 2) // for the look-up
+				if fetch.NoteSize(ctx, int64(c.size)); ctx.Err() != nil {
+					return nil, ctx.Err()
+				}
 				defer add(-1)
-				fetch.NoteSize(ctx, int64(c.size))
-				time.Sleep(roundTrips + time.Duration(float64(add(1)*c.size)/c.link*float64(time.Second)))
+				time.Sleep(roundTrips/2 + time.Duration(float64(add(1)*c.size)/c.link*float64(time.Second)))
 				return m.Find(ctx, file)
 			})
 			check(t, (&Restore{Source: shared, Report: func(r Result) { check(t, r.Err) }}).Run(t.Context(), items, t.TempDir()))

@@ -15,12 +15,8 @@ import (
 const (
 	// restoreWidth is the most fetches in flight, unless small files are coming quickly.
 	restoreWidth = 16
-	// widestRestore is the most while they are, if their memory allows.
+	// widestRestore is the most while they are, if their [memoryShare] allows.
 	widestRestore = 192
-	// A fetch holds fetchOverhead for its connections, and twice its file, but mostPerFetch at most: two batches. It counts
-	// for the most until its size is known. All together stay within restoreBudget, so restoreWidth of them always fit.
-	fetchOverhead, mostPerFetch = 256 << 10, 5 << 20
-	restoreBudget               = restoreWidth * mostPerFetch
 	// smallFile is the most that is read when a file is found.
 	smallFile = 1 << 20
 	// roomyPace is the bytes a second at which a small file mostly waited for round trips, so that the link has room for another.
@@ -56,8 +52,7 @@ type fetchWindow struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	width    int
-	extra    int   // places beyond the width; see [fetchWindow.notePace]
-	held     int64 // bytes of the budget
+	extra    int // places beyond the width; see [fetchWindow.notePace]
 	inFlight int
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
@@ -191,29 +186,21 @@ func (w *fetchWindow) giveWay() {
 	}
 }
 
-// through runs fetch when there is room. That tells sized of its file's size as soon as it can.
-func (w *fetchWindow) through(fetch func(sized func(int64)) error) error {
+// through runs fetch when there is room.
+func (w *fetchWindow) through(fetch func() error) error {
 	w.mu.Lock()
-	for w.inFlight >= w.width+w.extra || w.held+mostPerFetch > restoreBudget {
+	for w.inFlight >= w.width+w.extra {
 		w.changed.Wait()
 	}
-	began, share := time.Now(), int64(mostPerFetch)
-	w.inFlight, w.entered, w.held = w.inFlight+1, began, w.held+share
+	began := time.Now()
+	w.inFlight, w.entered = w.inFlight+1, began
 	w.mu.Unlock()
 
-	err := fetch(func(size int64) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if now := min(fetchOverhead+2*min(size, mostPerFetch), mostPerFetch); share > 0 && now != share {
-			w.held, share = w.held+now-share, now
-			w.changed.Broadcast()
-		}
-	})
+	err := fetch()
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
-	w.held, share = w.held-share, 0
 	if !errors.Is(err, errGaveWay) {
 		w.ended = time.Now()
 	}

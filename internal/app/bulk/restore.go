@@ -12,8 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -45,7 +46,8 @@ type Restore struct {
 	Replace bool
 
 	window     *fetchWindow
-	unanswered atomic.Int64 // look-ups in a row
+	memory     *semaphore.Weighted // see [restoreBudget]
+	unanswered atomic.Int64        // look-ups in a row
 }
 
 type download struct {
@@ -73,7 +75,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	}
 	defer root.Close()
 
-	r.window = newFetchWindow(ctx)
+	r.window, r.memory = newFetchWindow(ctx), semaphore.NewWeighted(restoreBudget)
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go r.window.follow(following, r.Received)
@@ -228,12 +230,11 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	} else if info, err := root.Stat(d.name); err == nil && info.IsDir() {
 		return 0, false, errFolderInTheWay // Other paths of the list may lead through it.
 	}
-	err = r.window.through(func(sized func(int64)) (err error) {
+	err = r.window.through(func() (err error) {
 		defer func(began time.Time) { r.window.notePace(size, time.Since(began), err) }(time.Now())
-		if d.Size > 0 {
-			sized(d.Size)
-		}
-		file, err := r.find(fetch.WhenSized(ctx, sized), d)
+		share := &memoryShare{budget: r.memory}
+		defer share.release()
+		file, err := share.find(ctx, d.Size, func(ctx context.Context) (File, error) { return r.find(ctx, d) })
 		if err != nil {
 			return err
 		}
@@ -241,7 +242,6 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 			return fmt.Errorf("make its folder: %w", err)
 		}
 		size = file.Size()
-		sized(size)
 		return p.fetch(ctx, file)
 	})
 	if err == errInTheWay && d.before == nil {
