@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/core"
-	"github.com/ferrowood/holdfast/internal/system/cpu"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -29,7 +28,6 @@ type ticketLimiter struct {
 	front      chan struct{} // of the line
 	taken      chan struct{}
 	overloaded func() bool
-	processor  cpu.Meter
 	queued     atomic.Int64 // when an offer last had to wait for the swarm's processors, in Unix nanoseconds
 }
 
@@ -43,7 +41,7 @@ func (t *ticketLimiter) acquire(ctx context.Context) error {
 		return err
 	}
 	defer func() { <-t.front }()
-	for len(t.taken) >= queuedOffers && (t.swarmQueues() || t.processor.Short()) {
+	for len(t.taken) >= queuedOffers && t.swarmQueues() {
 		if !pause.For(ctx, offerGap) {
 			return ctx.Err()
 		}
