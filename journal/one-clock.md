@@ -6,7 +6,7 @@ A file's term needs a clock too, and there a wrong one would delete data.
 
 ## The rule
 The catalog has one count, of the time that keepers with a session have watched pass (`catalog/clock.go`). No wall clock goes into it.
-A keeper adds what it has watched since it saw the last write, on condition that nobody has written since. So the stretches never overlap.
+A keeper's reading moves on with its steady clock, or up to what another has written, and it writes on condition that nobody has written since.
 That is one write in 45 s for all keepers together, and it does not move the catalog's mark, so no host writes to its disk for it.
 
 **The count is never set forward.** It begins at one constant in every new catalog, and goes back with a restore. So a later reading less an earlier one never overstates the time between them,
@@ -14,7 +14,7 @@ whichever histories they are from. A count in a record goes back together with t
 
 | what could make it fast | what stops it |
 |---|---|
-| Many keepers | The conditional write |
+| Many keepers | Readings are never added together |
 | A paused process, or a suspended machine | A gap between two looks at the steady clock counts for 15 s at most |
 | No quorum | At most one step of a minute waits to be written |
 | A keeper that has just started reads up to a step behind | `ClockAtMost` adds a step and a lease, for notes that must not end early |
@@ -23,6 +23,7 @@ whichever histories they are from. A count in a record goes back together with t
 ## Options that lost
 - **Set the count forward to the highest that hosts have saved.** After a lost catalog the first hosts join, and groups are recovered, before that host is heard. All of them would age by the network's whole life at once.
 - **Begin at the date,** so that old records need no change. A catalog that was lost would then begin ahead of its labels, by all the time that keepers had ever been down, or by a wrong clock.
+- **Let each keeper add the time since it saw the last write.** That was built first. It loses each write's round trip, and a reading could step back.
 - **Bound a record by the wall clock.** A keeper with no battery would set the count back to 1970.
 
 ## What is left

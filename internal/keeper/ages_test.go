@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -32,6 +33,20 @@ func (s *swarm) redateGoneHosts(ahead time.Duration) {
 			}
 		}
 	}
+}
+
+// clock returns the catalog's, as it was last written.
+func (s *swarm) clock() (now group.Instant) {
+	stream, err := s.standIn.Client(simtest.Sockets(s.T, simtest.Loopback)).GetStream(s.Context(), "c")
+	s.must(err)
+	for part := range stream {
+		for _, kv := range part.Kvs {
+			if string(kv.Key) == "c" {
+				s.must(decodeRecord(kv.Value, &now))
+			}
+		}
+	}
+	return now
 }
 
 func TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater(t *testing.T) {

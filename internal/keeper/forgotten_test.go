@@ -70,22 +70,22 @@ func TestNoLabelGivesAHostTheAgeThatItEarnedAsAGuest(t *testing.T) {
 		guest := s.addGuest()
 		s.awaitGoodHosts()
 		time.Sleep(time.Duration(s.deadline))
-		joinedMS := func() int64 {
+		joined := func() group.Instant {
 			f := s.put(ownGroup)
 			label, err := s.describe(guest, s.shelfOf(f, slices.Index(s.awaitWhole(f), guest))).Label.Peek()
 			s.must(err)
-			return label.JoinedMS
+			return label.Joined
 		}
-		if got := joinedMS(); got != 0 {
+		if got := joined(); got != 0 {
 			t.Errorf("a guest's label dates it from %d", got)
 		}
-		invitedMS := time.Now().UnixMilli()
+		invited := s.clock()
 		guest.stop()
 		guest.vouchers = identity.Vouchers{s.network.Voucher(firstInvitation, guest.self.ID())}
 		s.start(guest)
 		time.Sleep(s.deadline.Grace())
-		if got := joinedMS(); got < invitedMS {
-			t.Errorf("it was invited at %d, and its label dates it from %d", invitedMS, got)
+		if got := joined(); got < invited {
+			t.Errorf("it was invited at %d, and its label dates it from %d", invited, got)
 		}
 	})
 }

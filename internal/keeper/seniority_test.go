@@ -86,6 +86,19 @@ func TestOldGuestsTakeNoFileWithANewlyLeakedInvitation(t *testing.T) {
 	})
 }
 
+// B2130. By a date, all hosts would be old once the keeper is back.
+func TestNewKeysDoNotAgeWhileNoKeeperRuns(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newDayOldSwarm(t)
+		strangers := s.addBoasters()
+		stop(s.keeper)
+		time.Sleep(s.deadline.Day())
+		s.start(s.keeper)
+		s.awaitGoodHosts()
+		s.must(s.fileTaken(8, strangers))
+	})
+}
+
 // At first only one honest host is there beside the strangers, to say that it is not a new network's.
 func TestNewKeysTakeNoFileAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

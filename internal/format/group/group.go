@@ -134,8 +134,10 @@ type Label struct {
 	// Assigned makes the label an assignment: the host had the seat in that version of the
 	// record. Without it, the label only orders a shelf that may never get the seat.
 	Assigned bool `cbor:"7,keyasint,omitempty"`
-	// JoinedMS is when the host joined, in Unix time, so that a catalog that is lost can tell it from a newcomer.
+	// Joined is when the host joined, so that a catalog that is lost can tell it from a newcomer.
 	// Time as a guest of a closed network does not count.
+	Joined Instant `cbor:"30,keyasint,omitempty"`
+	// JoinedMS is what the releases up to ba470c3f signed in its place, in Unix time.
 	JoinedMS int64 `cbor:"8,keyasint,omitempty"`
 	// ChosenBy is [Record.ChosenBy], for a catalog that is lost.
 	ChosenBy identity.ID `cbor:"20,keyasint,omitzero"`

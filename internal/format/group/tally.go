@@ -29,6 +29,8 @@ type Tally struct {
 	Witnesses Holders `cbor:"6,keyasint,omitempty"`
 	// BehindMS is when the catalog that signed last found that it had gone back, in Unix time.
 	BehindMS int64 `cbor:"7,keyasint,omitempty"`
+	// Clock is the catalog's at Complete. With it, a catalog that is lost can work out its hosts' ages from their labels.
+	Clock Instant `cbor:"8,keyasint,omitempty"`
 }
 
 // Purpose implements [identity.Statement].

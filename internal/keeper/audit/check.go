@@ -46,7 +46,7 @@ func (s *Service) checkReturn(h members.OwnHost, a *hostAudit) {
 		s.startCheck(returnTask, h.Record, c, nil)
 		return
 	}
-	if h.Record.Offences.Penalty(s.Deadline, time.Now()) < judge.Suspension { // Its having nothing to serve must not end one.
+	if h.Record.Offences.Penalty(s.Deadline, s.Catalog.Clock()) < judge.Suspension { // Its having nothing to serve must not end one.
 		h.Monitor.NoteServed()
 	}
 }

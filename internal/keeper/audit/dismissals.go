@@ -15,11 +15,10 @@ import (
 // recordFailedRead adds a failed check to a host's record, and has all its shelves move if
 // [judge.Offences.AddRead] suspends or dismisses it. With onlyFirst, it adds nothing to a record that has such an offence.
 func (s *Service) recordFailedRead(ctx context.Context, offender catalog.Host, failure judge.ReadFailure, onlyFirst bool) error {
-	now := time.Now()
 	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, tally func() judge.Bans) error {
-		previous := now
-		if s.failedReadLately(*h) {
-			previous = time.UnixMilli(h.Offences[judge.FailedRead].LastMS)
+		now, before, previous := s.Catalog.Clock(), h.Offences, time.Now()
+		if s.failedReadLately(*h) && h.FailedReadMS != 0 {
+			previous = time.UnixMilli(h.FailedReadMS)
 		}
 		if h.Peer.ID != offender.Peer.ID {
 			return catalog.ErrConflict // A new catalog has given its number to another host.
@@ -27,13 +26,18 @@ func (s *Service) recordFailedRead(ctx context.Context, offender catalog.Host, f
 			return errCounted
 		}
 		h.Offences.AddRead(s.Deadline, now, failure, h.Standing == api.Good, func() bool { return tally().SentAway.Paused() })
+		if h.Offences[judge.FailedRead] != before[judge.FailedRead] {
+			h.FailedReadMS = time.Now().UnixMilli()
+		}
 		dismissed := h.Offences.Penalty(s.Deadline, now) == judge.Dismissal
-		if h.Standing == api.Good && (dismissed || h.Offences.Earned(judge.Suspension, now.UnixMilli())) {
+		sentAway := dismissed || h.Offences.Earned(judge.Suspension, now)
+		if h.Standing == api.Good && sentAway {
 			// The host has been failing since it was first accused, or its previous probe began. A later date
 			// would put off its repair, and the warning that its slots are overdue.
 			sinceMS := accusedSince(*h, previous.Add(-s.Deadline.Grace()).UnixMilli())
-			h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.members.ShareHeldBy(h.Num)
+			h.TakeStanding(api.Gone, sinceMS, s.members.ShareHeldBy(h.Num))
 		}
+		h.SentAway = h.SentAway || sentAway
 		// Challenges would show nothing on its other shelves. These reads decide whether a suspension ends in a dismissal.
 		if h.Complaints = s.topUpComplaints(*h); dismissed {
 			h.Complaints = nil
@@ -52,9 +56,8 @@ func (s *Service) recordFailedRead(ctx context.Context, offender catalog.Host, f
 // ReportDismissals says when dismissals are paused, and why.
 func (s *Service) ReportDismissals(v *view.View, r *api.SwarmReport) {
 	var away judge.SentAway
-	now := time.Now()
 	for h := range v.All() {
-		h.Record.CountSentAway(&away, s.Deadline, now)
+		h.Record.CountSentAway(&away, s.Deadline, v.Clock)
 	}
 	if r.DismissalsPaused = away.Paused(); r.DismissalsPaused {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("dismissals are paused, since %d hosts with %.0f%% of the bytes have lately been sent away for failing their readers. "+

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
@@ -33,7 +32,7 @@ func accused(t *testing.T, shelves, complaints int, serve func(rig)) slowHost {
 
 func (k rig) conduct(h catalog.Host) (_ api.Standing, offences int, _ judge.Penalty) {
 	h, _ = k.Catalog.Host(h.Num)
-	return h.Standing, h.Offences.Recent(k.Deadline, judge.FailedRead, time.Now()), h.Offences.Penalty(k.Deadline, time.Now())
+	return h.Standing, h.Offences.Recent(k.Deadline, judge.FailedRead, k.Catalog.Clock()), h.Offences.Penalty(k.Deadline, k.Catalog.Clock())
 }
 
 // B2840.
@@ -96,7 +95,7 @@ func TestDismissalsPauseWhenManyComeAtOnceAndSeatsStillMove(t *testing.T) {
 			for _, h := range hosts {
 				_, err := k.Catalog.UpdateHost(t.Context(), h.Num, func(h *catalog.Host) error {
 					for kind := range h.Offences {
-						h.Offences[kind].LastMS -= by.Milliseconds()
+						h.Offences[kind].Last = h.Offences[kind].Last.Add(-by)
 					}
 					return nil
 				})
@@ -153,14 +152,4 @@ func TestRoutineProbesOfWholeBatchesKeepToAShareOfASlowLink(t *testing.T) {
 			t.Errorf("%d did while repairs filled the link", got)
 		}
 	})
-}
-
-func TestOffencesThatEarlierReleasesSavedStillCount(t *testing.T) {
-	now := time.Now()
-	saved := [4]map[int]int64{{}, {1: judge.DismissAt, 2: now.UnixMilli()}, {}, {}}
-	var o judge.Offences
-	check(t, codec.Unmarshal(codec.MustMarshal(saved), &o))
-	if penalty := o.Penalty(settings.DefaultDeadline, now); penalty != judge.Dismissal {
-		t.Errorf("the penalty is %d", penalty)
-	}
 }

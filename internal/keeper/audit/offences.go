@@ -26,9 +26,8 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 	if kind == judge.Lie { // A ban would give them its own date.
 		s.recordRefusedLosses(ctx, offender.Num)
 	}
-	now := time.Now()
 	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, bans func() judge.Bans) error {
-		previous := time.UnixMilli(h.Offences[kind].LastMS)
+		now, previous := s.Catalog.Clock(), h.Offences[kind].Last
 		if h.Peer.ID != offender.Peer.ID {
 			return catalog.ErrConflict // A new catalog has given its number to another host.
 		} else if kind == judge.Stall && now.Sub(previous) < s.Deadline.Grace() {
@@ -37,7 +36,7 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 			return errCounted
 		}
 		if h.Offences.Add(s.Deadline, kind, now) == judge.Ban && h.Standing != api.Banned && !bans().Paused() {
-			h.Standing, h.SinceMS, h.Share = api.Banned, now.UnixMilli(), s.members.ShareHeldBy(h.Num)
+			h.TakeStanding(api.Banned, time.Now().UnixMilli(), s.members.ShareHeldBy(h.Num))
 		}
 		return nil
 	})
@@ -54,7 +53,7 @@ var errCounted = errors.New("the offence has been counted already")
 
 // noteLie adds a group to those about which a host has lied, and reports whether the lie counts.
 // Once a ban is earned every lie does, so that the next one brings a ban that has been waiting.
-func (s *Service) noteLie(h *catalog.Host, about group.ID, now time.Time) bool {
+func (s *Service) noteLie(h *catalog.Host, about group.ID, now group.Instant) bool {
 	switch lies := h.Offences.Recent(s.Deadline, judge.Lie, now); {
 	case lies == 0:
 		h.LiedAbout = []group.ID{about}
@@ -71,13 +70,13 @@ func (s *Service) noteLie(h *catalog.Host, about group.ID, now time.Time) bool {
 // it gets back the shelves that have not moved by proving them, or joins afresh if it has none.
 func (s *Service) unban(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
 	punished := func(h catalog.Host) bool {
-		return h.Standing == api.Banned || h.Offences.Penalty(s.Deadline, time.Now()) >= judge.Suspension
+		return h.Standing == api.Banned || h.Offences.Penalty(s.Deadline, s.Catalog.Clock()) >= judge.Suspension
 	}
 	return s.changeChosen(ctx, choice, punished, "host unbanned by the admin", func(h *catalog.Host) {
 		if h.Standing == api.Banned {
 			h.Standing = api.Gone
 		}
-		h.Offences, h.Complaints, h.Share = judge.Offences{}, nil, 0
+		h.Offences, h.SentAway, h.Complaints, h.Share = judge.Offences{}, false, nil, 0
 	})
 }
 
@@ -93,7 +92,7 @@ func (s *Service) confirmBans(ctx context.Context, _ rpc.Caller, choice api.Host
 		}
 	}
 	return s.changeChosen(ctx, choice, catalog.Host.BanWaits, "host banned by the admin", func(h *catalog.Host) {
-		h.Standing, h.SinceMS, h.Share = api.Banned, time.Now().UnixMilli(), 0
+		h.TakeStanding(api.Banned, time.Now().UnixMilli(), 0)
 	})
 }
 

@@ -38,8 +38,8 @@ func TestAStallIsWrittenDownBeforeTheLoss(t *testing.T) {
 		k := newRig(t)
 		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
 		check(t, k.RecordLoss(t.Context(), held, judge.Stalled))
-		if h, _ := k.Catalog.Host(k.Host.Num); h.Offences[judge.Stall].LastMS == 0 || h.Revision >= k.Catalog.Mark().Revision {
-			t.Errorf("stalled at %d, in write %d of %d", h.Offences[judge.Stall].LastMS, h.Revision, k.Catalog.Mark().Revision)
+		if h, _ := k.Catalog.Host(k.Host.Num); h.Offences[judge.Stall].Last == 0 || h.Revision >= k.Catalog.Mark().Revision {
+			t.Errorf("stalled at %d, in write %d of %d", h.Offences[judge.Stall].Last, h.Revision, k.Catalog.Mark().Revision)
 		}
 	})
 }
@@ -78,7 +78,7 @@ func TestUnbanLiftsADismissalFromBeforeTheHostWasGone(t *testing.T) {
 		_, err := k.unban(t.Context(), rpc.Caller{}, api.HostChoice{All: true})
 		check(t, err)
 		h, _ := k.Catalog.Host(k.Host.Num)
-		if _, dismissed := h.Offences.Dismissal(k.Deadline, time.Now()); dismissed {
+		if _, dismissed := h.Offences.Dismissal(k.Deadline, k.Catalog.Clock()); dismissed {
 			t.Error("the host is still dismissed")
 		}
 	})

@@ -68,7 +68,7 @@ func (s *Service) editComplaints(ctx context.Context, num group.HostNum, edit fu
 }
 
 func (s *Service) failedReadLately(h catalog.Host) bool {
-	return h.Offences.Recent(s.Deadline, judge.FailedRead, time.Now()) > 0
+	return h.Offences.Recent(s.Deadline, judge.FailedRead, s.Catalog.Clock()) > 0
 }
 
 // topUpComplaints returns the complaints that still apply, and adds random stripes of other

@@ -197,7 +197,8 @@ func TestADismissedHostsLossesAreAsOldAsItsEarlierFailedRead(t *testing.T) {
 		k := newRig(t)
 		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
 		_, err := k.Catalog.UpdateHost(t.Context(), k.Host.Num, func(h *catalog.Host) error {
-			h.Offences[judge.FailedRead].Count, h.Offences[judge.FailedRead].LastMS = judge.DismissAt-1, time.Now().Add(-time.Duration(k.Deadline)).UnixMilli()
+			h.Offences[judge.FailedRead].Count, h.Offences[judge.FailedRead].Last = judge.DismissAt-1, k.Catalog.Clock().Add(-k.Deadline.AnswerLimit()) // No keeper ran for the rest.
+			h.FailedReadMS = time.Now().Add(-time.Duration(k.Deadline)).UnixMilli()
 			return nil
 		})
 		check(t, err)
@@ -205,7 +206,7 @@ func TestADismissedHostsLossesAreAsOldAsItsEarlierFailedRead(t *testing.T) {
 		k.Recount()
 		v := k.View()
 		need, _ := v.NeedOf(k.Rec, 0, v.Holder)
-		if age := time.Since(time.UnixMilli(need.SinceMS)); !v.Host(k.Host.Num).Record.Dismissed() || need.SinceMS == 0 || age < time.Duration(k.Deadline) {
+		if age := time.Since(time.UnixMilli(need.SinceMS)); !v.Host(k.Host.Num).Record.SentAway || need.SinceMS == 0 || age < time.Duration(k.Deadline) {
 			t.Errorf("it is %v, and its loss is %v old", v.Host(k.Host.Num).Standing(), age)
 		}
 	})

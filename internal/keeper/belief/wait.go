@@ -67,11 +67,11 @@ func (g Generation) KeptItsDisk(host identity.ID, hasTally bool, oldest uint64) 
 // DrawTally returns the hosts that the catalog would have to hear, if it were lost now. During
 // a wait those include all that it is waiting for, and if it has yet to learn who they
 // are, the tally is zero. It may change seats.
-func (g Generation) DrawTally(now group.Mark, seats map[identity.ID]int64, allSeats int64) group.Tally {
+func (g Generation) DrawTally(now group.Mark, clock group.Instant, seats map[identity.ID]int64, allSeats int64) group.Tally {
 	tally := g.r.Wait.Tally
 	switch {
 	case g.Complete():
-		tally = group.Tally{Complete: now, MostSeats: max(tally.MostSeats, allSeats), Holders: group.DrawHolders(seats)}
+		tally = group.Tally{Complete: now, Clock: clock, MostSeats: max(tally.MostSeats, allSeats), Holders: group.DrawHolders(seats)}
 	case tally.IsZero():
 		return tally
 	default:
@@ -90,4 +90,13 @@ func (g Generation) DrawTally(now group.Mark, seats map[identity.ID]int64, allSe
 		tally.Complete = now
 	}
 	return tally
+}
+
+// AgeBy returns how old a label's host was at the wait's tally, which may be of a lost catalog. It is zero if that cannot be told.
+func (g Generation) AgeBy(label group.Label) time.Duration {
+	// A later label may be by the clock of a later catalog, which began afresh.
+	if tally := g.r.Wait.Tally; label.Joined != 0 && label.Mark.Generation <= tally.Complete.Generation {
+		return max(0, tally.Clock.Sub(label.Joined))
+	}
+	return 0
 }

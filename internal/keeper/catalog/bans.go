@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -11,16 +10,16 @@ import (
 )
 
 // CountBan adds a host to the tally of bans, if it has one that counts.
-func (h Host) CountBan(bans *judge.Bans, dayAgo time.Time) {
+func (h Host) CountBan(bans *judge.Bans, dayAgo group.Instant) {
 	if h.BanWaits() {
 		bans.Waiting++
-	} else if h.Standing == api.Banned && h.SinceMS > dayAgo.UnixMilli() {
+	} else if h.Standing == api.Banned && h.Offences[judge.Lie].Last > dayAgo {
 		bans.Recent += h.Share
 	}
 }
 
 // CountSentAway adds a host to the tally, if it is gone and under a suspension or a dismissal.
-func (h *Host) CountSentAway(away *judge.SentAway, d settings.Deadline, now time.Time) {
+func (h *Host) CountSentAway(away *judge.SentAway, d settings.Deadline, now group.Instant) {
 	if h.Standing == api.Gone && h.Offences != (judge.Offences{}) && h.Offences.Penalty(d, now) >= judge.Suspension {
 		away.Count(h.Share)
 	}
@@ -32,7 +31,7 @@ func (h *Host) CountSentAway(away *judge.SentAway, d settings.Deadline, now time
 func (c *Catalog) UpdateBan(ctx context.Context, num group.HostNum, change func(h *Host, tally func() judge.Bans) error) (Host, error) {
 	return c.updateHost(ctx, num, func(t *txn, h *Host) error {
 		return change(h, func() (bans judge.Bans) {
-			now := time.Now()
+			now := c.Clock()
 			dayAgo := now.Add(-c.opts.Deadline.Day())
 			count := read(c, func(s *state) versioned[int64] {
 				for _, other := range s.hosts {

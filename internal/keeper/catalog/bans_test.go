@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -24,7 +25,7 @@ func TestKeepersThatBanAtOnceStopAtTheSameLimit(t *testing.T) {
 	for i, h := range hosts {
 		wg.Go(func() {
 			_, err := []*catalog.Catalog{a.Catalog, b.Catalog}[i%2].UpdateBan(t.Context(), h.Num, func(h *catalog.Host, tally func() judge.Bans) error {
-				if h.Offences[judge.Lie].Count = judge.BanAt; !tally().Paused() {
+				if h.Offences[judge.Lie].Count, h.Offences[judge.Lie].Last = judge.BanAt, a.Clock(); !tally().Paused() {
 					h.Standing, h.SinceMS, h.Share = api.Banned, time.Now().UnixMilli(), judge.MaxBanned/2
 				}
 				return nil
@@ -36,7 +37,7 @@ func TestKeepersThatBanAtOnceStopAtTheSameLimit(t *testing.T) {
 	}
 	wg.Wait()
 	must(t, a.Sync(t.Context()))
-	for dayAgo, want := range map[time.Time]judge.Bans{{}: {Recent: judge.MaxBanned, Waiting: 6}, time.Now().Add(time.Second): {Waiting: 6}} {
+	for dayAgo, want := range map[group.Instant]judge.Bans{0: {Recent: judge.MaxBanned, Waiting: 6}, a.Clock().Add(time.Minute): {Waiting: 6}} {
 		var bans judge.Bans
 		for _, h := range a.Hosts() {
 			h.CountBan(&bans, dayAgo)

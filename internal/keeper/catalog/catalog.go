@@ -130,7 +130,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 		enrolments: make(chan enrolment),
 		writes:     make(chan *queuedWrite),
 	}
-	c.clock.resume(mirror.clock)
+	c.clock.resume(opts.Deadline, mirror.clock)
 	c.indexLists(c.everything().groups)
 	return c, nil
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // The catalog has one clock, which counts the time that keepers with a session have watched pass. No wall clock goes into it.
 //
-//   - A keeper adds only what it has watched since it saw the last write, and only if no other has written meanwhile.
-//     The stretches cannot overlap, so the clock never runs fast, however many keepers there are.
+//   - A keeper's reading moves on with its steady clock, or up to what another has written. Nothing is ever added
+//     twice, so the highest reading never runs fast, however many keepers there are.
 //   - It is never set forward, not even to what a lost catalog had reached. Whatever had been noted by then would grow old at once.
 //   - One write adds at most [maxClockStep]. Etcd itself counts a key's writes, so a record that is further ahead is false.
 //
@@ -27,27 +28,25 @@ const maxClockStep = time.Minute
 const looksPerStep = 8
 
 // Clock returns the time by the catalog's clock, and costs no round trip. While this keeper has no session it stands
-// still, and may be far behind. It may step back: by less than a minute, unless the catalog has gone back.
-func (c *Catalog) Clock() group.Instant { return c.clock.read(time.Now(), c.clockStep()) }
+// still, and may be far behind. It goes back only with the catalog, or by under a minute at a restart.
+func (c *Catalog) Clock() group.Instant { return c.clock.read(time.Now()) }
 
 // ClockAtMost returns a reading to note for something that must not end early: no later [Catalog.Clock], at any keeper,
 // is further past it than true time is. That holds only for a write that succeeds, since that shows that the keeper had a session.
 func (c *Catalog) ClockAtMost() group.Instant {
 	// A session shows that the mirror is under one lease old, and another keeper may have a step that it has yet to write.
-	return c.Clock().Add(c.opts.Deadline.Session() + c.clockStep())
+	return c.Clock().Add(c.opts.Deadline.Session() + c.clock.step)
 }
-
-func (c *Catalog) clockStep() time.Duration { return min(c.opts.Deadline.Session(), maxClockStep) }
 
 // keepClock watches time pass for as long as a session lasts.
 func (c *Catalog) keepClock(ctx context.Context) {
 	defer c.clock.stop()
-	began, step := time.Now(), c.clockStep()
-	for c.clock.watch(began, step); pause.For(ctx, step/looksPerStep); {
+	began, step := time.Now(), c.clock.step
+	for c.clock.watch(began); pause.For(ctx, step/looksPerStep); {
 		if _, alive := c.leasedSession(); !alive {
 			return
 		}
-		c.clock.watch(time.Now(), step)
+		c.clock.watch(time.Now())
 		// The first writes come sooner, or the clock would stand still under keepers that keep restarting.
 		due := min(step-2*step/looksPerStep, time.Since(began)/3)
 		if err := c.raiseClock(ctx, due); err != nil {
@@ -68,12 +67,14 @@ func (c *Catalog) raiseClock(ctx context.Context, due time.Duration) error {
 
 // clock is the catalog's clock as one keeper has it. It does no I/O, and is safe for concurrent use.
 type clock struct {
+	step time.Duration // the most that may wait to be written
+
 	mu          sync.Mutex
 	cluster     uint64        // of the record; zero until etcd has been heard
 	record      change        // the last that etcd has given
 	count       group.Instant // what that says, or else the last count that was believed
 	disbelieved bool          // the record is false
-	watched     time.Duration // since the record was seen
+	watched     time.Duration // by which the reading is past that, as of upTo
 	upTo        time.Time     // when the keeper last looked; zero if it is not watching
 }
 
@@ -88,7 +89,9 @@ func countOf(record change) (count group.Instant) {
 }
 
 // resume takes the record that the keeper had saved. It stands in until etcd gives one that can be believed.
-func (k *clock) resume(saved change) { k.count = max(countOf(saved), group.FirstInstant) }
+func (k *clock) resume(d settings.Deadline, saved change) {
+	k.step, k.count = min(d.Session(), maxClockStep), max(countOf(saved), group.FirstInstant)
+}
 
 // see takes in the clock's record as etcd has it now. One that is false is not counted, and will be written over.
 func (k *clock) see(cluster uint64, record change, now time.Time, log *slog.Logger) {
@@ -105,30 +108,41 @@ func (k *clock) see(cluster uint64, record change, now time.Time, log *slog.Logg
 		most = min(most, steps(k.count, record.writes-k.record.writes))
 	}
 	count := countOf(record)
-	if k.disbelieved = count < least || count > most; !k.disbelieved {
-		k.count = count
-	} else if log.Error("ignoring a record of the catalog's clock that no keeper can have counted", "record", count, "most", most); k.count > most {
-		k.count = least
+	if k.disbelieved = count < least || count > most; k.disbelieved {
+		log.Error("ignoring a record of the catalog's clock that no keeper can have counted", "record", count, "most", most)
+		if count = k.count; count > most {
+			count = least
+		}
 	}
-	k.cluster, k.record, k.watched = cluster, record, 0
-	if !k.upTo.IsZero() {
-		k.upTo = now
+	k.look(now)
+	if ahead := k.watched - count.Sub(k.count); cluster == k.cluster && count >= k.count {
+		k.watched = max(0, ahead)
+	} else {
+		k.watched = 0
 	}
+	k.cluster, k.record, k.count = cluster, record, count
 }
 
-// watch adds the time since the last call, up to one step in all.
-func (k *clock) watch(now time.Time, step time.Duration) {
+// watch begins or goes on with counting.
+func (k *clock) watch(now time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.watched, k.upTo = min(k.watched+k.sinceLook(now, step), step), now
+	k.look(now)
+	k.upTo = now
 }
 
-// sinceLook counts little of a longer gap: the process was paused, or the machine was suspended.
-func (k *clock) sinceLook(now time.Time, step time.Duration) time.Duration {
-	if k.upTo.IsZero() {
-		return 0
+func (k *clock) look(now time.Time) {
+	if !k.upTo.IsZero() {
+		k.watched, k.upTo = k.watchedBy(now), now
 	}
-	return min(max(now.Sub(k.upTo), 0), 2*step/looksPerStep)
+}
+
+// watchedBy counts little of a long gap between two looks: the process was paused, or the machine was suspended.
+func (k *clock) watchedBy(now time.Time) time.Duration {
+	if k.upTo.IsZero() {
+		return k.watched
+	}
+	return min(k.watched+min(max(now.Sub(k.upTo), 0), 2*k.step/looksPerStep), k.step)
 }
 
 // stop ends the watch. What was watched until then can still be written, under the next session.
@@ -138,10 +152,10 @@ func (k *clock) stop() {
 	k.upTo = time.Time{}
 }
 
-func (k *clock) read(now time.Time, step time.Duration) group.Instant {
+func (k *clock) read(now time.Time) group.Instant {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.count.Add(min(k.watched+k.sinceLook(now, step), step))
+	return k.count.Add(k.watchedBy(now))
 }
 
 // toWrite returns the next count and the revision that it follows, once enough has been watched.

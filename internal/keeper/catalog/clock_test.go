@@ -84,7 +84,7 @@ func TestManyKeepersRaiseTheClockNoFasterThanOne(t *testing.T) {
 		for range 30 {
 			time.Sleep(19 * time.Second)
 			for _, c := range keepers {
-				wantWatched(t, c, time.Since(began)*98/100-time.Minute, time.Since(began))
+				wantWatched(t, c, time.Since(began)-time.Minute, time.Since(began))
 				for at, note := range notes {
 					if age := c.Clock().Sub(note); age > time.Since(at) {
 						t.Fatalf("a note of %v ago is %v old", time.Since(at), age)

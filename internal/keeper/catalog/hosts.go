@@ -34,32 +34,30 @@ type Host struct {
 
 	// Voucher is the one that it last joined with. Whoever has a keeper's key can write here, so each reader checks it.
 	Voucher identity.Voucher `cbor:"40,keyasint,omitempty"`
-	// InvitedMS is when it last went from guest to invited in a closed network, in Unix time. Its first day begins
+	// Joined is when it last joined with no seat. An absence does not change it.
+	Joined group.Instant `cbor:"14,keyasint,omitempty"`
+	// Invited is when it last went from guest to invited in a closed network. Its first day begins
 	// again then, or a stranger could age hosts as guests, and take files as soon as an invitation leaked.
-	InvitedMS int64 `cbor:"41,keyasint,omitempty"`
+	Invited group.Instant `cbor:"42,keyasint,omitempty"`
 
 	Offences   judge.Offences `cbor:"9,keyasint"`
 	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict
 	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies
-	Downtime   time.Duration  `cbor:"12,keyasint,omitempty"` // see [judge.Host.Downtime]; saved only now and then
-	JoinedMS   int64          `cbor:"13,keyasint,omitempty"` // when it last joined with no seat, in Unix time; an absence does not change it
-	// DownSinceMS is the date of Downtime, in Unix time. It dates losses, and judges nobody.
-	DownSinceMS int64 `cbor:"20,keyasint,omitempty"`
-	PassedMS    int64 `cbor:"24,keyasint,omitempty"` // when Keeper was set, in Unix time
+	// SentAway means that an offence has earned it a suspension or a dismissal since it took its standing, or has caused that.
+	SentAway bool `cbor:"15,keyasint,omitempty"`
+	// FailedReadMS is the date of its last failed read that counted, in Unix time. It dates losses, and judges nobody.
+	FailedReadMS int64 `cbor:"16,keyasint,omitempty"`
+
+	judge.Absence
+
+	Passed group.Instant `cbor:"27,keyasint,omitempty"` // when Keeper was set
 	// KeeperRested means that Keeper looks after the host even while it rests, as no working keeper reached it.
 	KeeperRested bool `cbor:"44,keyasint,omitempty"`
-	// Doubt is [judge.Host.DoubtAge], saved only now and then.
-	Doubt time.Duration `cbor:"43,keyasint,omitempty"`
-	// Spell dates the host's absences, whether or not they count as downtime.
-	Spell judge.Spell `cbor:"60,keyasint,omitzero"`
-	// Silence is [judge.Host.ConfirmedSilence] as it was at SilenceAtMS, in Unix time.
-	Silence     time.Duration `cbor:"61,keyasint,omitempty"`
-	SilenceAtMS int64         `cbor:"62,keyasint,omitempty"`
 	// ForeignDrop is the last that the host has shown. Key 90 was a count of seats, and is not to be used again.
 	ForeignDrop ForeignDrop `cbor:"91,keyasint,omitzero"`
 	// Stays means that it is leaving only because some readers cannot call it, and has not asked to. Under any other standing it means nothing.
 	Stays bool `cbor:"45,keyasint,omitempty"`
-	// Key 25 is read only by [Catalog.migrate].
+	// Keys 13, 24, 25 and 41 are those of earlier releases: see migrate.go.
 
 	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.
 	UnreadTrash []group.ShelfID `cbor:"26,keyasint,omitempty"`
@@ -96,14 +94,17 @@ func (h Host) BanWaits() bool {
 	return h.Offences.Earned(judge.Ban, math.MinInt64) && h.Standing != api.Banned
 }
 
-// Dismissed reports whether a host that is gone was sent away for its offences, if only by a suspension.
-func (h Host) Dismissed() bool {
-	return h.Offences.Earned(judge.Dismissal, h.SinceMS) || h.Offences.Earned(judge.Suspension, h.SinceMS)
+// TakeStanding gives the host a standing, as of a date, and notes the share that it holds.
+func (h *Host) TakeStanding(standing api.Standing, sinceMS int64, share judge.Share) {
+	h.Standing, h.SinceMS, h.Share, h.SentAway = standing, sinceMS, share, false
 }
+
+// FirstDay returns when the host's time as a newcomer began.
+func (h *Host) FirstDay() group.Instant { return max(h.Joined, h.Invited) }
 
 // Blameless reports whether nothing is held against a host but absence or slowness, and it has not asked to leave.
 func (h Host) Blameless(trust *identity.Trust) bool {
-	return (h.Standing == api.Good || h.Standing == api.Gone) && !h.Dismissed() && !h.BanWaits() && !trust.Revoked(h.Peer.ID)
+	return (h.Standing == api.Good || h.Standing == api.Gone) && !h.SentAway && !h.BanWaits() && !trust.Revoked(h.Peer.ID)
 }
 
 // Complaint names a stripe that a host is said to serve badly.

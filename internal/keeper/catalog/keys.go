@@ -15,6 +15,7 @@ import (
 // A key in etcd is one of these letters and then what the comment lists.
 // Values are CBOR, but for entries, and end in a checksum: see [Intact].
 const (
+	kindClockBegan  = "a" // in a migrated catalog, the Unix time in milliseconds that its clock began at. It sorts before the hosts
 	kindBans        = "b" // how many bans have ever been decided
 	kindClock       = "c" // a group.Instant
 	kindSecret      = "d" // 32 random bytes, from which hosts are drawn

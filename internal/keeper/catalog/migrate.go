@@ -2,13 +2,17 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
@@ -32,7 +36,9 @@ func (c *Catalog) migrate(ctx context.Context, old versioned[generationRecord]) 
 	if _, err := c.fetch(ctx, func(ch change) { found.take(g, ch) }); err != nil {
 		return g, false, err
 	}
-	for _, t := range append(found.headWrites, found.sparesWrites()...) {
+	var dating txn
+	dating.do(put(kindClockBegan, cmp.Or(found.provedMS, time.Now().UnixMilli())))
+	for _, t := range slices.Concat(found.headWrites, found.sparesWrites(), []txn{dating}) {
 		t.require(stillAt(kindGeneration, old.revision))
 		if ok, err := c.exchangeInTime(ctx, t); !ok {
 			return g, false, err
@@ -53,6 +59,7 @@ func (c *Catalog) leastK(g belief.Generation) int {
 // oldRecords is what the migration needs of the fields that this format no longer has.
 type oldRecords struct {
 	headWrites []txn
+	provedMS   int64                      // the last date that its keepers wrote
 	spares     map[group.ID]shelves.Table // were listed by host
 	// Release 0f04413 marked what was away when the admin ended a wait.
 	hostsGivenUp int
@@ -70,6 +77,8 @@ func (o *oldRecords) take(g belief.Generation, ch change) {
 			t.do(put(ch.key, head))
 			o.headWrites = append(o.headWrites, t)
 		}
+	case kind == kindProved:
+		_ = codec.Unmarshal(ch.value, &o.provedMS)
 	case kind == kindOldSpares:
 		var old struct {
 			Host    group.HostNum   `cbor:"1,keyasint"`
@@ -141,4 +150,53 @@ func migrateHead(g belief.Generation, value []byte) (head NameHead, changed bool
 		head.Loss = belief.Loss{Draw: 1} // A true one has a mark.
 	}
 	return head, true
+}
+
+// oldDates converts the dates in the hosts' records of earlier releases to the catalog's clock. It does so as they are read:
+// a host that is gone, and whose record is rewritten, would count as one that the keepers have yet to hear from.
+//
+// The clock begins at the last date that the old keepers wrote, so each host has the age that they last gave it,
+// whatever the wall clock of the keeper that migrates.
+type oldDates struct {
+	beganMS int64
+	waiting map[string]change // the records that were read before that was known
+}
+
+func (d *oldDates) convert(h *Host, ch change) {
+	var old struct {
+		JoinedMS  int64 `cbor:"13,keyasint"`
+		InvitedMS int64 `cbor:"41,keyasint"`
+		Offences  [len(judge.Offences{})]struct {
+			LastMS int64 `cbor:"2,keyasint"`
+		} `cbor:"9,keyasint"`
+	}
+	if delete(d.waiting, ch.key); h.Joined != 0 || codec.Unmarshal(ch.value, &old) != nil {
+		return
+	} else if d.beganMS == 0 {
+		d.waiting[ch.key] = ch
+		return
+	}
+	set := func(to *group.Instant, unixMS int64) {
+		if unixMS != 0 { // A date that had yet to come was by a fast clock.
+			*to = max(1, group.FirstInstant-group.Instant(max(0, d.beganMS-unixMS)))
+		}
+	}
+	set(&h.Joined, old.JoinedMS)
+	set(&h.Invited, old.InvitedMS)
+	var sinceStanding judge.Offences
+	for kind, offence := range old.Offences {
+		if set(&h.Offences[kind].Last, offence.LastMS); offence.LastMS != 0 && offence.LastMS >= h.SinceMS {
+			sinceStanding[kind] = h.Offences[kind]
+		}
+	}
+	h.SentAway = h.SentAway || sinceStanding.Earned(judge.Dismissal, 0)
+	h.FailedReadMS = cmp.Or(old.Offences[judge.FailedRead].LastMS, h.FailedReadMS)
+}
+
+func (s *state) setClockBegan(ch change, n *news) error {
+	err := codec.Unmarshal(ch.value, &s.dates.beganMS)
+	for _, key := range slices.Sorted(maps.Keys(s.dates.waiting)) {
+		err = errors.Join(err, s.applyOne(s.dates.waiting[key], n))
+	}
+	return err
 }

@@ -5,9 +5,11 @@ import (
 	"hash/crc32"
 	"slices"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -15,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/belief/belieftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -159,4 +162,37 @@ func TestAnEarlierReleaseCannotReadAMigratedGeneration(t *testing.T) {
 		Generation belief.Generation `cbor:"1,keyasint"`
 	}
 	wantErr(t, "decoding it", codec.Unmarshal(value[:len(value)-crc32.Size], &asReleased), codec.ErrRequiredField)
+}
+
+// The old keepers' clocks were far from this one's. No record is rewritten, since a host that is gone would then count as unheard.
+func TestHostsKeepTheirAgesAndOffencesThroughTheUpgrade(t *testing.T) {
+	a, b := twoKeepers(t)
+	d, then := a.opts.Deadline, time.Now().AddDate(0, -2, 0)
+	ago := func(age time.Duration) int64 { return then.Add(-age).UnixMilli() }
+	ages := []time.Duration{time.Hour, 30 * time.Hour, -24 * time.Hour}
+	for i, age := range ages {
+		h := catalog.Host{Num: group.HostNum(i + 1), Peer: rpc.Peer{ID: identity.ID{byte(i + 1)}}, Standing: api.Gone, SinceMS: ago(2 * time.Hour)}
+		offences := [4]map[int]int64{{}, {1: judge.DismissAt, 2: ago(age)}, {}, {}}
+		a.writeRaw(string([]byte{'h', 0, 0, 0, byte(h.Num)}), h, map[int]any{9: offences, 13: ago(2 * age), 41: ago(age)})
+	}
+	_, err := a.etcd().Put(t.Context(), "p", catalog.WithChecksum("p", codec.MustMarshal(ago(0))))
+	must(t, err)
+	a.sync()
+	written := a.Mark().Revision
+	a.reopenAsReleased(belief.Record{History: belief.NeverLost})
+	a.stop()
+	a.start()
+	for _, k := range []*keeper{a, b} { // One has loaded the migrated catalog, and the other has followed it.
+		k.sync()
+		for i, age := range ages {
+			h, _ := k.Host(group.HostNum(i + 1))
+			age, dismissed := max(0, age), age < d.Day()
+			if group.FirstInstant.Sub(h.Joined) != 2*age || group.FirstInstant.Sub(h.Invited) != age || h.Revision > written {
+				t.Errorf("a host of %v is %+v", age, h)
+			}
+			if _, is := h.Offences.Dismissal(d, k.Clock()); is != dismissed || h.SentAway != dismissed || h.FailedReadMS != ago(ages[i]) {
+				t.Errorf("a host that failed its readers %v ago is %+v", age, h)
+			}
+		}
+	}
 }

@@ -41,6 +41,7 @@ type state struct {
 	judged   map[group.HostNum]int64 // the revisions of their standing keys
 	goneMS   map[group.HostNum]int64 // since when those that are gone have been
 	bannedMS map[group.HostNum]int64 // and those that are banned
+	dates    oldDates
 	lastHost group.HostNum
 	roll     versioned[int64]
 	banCount versioned[int64]
@@ -77,6 +78,7 @@ func newState() *state {
 		unlisted:     newUnlistedFiles(),
 		spares:       newSpares(),
 		hosts:        make(map[group.HostNum]Host),
+		dates:        oldDates{waiting: make(map[string]change)},
 		judged:       make(map[group.HostNum]int64),
 		goneMS:       make(map[group.HostNum]int64),
 		bannedMS:     make(map[group.HostNum]int64),
@@ -171,7 +173,12 @@ func (s *state) applyOne(ch change, n *news) error {
 			n.groups = append(n.groups, s.setGroup(versioned[*group.Record]{&v.value, v.revision}))
 		})
 	case kind == kindHost:
-		return decode(ch, func(v versioned[Host]) { n.hosts = append(n.hosts, s.setHost(v)) })
+		return decode(ch, func(v versioned[Host]) {
+			s.dates.convert(&v.value, ch)
+			n.hosts = append(n.hosts, s.setHost(v))
+		})
+	case kind == kindClockBegan:
+		return s.setClockBegan(ch, n)
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		s.noteCharge(operator, ch.revision)

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
@@ -8,7 +10,7 @@ import (
 // Tally returns the hosts that the catalog would have to hear, if it were lost now.
 func (c *Catalog) Tally() group.Tally {
 	now := c.Mark()
-	return c.Generation().DrawTally(now, c.SeatsByHost(), c.Totals().Seats)
+	return c.Generation().DrawTally(now, c.TallyClock(), c.SeatsByHost(), c.Totals().Seats)
 }
 
 // SeatsByHost leaves out the groups that have no files, which any offer can open.
@@ -29,4 +31,10 @@ func (c *Catalog) SeatsByHost() map[identity.ID]int64 {
 		}
 		return seats
 	})
+}
+
+// TallyClock returns the clock in whole deadlines. Each new value is a new tally, which every host writes to its disk.
+func (c *Catalog) TallyClock() group.Instant {
+	watched := c.Clock().Sub(group.FirstInstant)
+	return group.FirstInstant.Add(watched.Truncate(time.Duration(c.opts.Deadline)))
 }

@@ -85,13 +85,13 @@ func validPlaces(places group.List) group.List {
 // Label signs the order for a host to hold a shelf. If the host has that seat in rec,
 // the label is its assignment.
 func (s *Service) Label(rec *group.Record, index int, h catalog.Host) identity.Signed[group.Label] {
-	var joinedMS int64
+	var joined group.Instant
 	if trust := s.Self.Trust(); !trust.Set().Closed || trust.Invited(h.Peer.ID, h.Voucher) {
-		joinedMS = max(h.JoinedMS, h.InvitedMS)
+		joined = h.FirstDay()
 	}
 	return identity.Sign(s.Self, group.Label{
 		Mark: s.Catalog.Mark(), Shelf: group.ShelfID{Group: rec.ID, Index: index}, Code: rec.Code, Host: h.Peer.ID, Order: rec.Version,
-		Assigned: rec.Seats[index].Host == h.Num, JoinedMS: joinedMS, ChosenBy: rec.Chooser(),
+		Assigned: rec.Seats[index].Host == h.Num, Joined: joined, ChosenBy: rec.Chooser(),
 	})
 }
 

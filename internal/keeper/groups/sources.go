@@ -96,7 +96,7 @@ func (s *Service) RepairSourcesAnd(v *view.View, rec *group.Record, unlisted fun
 func (s *Service) HasOtherSource(v *view.View, rec *group.Record, index int) bool {
 	sentAway := func(num group.HostNum) bool {
 		h := v.Host(num)
-		return s.Self.Trust().Revoked(h.Record.Peer.ID) || h.Shelves == 0 && (h.Record.Standing == api.Banned || h.Retired() && h.Record.Dismissed())
+		return s.Self.Trust().Revoked(h.Record.Peer.ID) || h.Shelves == 0 && (h.Record.Standing == api.Banned || h.Retired() && h.Record.SentAway)
 	}
 	inReach := func(num group.HostNum) bool { return v.Host(num).Reachable() || sentAway(num) }
 	return slices.ContainsFunc(seats.Holders(rec, index), sentAway) || slices.ContainsFunc(s.Catalog.SparesIn(rec.ID).Hosts(index, shelves.Stray, shelves.Standby), inReach)

@@ -16,7 +16,7 @@ func TestBriefKeepersGiveUpOnAHostThatSendsNoResets(t *testing.T) {
 	late := errors.New("it is not gone after a deadline")
 	for real := tenure; real < time.Duration(settings.DefaultDeadline); real += tenure {
 		h, end := NewHost(1, settings.Network{Deadline: settings.DefaultDeadline}), Time{Real: real + tenure, Fair: tenure}
-		h.ResumeSilence(saved, 0)
+		h.resumeSilence(saved, 0)
 		h.Ping(Time{Real: real})
 		h.NoteProbe(end, Missed)
 		if saved = h.ConfirmedSilence(); h.Gone(end) {

@@ -8,6 +8,7 @@ package judge
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -20,7 +21,8 @@ type Time struct {
 	Fair time.Duration
 }
 
-func (t Time) date() time.Time { return time.Unix(0, int64(t.Real)) }
+// instant is for offences that only this keeper's memory counts.
+func (t Time) instant() group.Instant { return group.Instant(0).Add(t.Real) }
 
 // Clock keeps a keeper's [Time].
 type Clock struct {

@@ -66,16 +66,16 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 
 // ResumeStalls takes up the last stall on the host's record, or keepers that keep changing would
 // each challenge only a few of a staller's shelves. Stalls within a grace of that one were not recorded.
-func (h *Host) ResumeStalls(now time.Duration, recorded Offences) {
-	if last := recorded[Stall].LastMS; last != 0 {
-		h.lastStall = min(now, time.Duration(last)*time.Millisecond+h.deadline.Grace())
+func (h *Host) ResumeStalls(now time.Duration, clock group.Instant, recorded Offences) {
+	if last := recorded[Stall].Last; last != 0 {
+		h.lastStall = min(now, now-clock.Sub(last)+h.deadline.Grace())
 	}
 }
 
 // Lost records that one of the host's shelves has failed. Losses seldom come alone, so the
 // host's other shelves are challenged early, unless they just have been.
 func (h *Host) Lost(now Time) {
-	h.losses.Add(h.deadline, LostShelf, now.date())
+	h.losses.Add(h.deadline, LostShelf, now.instant())
 	if now.Real-h.lastHurry > h.deadline.ProofBacklog() {
 		h.Hurry()
 	}
@@ -105,5 +105,5 @@ func (h *Host) Owes(now Time) { h.owesUntil = now.Real + h.deadline.LateTick() }
 // can take them: it has lately answered late, owes an answer, lost several, or been mostly down.
 func (h *Host) Slow(now Time) bool {
 	return now.Real < max(h.lateUntil, h.owesUntil) || h.balance > h.deadline.DowntimeLimit()-h.deadline.Grace() ||
-		h.losses.Penalty(h.deadline, now.date()) == LastChoice
+		h.losses.Penalty(h.deadline, now.instant()) == LastChoice
 }

@@ -54,8 +54,8 @@ func (h *Host) DoubtAge() time.Duration { return h.doubtAge }
 // ExcusedFor returns for how long the host has been [Host.InDoubt] under this keeper, in all.
 func (h *Host) ExcusedFor() time.Duration { return h.excusedFor }
 
-// DoubtUnsaved is [Host.DowntimeUnsaved] for the age of the doubt.
-func (h *Host) DoubtUnsaved(now Time, saved time.Duration) bool {
+// doubtUnsaved is [Host.downtimeUnsaved] for the age of the doubt.
+func (h *Host) doubtUnsaved(now Time, saved time.Duration) bool {
 	return (h.doubtAge-saved).Abs() > min(h.saveStep(now), h.deadline.Unobserved()) || h.doubtAge == 0 && saved > 0
 }
 

@@ -50,8 +50,8 @@ func (h *Host) ResumeDowntime(saved, since time.Duration, gone bool) {
 	}
 }
 
-// DowntimeUnsaved reports whether the balance is far enough from a saved one to be worth a write.
-func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
+// downtimeUnsaved reports whether the balance is far enough from a saved one to be worth a write.
+func (h *Host) downtimeUnsaved(now Time, saved time.Duration) bool {
 	step := h.saveStep(now)
 	if saved == 0 { // Until the first write, a restart would give the loss a later date.
 		step = min(step, h.deadline.Move()/2)

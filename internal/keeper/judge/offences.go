@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -83,26 +84,26 @@ func oneDeadline(d settings.Deadline) time.Duration { return time.Duration(d) }
 
 // Offences is a host's latest offences, by kind.
 type Offences [offenceKinds]struct {
-	Count  int   `cbor:"1,keyasint,omitempty"` // as of the last one; see [Offences.Recent]
-	LastMS int64 `cbor:"2,keyasint,omitempty"` // in Unix time
+	Count int           `cbor:"1,keyasint,omitempty"` // as of the last one; see [Offences.Recent]
+	Last  group.Instant `cbor:"3,keyasint,omitempty"` // Key 2 was its date
 }
 
 // Add records an offence, and returns the penalty for that kind.
-func (o *Offences) Add(d settings.Deadline, kind Offence, now time.Time) Penalty {
+func (o *Offences) Add(d settings.Deadline, kind Offence, now group.Instant) Penalty {
 	count, _ := o.apply(d, kind, now)
-	o[kind].Count, o[kind].LastMS = count+1, now.UnixMilli()
+	o[kind].Count, o[kind].Last = count+1, now
 	_, penalty := o.apply(d, kind, now)
 	return penalty
 }
 
 // Recent returns how many offences of a kind still count.
-func (o *Offences) Recent(d settings.Deadline, kind Offence, now time.Time) int {
+func (o *Offences) Recent(d settings.Deadline, kind Offence, now group.Instant) int {
 	count, _ := o.apply(d, kind, now)
 	return count
 }
 
 // Penalty returns the heaviest penalty in force.
-func (o *Offences) Penalty(d settings.Deadline, now time.Time) (heaviest Penalty) {
+func (o *Offences) Penalty(d settings.Deadline, now group.Instant) (heaviest Penalty) {
 	for kind := range offenceKinds {
 		_, penalty := o.apply(d, kind, now)
 		heaviest = max(heaviest, penalty)
@@ -111,7 +112,7 @@ func (o *Offences) Penalty(d settings.Deadline, now time.Time) (heaviest Penalty
 }
 
 // Dismissal returns the kind of offence for which a host is still dismissed, if any.
-func (o *Offences) Dismissal(d settings.Deadline, now time.Time) (_ Offence, dismissed bool) {
+func (o *Offences) Dismissal(d settings.Deadline, now group.Instant) (_ Offence, dismissed bool) {
 	for kind := range offenceKinds {
 		if _, penalty := o.apply(d, kind, now); penalty == Dismissal {
 			return kind, true
@@ -120,10 +121,10 @@ func (o *Offences) Dismissal(d settings.Deadline, now time.Time) (_ Offence, dis
 	return 0, false
 }
 
-// Earned reports whether an offence at or after a Unix time earned a penalty, which may have run out since.
-func (o *Offences) Earned(penalty Penalty, sinceMS int64) bool {
+// Earned reports whether an offence at or after some time earned a penalty, which may have run out since.
+func (o *Offences) Earned(penalty Penalty, since group.Instant) bool {
 	for kind := range offenceKinds {
-		if r, ok := o.reached(kind); ok && r.penalty == penalty && o[kind].LastMS >= sinceMS {
+		if r, ok := o.reached(kind); ok && r.penalty == penalty && o[kind].Last >= since {
 			return true
 		}
 	}
@@ -139,9 +140,9 @@ func (o *Offences) reached(kind Offence) (rule, bool) {
 	return rule{}, false
 }
 
-func (o *Offences) apply(d settings.Deadline, kind Offence, now time.Time) (count int, penalty Penalty) {
+func (o *Offences) apply(d settings.Deadline, kind Offence, now group.Instant) (count int, penalty Penalty) {
 	r, ok := o.reached(kind)
-	age := now.Sub(time.UnixMilli(o[kind].LastMS))
+	age := now.Sub(o[kind].Last)
 	if ok && age <= r.counts(d) {
 		count = o[kind].Count
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -32,7 +33,7 @@ func TestOffencesCountWithinTheirWindows(t *testing.T) {
 		{LostShelf, 3, 29 * time.Minute, 31 * time.Minute, 0, NoPenalty},
 	} {
 		var o Offences
-		d, now := settings.DefaultDeadline, time.Unix(1e9, 0)
+		d, now := settings.DefaultDeadline, group.FirstInstant
 		for range c.times {
 			now = now.Add(c.gap)
 			o.Add(d, c.kind, now)
@@ -49,17 +50,17 @@ func TestAnyOffenceCanEarnADismissal(t *testing.T) {
 	rules = []rule{{Stall, 1, day, LastChoice, probation}, {Stall, 2, day, Dismissal, day}}
 
 	var o Offences
-	d, first := settings.DefaultDeadline, time.Unix(1e9, 0)
+	d, first := settings.DefaultDeadline, group.FirstInstant
 	second := first.Add(2 * time.Hour)
 	o.Add(d, Stall, first)
 	if penalty := o.Penalty(d, second); penalty != NoPenalty || o.Earned(Dismissal, 0) {
 		t.Fatalf("two hours after one stall the penalty is %d", penalty)
 	}
 	o.Add(d, Stall, second)
-	if kind, dismissed := o.Dismissal(d, second); !dismissed || kind != Stall || !o.Earned(Dismissal, second.UnixMilli()) {
+	if kind, dismissed := o.Dismissal(d, second); !dismissed || kind != Stall || !o.Earned(Dismissal, second) {
 		t.Errorf("a second stall, while the first still counted, brought no dismissal: %+v", o)
 	}
-	if _, dismissed := o.Dismissal(d, second.Add(25*time.Hour)); dismissed || o.Earned(Dismissal, second.UnixMilli()+1) {
+	if _, dismissed := o.Dismissal(d, second.Add(25*time.Hour)); dismissed || o.Earned(Dismissal, second+1) {
 		t.Error("the dismissal never ends")
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // Host is the history of one host, as its keeper has seen it. A keeper that takes a host over
-// starts a new history: every shelf is due for a proof. [Host.Resume], [Host.ResumeSilence],
-// [Host.ResumeDowntime], [Host.SetDoubt] and [Silence] carry over what must outlive a change of keeper.
+// starts a new history: every shelf is due for a proof. [Host.Resume], [Host.ResumeAbsence]
+// and [Silence] carry over what must outlive a change of keeper.
 type Host struct {
 	num      group.HostNum
 	deadline settings.Deadline
@@ -135,10 +135,10 @@ func (h *Host) probed() bool { return h.probeResult == Missed || h.probeResult =
 // Excuse starts the grace afresh, for the host's silence and its open challenges.
 func (h *Host) Excuse(now Time) { h.excused, h.carried = now.Fair, 0 }
 
-// ResumeSilence carries on from a [Host.ConfirmedSilence] that was saved some time ago. A change of keeper is a break
+// resumeSilence carries on from a [Host.ConfirmedSilence] that was saved some time ago. A change of keeper is a break
 // like any other: after a long one the grace begins again, since the host could have come and gone unseen.
 // A short one counts as silence, or keepers that change every few seconds would see too little of it.
-func (h *Host) ResumeSilence(saved, ago time.Duration) {
+func (h *Host) resumeSilence(saved, ago time.Duration) {
 	if saved > 0 && 0 <= ago && ago <= h.deadline.Unobserved() {
 		h.carried = saved + ago
 	}

@@ -1,8 +1,7 @@
 package judge
 
 import (
-	"time"
-
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -19,9 +18,9 @@ type ReadFailure struct {
 // One stall fails all the checks that are under way. So those within a grace of the last that counted are the same offence,
 // and so are all that repairs explain. That spares the host blame, and puts off no repair: a host that goes
 // on failing is suspended, with or without an excuse.
-func (o *Offences) AddRead(d settings.Deadline, now time.Time, f ReadFailure, standsGood bool, paused func() bool) {
+func (o *Offences) AddRead(d settings.Deadline, now group.Instant, f ReadFailure, standsGood bool, paused func() bool) {
 	before, episodes := o.Penalty(d, now), o.Recent(d, FailedRead, now)
-	graceAfter := func(kind Offence) bool { return now.Sub(time.UnixMilli(o[kind].LastMS)).Abs() >= d.Grace() }
+	graceAfter := func(kind Offence) bool { return now.Sub(o[kind].Last).Abs() >= d.Grace() }
 	later := episodes > 0 && graceAfter(FailedRead)
 	again := o.Recent(d, FailedShelf, now) > 0 && graceAfter(FailedShelf) // The hour of that episode's offence may be over.
 	// The episode that earns a suspension may not turn it into a dismissal too.
@@ -35,7 +34,7 @@ func (o *Offences) AddRead(d settings.Deadline, now time.Time, f ReadFailure, st
 	}
 	if before < Dismissal && o.Penalty(d, now) == Dismissal && (!blamed || paused()) {
 		o[FailedRead].Count = min(o[FailedRead].Count, DismissAt-1)
-		o[Starving].Count, o[Starving].LastMS = 1, now.UnixMilli()
+		o[Starving].Count, o[Starving].Last = 1, now
 	}
 	if !f.Loaded && o.Penalty(d, now) == Suspension {
 		o.Add(d, Unexcused, now)
@@ -44,7 +43,7 @@ func (o *Offences) AddRead(d settings.Deadline, now time.Time, f ReadFailure, st
 
 // BarReturn reports whether a host that is gone may not win back its seats by proving and serving them. Otherwise
 // one that starves its readers could relent whenever it was suspended.
-func (o *Offences) BarReturn(d settings.Deadline, now time.Time) bool {
+func (o *Offences) BarReturn(d settings.Deadline, now group.Instant) bool {
 	penalty := o.Penalty(d, now)
 	_, dismissed := o.Dismissal(d, now)
 	return dismissed || penalty == Suspension && o.Recent(d, Unexcused, now) > 0

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -35,9 +36,9 @@ func TestWhatFailedReadsCostAHost(t *testing.T) {
 		"it sends wrong bytes on a full link":         {[]episode{{0, 3, wrong}}, false, 3, Dismissal},
 	} {
 		var o Offences
-		d, now := settings.DefaultDeadline, time.Time{}
+		d, now := settings.DefaultDeadline, group.FirstInstant
 		for _, e := range c.episodes {
-			now = time.Unix(1e9, 0).Add(time.Duration(e.minute) * time.Minute)
+			now = group.FirstInstant.Add(time.Duration(e.minute) * time.Minute)
 			for range e.shelves {
 				o.AddRead(d, now, e.ReadFailure, o.Penalty(d, now) < Suspension, func() bool { return c.paused })
 			}

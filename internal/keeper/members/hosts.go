@@ -43,8 +43,6 @@ type host struct {
 	statusAt   time.Time   // when the ping that brought it was sent
 	monitor    *Monitor    // set while the host is this keeper's
 
-	enteredAt time.Duration // the steady time at which its first day began, if this keeper saw that
-
 	called   rpc.Peer // where it last answered a call back; zero once its record's address has changed
 	calledAt time.Time
 }
@@ -83,7 +81,7 @@ func (t *hostTable) init(d settings.Deadline, now time.Duration) {
 }
 
 // note takes in a host's record from the catalog.
-func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID, enteredAt time.Duration) {
+func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.hosts[record.Num]
@@ -93,9 +91,6 @@ func (t *hostTable) note(record catalog.Host, invitation identity.InvitationID, 
 	}
 	if h.retired() && h.monitor == nil {
 		h.status = view.Status{Num: record.Num} // so that none of its old silence is held against it
-	}
-	if firstDayMS(&record) != firstDayMS(&h.record) {
-		h.enteredAt = enteredAt
 	}
 	if record.Keeper != h.record.Keeper {
 		h.keeper = identity.ID{}
@@ -125,7 +120,6 @@ func (s *Service) Look() *view.View {
 	last := s.View()
 	v := *last
 	v.Self, v.Session, v.Keepers, v.Generation = s.ID(), 0, s.Catalog.Keepers(), s.Catalog.Generation()
-	v.Clock = s.Catalog.Clock()
 	if session, ok := s.Catalog.Session(); ok && v.Generation.Number != 0 {
 		v.Session = session
 	}
@@ -138,6 +132,7 @@ func (s *Service) Look() *view.View {
 		s.Log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", s.load.Lag())
 	}
 
+	v.Clock = s.Catalog.Clock()
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
 	stale := now.Real-last.Counted >= s.countInterval(len(last.Hosts))
 	keepersChanged := v.Session != last.Session || !slices.Equal(v.Working, last.Working) || !slices.Equal(v.Reserve, last.Reserve)
@@ -232,6 +227,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		proved -= max(0, time.Since(through))
 	}
 	set := s.Self.Trust().Set()
+	v.Clock = s.Catalog.Clock()
 	v.Closed, v.Sides, v.Unsigned, v.SetNumber = set.Closed, set.SidesInForce(), set.SilentOnSides(), set.Number
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -251,9 +247,6 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if reshare || h.record.KeeperRested || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
-		if s.followClock(h); h.keeper == v.Self {
-			s.mendDates(&h.record, wall)
-		}
 		shelves := roll[num].Shelves
 		if shelves == 0 || h.retired() {
 			h.status.Proved = v.Counted // It owes no proof.
@@ -271,10 +264,8 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if h.monitor == nil {
 			h.monitor = &Monitor{table: t, num: num, deadline: s.Deadline, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
 			h.monitor.history.Resume(h.status.Proved)
-			h.monitor.history.SetDoubt(h.record.Doubt)
-			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
-			h.monitor.history.ResumeDowntime(h.record.Downtime, h.monitor.steady(h.record.DownSinceMS), h.retired())
-			h.monitor.history.ResumeSilence(h.record.Silence, wall.Sub(time.UnixMilli(h.record.SilenceAtMS)))
+			h.monitor.history.ResumeStalls(v.Counted, v.Clock, h.record.Offences)
+			h.monitor.history.ResumeAbsence(h.record.Absence, s.SteadyTime(), h.monitor.setBy, h.retired())
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)
@@ -282,7 +273,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if sparesDue && !h.status.SparesKnown && !h.retired() {
 			v.Unseen++
 		}
-		state := s.stateOf(h, shelves, &set, wall)
+		state := s.stateOf(h, shelves, &set, wall, v.Clock)
 		state.Spares = roll[num].Spares
 		v.Add(state)
 	}
@@ -291,19 +282,19 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
-func (s *Service) stateOf(h *host, shelves int, set *identity.Set, now time.Time) (state view.Host) {
+func (s *Service) stateOf(h *host, shelves int, set *identity.Set, wall time.Time, now group.Instant) (state view.Host) {
 	state.Record, state.Keeper, state.Status, state.StatusAt = h.record, h.keeper, h.status, h.statusAt
 	state.Shelves, state.ReadersPeer = shelves, h.readersPeer()
 	state.NeedsIPv4 = h.family == rpc.IPv6 && s.needsIPv4(h.record)
 	state.NeedsPublicAddr = h.private && set.Scope != identity.Private && s.needsPublicAddr(h.record)
-	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
+	state.Stale = h.status.Replies > 0 && wall.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences != (judge.Offences{}) && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow
 	}
 	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
 	state.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: now.Sub(time.UnixMilli(firstDayMS(&h.record))) < s.Deadline.Day(),
+		Newcomer: now.Sub(h.record.FirstDay()) < s.Deadline.Day(),
 	}
 	if state.Side = set.SideOf(h.invitation); set.Closed && set.Honours(h.invitation) {
 		state.Invitation = h.invitation

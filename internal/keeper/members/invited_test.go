@@ -20,10 +20,10 @@ func TestAnUnknownHostIsNewlyInvitedUnlessTheCatalogWasLost(t *testing.T) {
 		for _, lost := range []bool{false, true} {
 			check(t, s.Catalog.NewGeneration(t.Context(), lost))
 			id := network.Anyone().ID()
-			applicant := catalog.Host{Peer: rpc.Peer{ID: id}, Standing: api.Good, JoinedMS: 1, Voucher: network.Voucher("leaked", id)}
+			applicant := catalog.Host{Peer: rpc.Peer{ID: id}, Standing: api.Good, Joined: 1, Voucher: network.Voucher("leaked", id)}
 			check(t, s.enrol(t.Context(), applicant, true))
-			if h, _ := s.Catalog.HostByID(id); (h.InvitedMS == 0) != lost {
-				t.Errorf("lost: %v, and the host was invited at %d", lost, h.InvitedMS)
+			if h, _ := s.Catalog.HostByID(id); (h.Invited == 0) != lost {
+				t.Errorf("lost: %v, and the host was invited at %d", lost, h.Invited)
 			}
 		}
 	})

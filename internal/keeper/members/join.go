@@ -48,10 +48,9 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		s.followForReaders(from, req)
 		return api.Welcome{}, s.Unavailable()
 	}
-	now := time.Now().UnixMilli()
 	applicant := catalog.Host{
 		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Voucher: req.Voucher,
-		Standing: api.Good, SinceMS: now, JoinedMS: now,
+		Standing: api.Good, SinceMS: time.Now().UnixMilli(), Joined: s.Catalog.Clock(),
 	}
 	known, enrolled := s.Catalog.HostByID(from.ID)
 	// A host that is gone and still has shelves must prove them to be good again.
@@ -149,10 +148,10 @@ func (s *Service) noteRevoked(from rpc.Caller, req api.JoinRequest) {
 		return
 	}
 	defer end()
-	ctx, now := s.Tasks.Context(), time.Now().UnixMilli()
+	ctx := s.Tasks.Context()
 	held, err := node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Inventory, peer, api.InventoryRequest{WithTrash: true})
 	if err == nil && len(held) > 0 {
-		err = s.enrol(ctx, catalog.Host{Peer: peer, Standing: api.Gone, SinceMS: now, JoinedMS: now}, false)
+		err = s.enrol(ctx, catalog.Host{Peer: peer, Standing: api.Gone, SinceMS: time.Now().UnixMilli(), Joined: s.Catalog.Clock()}, false)
 	}
 	if err != nil {
 		s.Log.Debug("cannot record a revoked host", "host", from.ID.Short(), "addr", req.Addr, "error", err)
@@ -195,13 +194,13 @@ func (s *Service) runsElsewhere(ctx context.Context, known catalog.Host, addr st
 
 // refusal returns the reason why a banned, dismissed or suspended host may not join, or nil.
 func (s *Service) refusal(h catalog.Host, starting bool) error {
-	switch offence, dismissed := h.Offences.Dismissal(s.Deadline, time.Now()); {
+	switch offence, dismissed := h.Offences.Dismissal(s.Deadline, s.Catalog.Clock()); {
 	case h.Standing == api.Banned:
 		return rpc.Errorf(rpc.Denied, "this host is banned: it was caught giving wrong bytes %d times", h.Offences[judge.Lie].Count)
 	case starting && dismissed:
 		return rpc.Errorf(rpc.Denied, "this host was dismissed after one %v too many; "+
 			"check its link and disk. It may join again after %v", offence, s.Deadline.Day())
-	case starting && h.Offences.Penalty(s.Deadline, time.Now()) == judge.Suspension:
+	case starting && h.Offences.Penalty(s.Deadline, s.Catalog.Clock()) == judge.Suspension:
 		return rpc.Errorf(rpc.Denied, "this host's shelves were moved because it kept failing its readers; "+
 			"check its link and disk. It may join again after %v", s.Deadline.Probation())
 	}
@@ -214,7 +213,7 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 	known, enrolled := s.Catalog.HostByID(applicant.Peer.ID)
 	if !enrolled {
 		if s.becomesInvited(applicant, nil) && !s.Catalog.Generation().WentBack() { // It may be an old guest that was forgotten.
-			applicant.InvitedMS = applicant.JoinedMS
+			applicant.Invited = applicant.Joined
 		}
 		_, err := s.Catalog.AddHost(ctx, applicant)
 		return err
@@ -225,11 +224,12 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
 		if s.becomesInvited(applicant, h.Voucher) {
-			h.InvitedMS = applicant.JoinedMS
+			h.Invited = applicant.Joined
 		}
 		h.Voucher = applicant.Voucher
 		if starting && h.Standing == api.Gone {
-			h.Standing, h.SinceMS, h.JoinedMS, h.Keeper = applicant.Standing, applicant.SinceMS, applicant.JoinedMS, identity.ID{}
+			h.TakeStanding(applicant.Standing, applicant.SinceMS, h.Share)
+			h.Joined, h.Keeper = applicant.Joined, identity.ID{}
 		}
 		return nil
 	})

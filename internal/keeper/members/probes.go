@@ -117,7 +117,7 @@ func (s *Service) passToReachers(ctx context.Context, probers []rpc.Peer, hosts 
 			s.MonitorOf(seen.Num).locked(func(h *host, _ judge.Time) {
 				unchanged := h.record.Peer == seen.Peer && h.monitor.heardAt.Before(began)
 				if unchanged && len(reachedBy[j]) > 0 && eligible(h) && s.mayPassOn(h.monitor, h.record) {
-					s.passToKeeper(h.record, reachedBy[j][0], h.monitor.history)
+					s.passToKeeper(h.record, reachedBy[j][0], s.absenceOf(h))
 				}
 			})
 		}
@@ -130,7 +130,7 @@ var goneProbeTask = &task.Kind{Name: "ping probes of gone hosts", Limit: 1}
 // reaches, and that stays silent here, is passed to that keeper. It is still gone, until it has proved its shelves there.
 func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
 	gone = slices.DeleteFunc(gone, func(h catalog.Host) bool {
-		return h.Standing != api.Gone || h.Offences.BarReturn(s.Deadline, time.Now())
+		return h.Standing != api.Gone || h.Offences.BarReturn(s.Deadline, s.Catalog.Clock())
 	})
 	if len(gone) == 0 || len(v.Keepers) < 2 {
 		return

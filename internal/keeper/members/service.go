@@ -95,11 +95,7 @@ func (s *Service) Note(record catalog.Host) {
 	if s.Self.Trust().Invited(record.Peer.ID, record.Voucher) {
 		invitation = record.Voucher.Peek().ID()
 	}
-	var enteredAt time.Duration
-	if time.Since(time.UnixMilli(firstDayMS(&record))).Abs() < s.Deadline.Grace() {
-		enteredAt = s.SteadyTime()
-	}
-	s.table.note(record, invitation, enteredAt)
+	s.table.note(record, invitation)
 }
 
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.

@@ -27,17 +27,17 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		w.returning, w.interrupted = false, false
 		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
 		if to := w.betterKeeper(now); to != (identity.ID{}) && s.mayPassOn(w, record) {
-			s.passToKeeper(record, to, w.history)
+			s.passToKeeper(record, to, s.absenceOf(h))
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
-			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), w.history)
+			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), s.absenceOf(h))
 		} else if v := s.View(); record.KeeperRested && !v.CanWork(v.Self) && w.leavesUnproved(now) {
 			// This keeper rests, and may be unable to challenge it. With so long a doubt it is not passed here again.
 			w.history.SetDoubt(max(w.history.DoubtAge(), s.Deadline.LongDoubt()))
-			s.passToKeeper(record, identity.First(record.Peer.ID[:], v.Working), w.history)
+			s.passToKeeper(record, identity.First(record.Peer.ID[:], v.Working), s.absenceOf(h))
 		} else {
 			s.saveAbsence(h, now)
 		}
@@ -46,7 +46,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	case api.Gone:
 		s.saveAbsence(h, now)
 		// Proofs cannot restore a host that was sent away for failing its readers, until it could join again.
-		if record.Offences.BarReturn(s.Deadline, time.Now()) {
+		if record.Offences.BarReturn(s.Deadline, s.Catalog.Clock()) {
 			w.returning, w.interrupted = false, false
 			return
 		} else if !w.history.Met() || w.history.Silent(now) {
@@ -93,34 +93,24 @@ func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
 
 var downtimeTask = &task.Kind{Name: "save a host's downtime", Limit: 16}
 
-// saveAbsence writes down a host's timers and spell for its next keeper, if they have changed enough.
+// saveAbsence writes down a host's absence for its next keeper, if it has changed enough.
 func (s *Service) saveAbsence(h *host, now judge.Time) {
-	seen, history, spell := h.record, h.monitor.history, h.status.Spell
-	outdated := !h.retired() && (spell.Unsaved(seen.Spell) || seen.Silence > 0 && history.ConfirmedSilence() == 0)
-	if !history.DowntimeUnsaved(now, seen.Downtime) && !history.DoubtUnsaved(now, seen.Doubt) && !outdated {
+	if !h.monitor.history.AbsenceUnsaved(now, h.status.Spell, h.record.Absence, h.retired()) {
 		return
 	}
-	saveTimers := s.timersOf(history)
+	seen, absence := h.record, s.absenceOf(h)
 	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
-		return s.updateSeen(ctx, seen, func(h *catalog.Host) {
-			saveTimers(h)
-			h.Spell = spell
-		})
+		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Absence = absence })
 	})
 }
 
-// timersOf returns a change that gives a host's record the downtime, doubt and silence that its history has now.
-func (s *Service) timersOf(history *judge.Host) func(*catalog.Host) {
-	downtime, sinceMS, doubt := history.Downtime(), s.DateMS(history.DownSince()), history.DoubtAge()
-	silence, atMS := history.ConfirmedSilence(), time.Now().UnixMilli()
-	return func(h *catalog.Host) {
-		h.Downtime, h.DownSinceMS, h.Doubt, h.Silence, h.SilenceAtMS = downtime, sinceMS, doubt, silence, atMS
-	}
+func (s *Service) absenceOf(h *host) judge.Absence {
+	return h.monitor.history.AbsenceToSave(h.status.Spell, s.SteadyTime(), s.ClockSetBy())
 }
 
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	change := func(h *catalog.Host) {
-		h.Standing, h.SinceMS, h.Share = to, sinceMS, s.ShareHeldBy(h.Num)
+		h.TakeStanding(to, sinceMS, s.ShareHeldBy(h.Num))
 	}
 	s.changeHost(h, change, "host changed standing", "standing", to)
 }
@@ -129,7 +119,7 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 func (s *Service) setLeaving(h catalog.Host, stays bool) {
 	change := func(h *catalog.Host) {
 		if h.Stays = stays; h.Standing != api.Leaving {
-			h.Standing, h.SinceMS, h.Share = api.Leaving, time.Now().UnixMilli(), s.ShareHeldBy(h.Num)
+			h.TakeStanding(api.Leaving, time.Now().UnixMilli(), s.ShareHeldBy(h.Num))
 		}
 	}
 	s.changeHost(h, change, "host changed standing", "standing", api.Leaving, "asked", !stays)
@@ -137,11 +127,10 @@ func (s *Service) setLeaving(h catalog.Host, stays bool) {
 
 // declareGone saves a host's downtime with the verdict, as the catalog may have refused it until now.
 // A host that is gone and has no shelves is not watched, so nothing would save it later.
-func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host) {
-	saveTimers := s.timersOf(history)
+func (s *Service) declareGone(h catalog.Host, sinceMS int64, absence judge.Absence) {
 	change := func(h *catalog.Host) {
-		h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.ShareHeldBy(h.Num)
-		saveTimers(h)
+		h.TakeStanding(api.Gone, sinceMS, s.ShareHeldBy(h.Num))
+		h.Absence = absence
 	}
 	s.changeHost(h, change, "host changed standing", "standing", api.Gone)
 }
@@ -150,15 +139,15 @@ func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host
 // must first be audited here once its doubt is long, or it could go from keeper to keeper and never be judged.
 func (s *Service) mayPassOn(w *Monitor, h catalog.Host) bool {
 	brief := h.Standing != api.Gone && w.history.DoubtAge() > 0 && w.history.DoubtAge() < s.Deadline.LongDoubt()
-	return brief || w.audited || h.Keeper != s.ID() || time.Since(time.UnixMilli(h.PassedMS)).Abs() >= time.Duration(s.Deadline)
+	return brief || w.audited || h.Keeper != s.ID() || s.Catalog.Clock().Sub(h.Passed).Abs() >= time.Duration(s.Deadline)
 }
 
 // passToKeeper gives a host to another keeper, with its downtime.
-func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
-	saveTimers, rests := s.timersOf(history), !s.View().CanWork(to)
+func (s *Service) passToKeeper(h catalog.Host, to identity.ID, absence judge.Absence) {
+	rests := !s.View().CanWork(to)
 	change := func(h *catalog.Host) {
-		h.Keeper, h.KeeperRested, h.PassedMS = to, rests, time.Now().UnixMilli()
-		saveTimers(h)
+		h.Keeper, h.KeeperRested, h.Passed = to, rests, s.Catalog.Clock()
+		h.Absence = absence
 	}
 	s.changeHost(h, change, "host handed to a keeper that can reach it", "keeper", to.Short())
 }
@@ -191,7 +180,7 @@ func (s *Service) updateSeen(ctx context.Context, seen catalog.Host, change func
 
 // ConductOf returns the offences that still count against a host, for its volunteer to see.
 func (s *Service) ConductOf(h catalog.Host) api.Conduct {
-	now := time.Now()
+	now := s.Catalog.Clock()
 	var shutOut time.Duration
 	switch h.Offences.Penalty(s.Deadline, now) {
 	case judge.Suspension:

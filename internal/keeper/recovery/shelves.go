@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -114,21 +115,36 @@ func (s *Service) restoreChooser(ctx context.Context, rec *group.Record, shelf s
 
 // restoreAge gives a host the age that a current keeper has signed on its shelf, if the catalog has forgotten it.
 func (s *Service) restoreAge(ctx context.Context, h catalog.Host, shelf seats.Shown) error {
-	joined := shelf.Label.JoinedMS
-	if known, _ := s.Catalog.Host(h.Num); shelf.SignerRemoved || joined == 0 || known.JoinedMS <= joined {
+	joined := s.joinedBy(shelf.Label)
+	if known, _ := s.Catalog.Host(h.Num); shelf.SignerRemoved || joined == 0 || known.Joined <= joined {
 		return nil
 	}
 	_, err := s.Catalog.UpdateHost(ctx, h.Num, func(known *catalog.Host) error {
-		if known.Peer.ID != h.Peer.ID || known.JoinedMS <= joined {
+		if known.Peer.ID != h.Peer.ID || known.Joined <= joined {
 			return errAgeKnown
 		}
-		known.JoinedMS = joined
+		known.Joined = joined
 		return nil
 	})
 	if errors.Is(err, errAgeKnown) {
 		return nil
 	}
 	return err
+}
+
+// joinedBy returns the earliest reading of this catalog's clock at which a label shows that its host had joined, or zero.
+// The label's own may be by the clock of a lost catalog, but then it is only too late.
+func (s *Service) joinedBy(label group.Label) group.Instant {
+	g, joined := s.Catalog.Generation(), label.Joined
+	age := g.AgeBy(label)
+	if label.JoinedMS != 0 && g.WasLost() { // A catalog that was not has converted that date itself.
+		age, joined = time.Since(time.UnixMilli(label.JoinedMS)), math.MaxInt64
+	}
+	// A day makes a host old. With this bound its other labels seldom need a write.
+	if age = min(age, 2*s.Deadline.Day()); age > 0 {
+		return min(joined, s.Catalog.ClockAtMost().Add(-age))
+	}
+	return label.Joined
 }
 
 var errAgeKnown = errors.New("another of the host's shelves has given its age")

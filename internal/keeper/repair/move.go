@@ -125,7 +125,7 @@ func (mv *move) inPlace() bool { return mv.To == mv.Holder }
 // stillFit fails if the move's new host has failed a read probe since the order. Such a host is likely to
 // be dismissed, and moving the shelf again would then wait behind every lost shelf.
 func (mv *move) stillFit(to catalog.Host) error {
-	if to.Offences[judge.FailedRead].LastMS > mv.to.Offences[judge.FailedRead].LastMS {
+	if last := to.Offences[judge.FailedRead].Last; last != 0 && last != mv.to.Offences[judge.FailedRead].Last {
 		return fmt.Errorf("%w: it has since failed its readers", errAbandoned)
 	}
 	return nil

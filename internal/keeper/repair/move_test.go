@@ -30,7 +30,7 @@ import (
 
 func TestAMoveEndsWhenItsNewHostFailsARead(t *testing.T) {
 	k, v := &Service{Node: new(node.Node)}, new(view.View)
-	v.Add(view.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Num: 1, Offences: judge.Offences{judge.FailedRead: {Count: 1, LastMS: 1000}}}})
+	v.Add(view.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Num: 1, Offences: judge.Offences{judge.FailedRead: {Count: 1, Last: 1000}}}})
 	k.SetView(v)
 	if _, _, err := k.currentNeed(&move{Move: new(planner.Move), to: catalog.Host{Num: 1}}); !errors.Is(err, errAbandoned) {
 		t.Errorf("got %v", err)
@@ -43,7 +43,7 @@ func TestAHostThatFailsAReadDuringItsFirstProofIsNotSeated(t *testing.T) {
 		to, err := k.Catalog.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: identity.ID{1}}, Standing: api.Good})
 		check(t, err)
 		_, err = k.Catalog.UpdateHost(t.Context(), to.Num, func(h *catalog.Host) error {
-			h.Offences.Add(k.Deadline, judge.FailedRead, time.Now())
+			h.Offences.Add(k.Deadline, judge.FailedRead, group.FirstInstant)
 			return nil
 		})
 		check(t, err)
@@ -130,7 +130,7 @@ func TestAFirstProofThatNeverComesIsAStallOnlyIfWeCanReachTheHost(t *testing.T) 
 		stalls := func() bool {
 			k.proveAndSwap(t.Context(), &move{Move: &planner.Move{Need: seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID}}}, to: k.Host}, nil)
 			h, _ := k.Catalog.Host(k.Host.Num)
-			return h.Offences[judge.Stall].LastMS != 0
+			return h.Offences[judge.Stall].Last != 0
 		}
 		if stalls() {
 			t.Error("a host that answers us nothing is on probation")

@@ -35,7 +35,7 @@ func (s *Service) hostReport(h *view.Host) api.HostReport {
 		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.ApparentStanding(), Shelves: s.Catalog.ShelfCount(h.Num),
 		BanWaits: h.Record.BanWaits(), Version: h.Status.Version,
 	}
-	_, r.Dismissed = h.Record.Offences.Dismissal(s.Deadline, time.Now())
+	_, r.Dismissed = h.Record.Offences.Dismissal(s.Deadline, s.Catalog.Clock())
 	if shelf := s.View().Room.Shelf; shelf > 0 && !h.StatusAt.IsZero() {
 		r.Room = new(min(max(0, h.Status.Free)/shelf, math.MaxInt32))
 	}

@@ -12,7 +12,7 @@ import (
 // reportBans says when bans are paused, and why.
 func (s *Service) reportBans(v *view.View, r *api.SwarmReport) {
 	var bans judge.Bans
-	dayAgo := time.Now().Add(-s.Deadline.Day())
+	dayAgo := v.Clock.Add(-s.Deadline.Day())
 	for h := range v.All() {
 		h.Record.CountBan(&bans, dayAgo)
 	}

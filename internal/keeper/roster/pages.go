@@ -28,7 +28,7 @@ func layoutFor(hosts int) layout {
 // pagesOf returns the page that a host is given, and a second one that names it. Both are as good as random. So hosts
 // that leave together leave every page some others, and a reader gets from any page to any other in a few steps.
 func (l layout) pagesOf(h *view.Host) (own, other int) {
-	draw := rand.NewPCG(binary.BigEndian.Uint64(h.Record.Peer.ID[:]), uint64(h.Record.JoinedMS)<<20^uint64(h.Num))
+	draw := rand.NewPCG(binary.BigEndian.Uint64(h.Record.Peer.ID[:]), uint64(h.Record.Joined)<<20^uint64(h.Num))
 	first, step := draw.Uint64(), 1+draw.Uint64()%max(l.pages-1, 1)
 	return int(first % l.pages), int((first + step) % l.pages)
 }
@@ -42,7 +42,7 @@ func listed(v *view.View) (hosts []*view.Host) {
 		}
 	}
 	slices.SortFunc(hosts, func(a, b *view.Host) int {
-		return cmp.Or(cmp.Compare(rankOf(a), rankOf(b)), cmp.Compare(a.Record.JoinedMS, b.Record.JoinedMS), cmp.Compare(a.Num, b.Num))
+		return cmp.Or(cmp.Compare(rankOf(a), rankOf(b)), cmp.Compare(a.Record.Joined, b.Record.Joined), cmp.Compare(a.Num, b.Num))
 	})
 	return hosts
 }

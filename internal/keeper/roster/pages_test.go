@@ -19,7 +19,7 @@ import (
 func viewOf(hosts int, guest func(num int) bool) *view.View {
 	v := new(view.View)
 	for num := 1; num <= hosts; num++ {
-		h := view.Host{Record: catalog.Host{Standing: api.Good, JoinedMS: int64(num)}}
+		h := view.Host{Record: catalog.Host{Standing: api.Good, Joined: group.Instant(num)}}
 		h.Num, h.Guest, h.Machine = group.HostNum(num), guest != nil && guest(num), fmt.Sprint(num/10)
 		h.Record.Peer.Addr = fmt.Sprintf("198.18.%d.%d:7500", num/250, num%250)
 		binary.BigEndian.PutUint32(h.Record.Peer.ID[:], uint32(num))

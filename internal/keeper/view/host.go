@@ -191,7 +191,7 @@ func HolderOf(h catalog.Host) seats.Holder {
 		return seats.Holder{Presence: seats.Leaving, SinceMS: h.SinceMS}
 	}
 	// Lies to readers ban a host before they dismiss it.
-	failedReaders := h.Dismissed() || h.Standing == api.Banned && h.Offences[judge.FailedRead].Count > 0
+	failedReaders := h.SentAway || h.Standing == api.Banned && h.Offences[judge.FailedRead].Count > 0
 	return seats.Holder{Presence: seats.Gone, SinceMS: h.SinceMS, Dismissed: failedReaders}
 }
 

@@ -31,7 +31,7 @@ func (s *Service) drawInterval(v *view.View) time.Duration {
 	return s.load.UpkeepInterval(0) + s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
 }
 
-// signTally signs a new tally when the hosts to be named have changed.
+// signTally signs a new tally when the hosts to be named have changed, or its clock has.
 func (s *Service) signTally(v *view.View) {
 	t, g := &s.tallier, v.Generation
 	if !g.Complete() && !g.HasTally() {
@@ -43,7 +43,7 @@ func (s *Service) signTally(v *view.View) {
 	}
 	tally := s.Catalog.Tally()
 	moved := max(tally.Holders.Moved(t.tally.Holders), tally.Later.Moved(t.tally.Later), tally.Witnesses.Moved(t.tally.Witnesses))
-	canWait := moved == 0 || moved < smallChange && s.SteadyTime()-t.signedAt < s.Deadline.NewsInterval()
+	canWait := moved == 0 && tally.Clock <= t.tally.Clock || moved < smallChange && s.SteadyTime()-t.signedAt < s.Deadline.NewsInterval()
 	if t.counted = s.SteadyTime(); tally.IsZero() || current && canWait {
 		return
 	}
