@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host"
@@ -45,6 +46,7 @@ type Node struct {
 	memberFailed bool
 	process      *process // nil while it is down
 	hasRun       bool
+	dateError    time.Duration
 	powerOn      func() // set while its machine is off
 }
 
@@ -175,6 +177,9 @@ func (n *Node) Start() {
 	listener, hasRun, disk := p.sockets.Listen(n.Port), n.hasRun, n.Disk()
 	n.process, n.hasRun = p, true
 	p.Process = seeded.Go(n.Name, func() {
+		if n.dateError != 0 {
+			seeded.Current().SetDateError(n.dateError)
+		}
 		var err error
 		if n.Self.Role() == identity.Keeper {
 			err = n.runKeeper(ctx, p.sockets, listener, disk, hasRun, log)
@@ -261,6 +266,13 @@ func (n *Node) PowerCut() {
 	after := &Disk{Data: d.Data.Crash(rng), Index: d.Index.Crash(rng), etcd: d.etcd}
 	after.SetFull(false)
 	n.SetDisk(after)
+}
+
+// SetDateError sets the clock of the node's machine wrong by so much, through restarts too. It takes package seeded's patches.
+func (n *Node) SetDateError(by time.Duration) {
+	if n.dateError = by; n.process != nil && !n.Exited() {
+		n.process.SetDateError(by)
+	}
 }
 
 // Pause freezes the node's process, as SIGSTOP would. It takes package seeded's patches.

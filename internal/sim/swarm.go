@@ -126,7 +126,7 @@ func newLog(w io.Writer) *slog.Logger {
 	began := time.Now()
 	return slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
-			return slog.String("t", fmt.Sprintf("%.3f", a.Value.Time().Sub(began).Seconds()))
+			return slog.String("t", fmt.Sprintf("%.3f", time.Since(began).Seconds()))
 		}
 		return a
 	}}))

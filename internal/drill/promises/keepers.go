@@ -83,6 +83,20 @@ func keepersBlindForHours(s *strike) error {
 	return s.during(s.fault(hosts, record.Unreached), cut)
 }
 
+// keepersWrongDates has no effect on record, so it excuses nothing (P74). The last dates stay wrong.
+func keepersWrongDates(s *strike) error {
+	const year = 365 * 24 * time.Hour
+	return s.misdeed(func() error {
+		for until := time.Now().Add(3 * s.deadline()); time.Now().Before(until) && s.ctx.Err() == nil; s.sleep(s.draw(length{0, 3})) {
+			keeper, most := one(s)[0], pick(s.rng, []time.Duration{0, s.deadline(), 100 * s.deadline(), 25 * year})
+			by := time.Duration((2*s.rng.Float64() - 1) * float64(most))
+			s.Log.Info("setting a clock", "node", keeper.label, "wrong_by", by)
+			keeper.simulated().SetDateError(by)
+		}
+		return nil
+	})
+}
+
 // pastDeadline is long enough for a loss to become overdue while a keeper is broken.
 var pastDeadline = length{8, 10}
 

@@ -150,6 +150,7 @@ var Kinds = []Kind{
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
 	{Name: "keeper-blind", Text: "one keeper, or all, is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
 	{Name: "keeper-blind-hours", Text: "all keepers are cut off from most hosts for four to six deadlines", inject: keepersBlindForHours, wide: true, needs: cuts | simulator, added: true, undrawn: true},
+	{Name: "keeper-clocks", Text: "the keepers' dates are out by minutes or years, and keep jumping", inject: keepersWrongDates, lasts: 3, needs: simulator, added: true, undrawn: true},
 	{Name: "keeper-old-disk", Text: "a keeper comes back with an old disk", inject: keeperOldDisk(one), wide: true},
 	{Name: "keeper-split", Text: "all keepers are cut off from each other", inject: keeperIsolate(all), wide: true, needs: cuts | threeKeepers},
 	{Name: "keeper-pause", Text: "a keeper is frozen", inject: keeperOut(pause), wide: true},

@@ -10,6 +10,9 @@ import (
 // Process is a goroutine, and all that it starts.
 type Process uintptr
 
+// Current returns the caller's process.
+func Current() Process { return current() }
+
 // Go runs f as a new process. Its name shows in profiles and stack dumps.
 func Go(name string, f func()) Process {
 	started := make(chan Process)

@@ -2,7 +2,10 @@
 
 package seeded
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
 // Patched reports whether the program was built with package overlay's patches.
 const Patched = true
@@ -18,3 +21,8 @@ func (p Process) Pause() { runtime.SeededPause(uintptr(p)) }
 
 // Resume undoes [Process.Pause].
 func (p Process) Resume() { runtime.SeededResume(uintptr(p)) }
+
+// SetDateError has a running process's date be out by so much. Its timers and its monotonic clock do not change.
+func (p Process) SetDateError(by time.Duration) {
+	runtime.SeededSetDateError(uintptr(p), int64(by/time.Second))
+}

@@ -2,6 +2,8 @@
 
 package seeded
 
+import "time"
+
 // Patched reports whether the program was built with package overlay's patches.
 const Patched = false
 
@@ -15,3 +17,6 @@ func (Process) Pause() { panic("seeded: stock Go cannot pause goroutines") }
 
 // Resume is not possible on stock Go.
 func (Process) Resume() { panic("seeded: stock Go cannot resume goroutines") }
+
+// SetDateError is not possible on stock Go.
+func (Process) SetDateError(time.Duration) { panic("seeded: stock Go has one date for all goroutines") }

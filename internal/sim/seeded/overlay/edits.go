@@ -13,6 +13,11 @@ var forReplay = []edit{
 		"\twaitReasonSyncMutexLock: true,\n\twaitReasonSyncRWMutexRLock: true,\n\twaitReasonSyncRWMutexLock: true,\n"),
 	replace("internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"),
 
+	// A process may have a wrong date. So the bubble's times get a monotonic reading, and all others lose theirs.
+	replace("runtime/time.go", "\t\treturn sec, nsec, 0\n", "\t\treturn sec + seededDateError(), nsec, bubble.now\n"),
+	replace("time/time.go", "\tif mono == 0 {\n", "\tif !runtimeIsBubbled() {\n"),
+	replace("time/time.go", "\tmono -= startNano\n", ""),
+
 	// Randomness.
 	replace("runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "\t*seed = [32]byte{1}\n\tglobalRand.state.Init(*seed)\n"),
 	after("runtime/rand.go", "func rand() uint64 {\n", "\treturn seededMapRand()\n"),
