@@ -20,6 +20,23 @@ whichever histories they are from. A count in a record goes back together with t
 | A keeper that has just started reads up to a step behind | `ClockAtMost` adds a step and a lease, for notes that must not end early |
 | A false record | One write adds a minute at most, and etcd counts the writes. A keeper keeps its last count, or the one on its disk, and writes over the record |
 
+## What goes by it
+Hosts' ages, their offences, the day's tally of bans, and when a host was passed to another keeper. `members/dates.go`, which mended dates in both directions, is gone.
+
+**Losses keep their dates,** and so does the one record of a host's absence (`judge.Absence`). By a clock that stands still with no keeper, a loss would look younger, and a break between two keepers
+would look like none, so that a host that had come and gone unseen would lose its seats. That record joins six fields that were saved and resumed apart, and no field could go.
+
+**A lost catalog** finds each host's age as the clock in the hosts' tally, less the reading on its label. The host loses up to a deadline of its age. After a second loss, a host with no label from between the two is a newcomer again.
+The clock was meant for the mark. But hosts keep a mark only if its revision is higher, so in an idle network the clock would not reach them, or each raise would cost 40,000 syncs. The tally changes once more in a deadline at most.
+
+**An earlier release's records** are converted as they are read, from the last date that its keepers wrote. We first meant to rewrite them. But a gone host whose record is written during a wait counts as unheard, so a week of departures would have held up every upgrade.
+
+Two promises gained a sentence. Their other words are as they were.
+- **P224** (when a host that failed its readers can join again) now ends: Time in which no keeper works does not count.
+- **P258** (hosts that are a day old) now ends: Time in which no keeper works does not count, and no date does.
+
+The test of a dismissal's end stopped the keeper for the day. It now leaves the keeper running, and checks the same two moments.
+
 ## Options that lost
 - **Set the count forward to the highest that hosts have saved.** After a lost catalog the first hosts join, and groups are recovered, before that host is heard. All of them would age by the network's whole life at once.
 - **Begin at the date,** so that old records need no change. A catalog that was lost would then begin ahead of its labels, by all the time that keepers had ever been down, or by a wrong clock.

@@ -165,7 +165,7 @@ func TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats(t *testing.T) {
 			return slices.ContainsFunc(s.anyStatus().Hosts, func(r api.HostReport) bool { return r.ID == h.self.ID() && r.Standing == api.Gone && r.Dismissed })
 		})
 		front.proxy.Behave(liar.Conduct{})
-		resting := append(slices.Clone(s.holders[1:]), s.keeper) // which makes the day cheap
+		resting := s.holders[1:] // which makes the day cheap; the keeper must watch it pass
 		stop(resting...)
 		time.Sleep(s.deadline.Day() - 2*time.Duration(s.deadline))
 		for _, n := range resting {

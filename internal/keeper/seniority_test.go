@@ -90,6 +90,7 @@ func TestOldGuestsTakeNoFileWithANewlyLeakedInvitation(t *testing.T) {
 func TestNewKeysDoNotAgeWhileNoKeeperRuns(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newDayOldSwarm(t)
+		time.Sleep(time.Duration(s.deadline)) // A restart loses the clock's last step.
 		strangers := s.addBoasters()
 		stop(s.keeper)
 		time.Sleep(s.deadline.Day())

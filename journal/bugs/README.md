@@ -587,7 +587,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |
 | [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
 | [B2103](b2103-emptied-hosts-of-the-last-release-vouched.md) | a witness that ran release 0.1.0 still vouched for the catalog after it had lost its disk | fixed |
-| [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock can make new hosts count as old | **partly fixed** |
+| [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock could make new hosts count as old | fixed |
 | [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds share a slow source, and are late, if no other host states its link | **partly fixed** |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
 | [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` could give too late a bound for a proof that the keepers have forgotten | fixed |

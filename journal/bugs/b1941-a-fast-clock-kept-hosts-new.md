@@ -9,8 +9,7 @@ A model that tested the core found it on real processes. Eight hosts joined whil
 A host's age and its offences went by dates in its record, and nothing corrected a date in the future.
 
 ## Fix
-A host's keeper times such a date by its steady clock, as it does a loss ([B175](b175-a-wrong-clock-hides-an-old-loss.md)). After a day it rewrites the date as a day old (`members/dates.go`).
-To rewrite it at once would let a keeper with a slow clock make newcomers old. So a clock that was fast can still add up to a day.
+Ages and offences go by [the catalog's clock](../one-clock.md). A first fix rewrote a date in the future once keepers had known it for a day.
 
 ## Tests
-`TestAHostComesOfAgeAndIsForgivenThoughItsDatesAreInTheFuture` in `keeper/members`.
+`TestNoDateMakesAHostOldOrKeepsItNew` in `keeper/members`.
