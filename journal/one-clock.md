@@ -46,3 +46,8 @@ The test of a dismissal's end stopped the keeper for the day. It now leaves the 
 ## What is left
 A keeper's key can still run the clock by writing once for each minute. It can as well rewrite what is noted, so the bound is for one wild record, and not for a thief.
 A keeper that starts on a false record believes it if it is within a minute for each write so far, which at the default deadline is a third more than the true count.
+
+## The simulator
+A bubble's times have no monotonic reading, so its patches now add one, and a process can have a date of its own. The fault `keeper-clocks` puts the keepers' dates out by minutes, days or up to 25 years, and changes one every few minutes.
+It excuses nothing. Seeds 3530001 to 3530006 passed with it beside lost hosts, a killed keeper and a starver, and 3530011 to 3530019 beside lost and old catalogs, a liar and churn.
+No seed draws it yet, and no run lasts a day, so it shows that wrong dates break no promise in two hours, and says little of ages.
