@@ -174,7 +174,7 @@ func (p Mirrors) callAsAStore(ctx context.Context, catalogs []*catalog.Catalog) 
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
-	_, err := c.UpdateHost(ctx, 1+rand.N(group.HostNum(p.Hosts)), func(h *catalog.Host) error { h.PassedMS++; return nil })
+	_, err := c.UpdateHost(ctx, 1+rand.N(group.HostNum(p.Hosts)), func(h *catalog.Host) error { h.FailedReadMS++; return nil })
 	return errors.Join(err, catalogs[rand.IntN(len(catalogs))].Sync(ctx))
 }
 
