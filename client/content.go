@@ -98,7 +98,7 @@ func (c Content) Stored() Stored {
 	return Stored(c.pieces[0].Holder())
 }
 
-// CopyContent is [Client.GetRange] for a content. Its error is never [NotFound].
+// CopyContent is [Client.GetRange] for a content. Its error is never [NotFound], unless it is [ErrExpired].
 func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, from, to int64) error {
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/client/names"
@@ -29,6 +30,7 @@ func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from,
 // callers that need the size first. It is not safe for concurrent use.
 type File struct {
 	file *fetch.File
+	term Term
 }
 
 // Find finds a file and reads its last stripe, since only that proves its size,
@@ -42,9 +44,9 @@ func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 func (c *Client) FindStored(ctx context.Context, file Stored) (*File, error) {
 	found, err := c.parts().Fetcher.Find(ctx, file.CID, file.Root)
 	if err != nil {
-		return nil, err
+		return nil, api.OfTerm(file.Term, err)
 	}
-	return &File{found}, nil
+	return &File{found, file.Term}, nil
 }
 
 // FindInParts is [Client.Find] for a content that is one file, and larger than a part. For any other it returns nil, and no error.
@@ -73,7 +75,7 @@ func (f *File) Size() int64 { return f.file.Size() }
 
 // CopyRange is [Client.GetRange] for this file.
 func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
-	return f.file.CopyRange(ctx, w, from, to)
+	return api.OfTerm(f.term, f.file.CopyRange(ctx, w, from, to))
 }
 
 // InParts reports whether the file is stored in parts.
@@ -88,5 +90,5 @@ func (f *File) InParts() bool { return f.file.InParts() }
 // progress may be nil. It is told of each further number of bytes that were fetched, or kept from an earlier
 // call. Kept bytes that prove wrong are taken back, with a negative number.
 func (f *File) SaveTo(ctx context.Context, dst *os.File, progress func(fetched, kept int64)) error {
-	return f.file.SaveTo(ctx, dst, progress)
+	return api.OfTerm(f.term, f.file.SaveTo(ctx, dst, progress))
 }

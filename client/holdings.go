@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/verify"
@@ -14,6 +16,7 @@ type Holding struct {
 	Key string // the first that has bytes in it; empty for a part of the listing
 	// IsObject means that it has just the bytes of Key, and is no pack or piece.
 	IsObject bool
+	Ends     time.Time // see [Content.Term]
 
 	inParts bool
 }
@@ -27,7 +30,7 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 			holdings, seen[h.Stored] = append(holdings, h), true
 		}
 	}
-	add(Holding{Stored: Stored{s.version.Name.Version(s.version.Ref.Number).ID(), s.version.Ref.Root}})
+	add(Holding{Stored: Stored{CID: s.version.Name.Version(s.version.Ref.Number).ID(), Root: s.version.Ref.Root}})
 	noting := func(cid ContentID) (*listing.Node, error) {
 		add(Holding{Stored: Stored{CID: cid}})
 		return nodes(cid)
@@ -45,25 +48,31 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 			if p.Version == 0 && s.version.Name.Owner != s.client.parts().Names.Succession.Owner {
 				holder.Root = Root{} // That it is the file's is only its owner's word, so the file is to be read.
 			}
-			add(Holding{Stored: holder, Key: object.Key, IsObject: object.Content.Stored() == Stored(p.Holder()), inParts: p.Length > s.client.parts().Core.PartSize()})
+			_, ends := object.Content.Term()
+			add(Holding{Stored: holder, Ends: ends, Key: object.Key, IsObject: object.Content.Stored() == Stored(p.Holder()), inParts: p.Length > s.client.parts().Core.PartSize()})
 		}
 	}
 	return holdings, keys, bytes, gaps.Err()
 }
 
 // StatWorst is [Client.Stat] for whichever of some holdings is worst off. There must be at least one.
+// If the error is [ErrExpired], the results are for those that have not.
 func (c *Client) StatWorst(ctx context.Context, holdings []Holding) (Holding, FileReport, error) {
 	worst, report, err := verify.Worst(ctx, len(holdings), func(ctx context.Context, i int) (FileReport, error) { return c.statHolding(ctx, holdings[i]) })
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrExpired) {
 		return Holding{}, FileReport{}, err
 	}
-	return holdings[worst], report, nil
+	return holdings[worst], report, err
 }
 
 // statHolding need not read a file whose root is in one of our own names.
 func (c *Client) statHolding(ctx context.Context, h Holding) (FileReport, error) {
 	if h.inParts || h.Root == (Root{}) {
-		return c.Stat(ctx, h.CID)
+		return c.StatStored(ctx, h.Stored)
 	}
-	return c.parts().Verifier.StatRoot(ctx, api.RootRequest{CID: h.CID, Root: h.Root})
+	report, err := c.parts().Verifier.StatRoot(ctx, api.RootRequest{CID: h.CID, Root: h.Root})
+	if err == nil && report.Term != h.Term || err != nil && h.Term.IsTemporary() { // The row is wrong about its root, or that may have ended.
+		return c.StatStored(ctx, h.Stored)
+	}
+	return report, err
 }

@@ -36,6 +36,8 @@ type Change struct {
 	Object
 	// Delete takes the key out of later versions, if it is there. It frees no space. A call that only deletes works beyond the quota too.
 	Delete bool
+	// Temporary allows content that has a term, which the key then has too. Without it such content is [ErrTemporary].
+	Temporary bool
 	// If, unless it is nil, is given what the key has just before the change, or nil. Its error stops
 	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
 	// A change with neither If nor Describe needs nothing of its key, so it can be made in a [Gap].
@@ -76,7 +78,7 @@ func (n *Name) Apply(ctx context.Context, changes ...Change) (version uint64, _ 
 	if err != nil {
 		return 0, err
 	}
-	return n.submit(ctx, w, changes)
+	return n.submit(ctx, w, changes, freshUploads{})
 }
 
 func onlyRemove(changes []Change) bool {
@@ -98,7 +100,7 @@ func (n *Name) prepareAll(ctx context.Context, w *names.Write, changes []Change)
 func (n *Name) Create(ctx context.Context) error {
 	err := n.CheckWritable()
 	if err == nil {
-		_, err = n.submit(ctx, names.Write{Creates: true}, nil)
+		_, err = n.submit(ctx, names.Write{Creates: true}, nil, freshUploads{})
 	}
 	return err
 }
@@ -107,8 +109,15 @@ func (n *Name) Create(ctx context.Context) error {
 func (n *Name) CheckWritable() error { return n.name.CheckWritable() }
 
 // submit has some changes written, which share no memory that the caller may change.
-func (n *Name) submit(ctx context.Context, w names.Write, changes []Change) (uint64, error) {
-	w.Decide = n.decider(changes)
+func (n *Name) submit(ctx context.Context, w names.Write, changes []Change, uploads freshUploads) (uint64, error) {
+	uploads.add(changes)
+	decide := n.decider(changes)
+	w.Decide = func(ctx context.Context, base *names.Version, nodes listing.Source) (map[string]names.Edit, error) {
+		if err := uploads.checkHalfLeft(); err != nil { // at every try, since the version may wait long
+			return nil, err
+		}
+		return decide(ctx, base, nodes)
+	}
 	version, err := n.name.Submit(ctx, w)
 	if err = n.writeFailure(err); err != nil && version > 0 {
 		return 0, &UnsureError{version, err}
@@ -127,6 +136,8 @@ func (n *Name) decider(changes []Change) func(context.Context, *names.Version, l
 func (n *Name) prepare(ctx context.Context, w *names.Write, c *Change) error {
 	if c.Delete {
 		c.Object = Object{Key: c.Key}
+	} else if err := c.checkTerm(); err != nil {
+		return err
 	}
 	c.Content.pieces = slices.Clone(c.Content.pieces)
 	if c.Content.MD5() != c.listedMD5 {
@@ -180,7 +191,9 @@ func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
 		}
 	}
 	for verdict := range c.parts().Verifier.Verify(ctx, slices.Collect(maps.Keys(borrowed)), verify.EnoughToRead) {
-		if verdict.Err != nil && (verdict.Proved == 0 || !verdict.IsReadable()) {
+		if errors.Is(verdict.Err, ErrExpired) {
+			return verdict.Err
+		} else if verdict.Err != nil && (verdict.Proved == 0 || !verdict.IsReadable()) {
 			return errs.Interrupted(ctx, rpc.Errorf(Unavailable, "the content to be written is in %v, which cannot be read: %v", verdict.CID, verdict.Err))
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -50,6 +51,7 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 			attributes.Checksum = "" // It may be of what the source had earlier.
 		}
 		c.Content, attributes.MD5 = source.Content, [16]byte{}
+		err = cmp.Or(c.checkTerm(), err)
 	}
 	if err == nil && c.Describe != nil {
 		attributes, err = c.Describe(source, current)

@@ -2,13 +2,22 @@ package client
 
 import (
 	"context"
+
+	"github.com/ferrowood/holdfast/internal/client/verify"
 )
 
 // Stat reports on the slots of a file. It is [Client.ReadAndStat] if the content ID has several roots, or
 // may have, or if the file seems readable by a root that this client has neither stored nor read. Any
 // operator can store other bytes under a content ID. Each part of a large file is treated so.
+//
+// It reports on a temporary copy only if the keepers know of no permanent one, and the report then has a Term.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	return c.parts().Verifier.Stat(ctx, cid)
+}
+
+// StatStored is [Client.Stat] for the copies that count for a file: those of its term, or else permanent ones.
+func (c *Client) StatStored(ctx context.Context, file Stored) (FileReport, error) {
+	return c.parts().Verifier.StatStored(ctx, verify.Stored(file))
 }
 
 // ReadAndStat reads the copies under a content ID in full until it finds the file's own,

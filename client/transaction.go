@@ -18,12 +18,13 @@ const heldChanges, heldBytes = 20_000, 2 << 20
 // reader sees any, and if it is dropped the name stays as it was. What it has stored counts against the quota in any case.
 // It is not safe for concurrent use, and cannot be used after an error or its commit.
 type Transaction struct {
-	name   *Name
-	staged *names.Staged
-	claims func(key string) bool
-	write  names.Write // of held
-	held   []Change
-	stored bool // some changes are in staged
+	name    *Name
+	staged  *names.Staged
+	claims  func(key string) bool
+	write   names.Write // of held
+	held    []Change
+	uploads freshUploads // of those in staged
+	stored  bool         // some changes are in staged
 }
 
 // Begin starts a transaction on a version from [Name.Base]. It may change only the keys that it claims. If
@@ -34,7 +35,7 @@ func (n *Name) Begin(base *Snapshot, claims func(key string) bool) (*Transaction
 	} else if base.version.Name != n.name.ID {
 		return nil, rpc.Errorf(Usage, "%v is no version of %v", base, n)
 	}
-	return &Transaction{name: n, staged: n.name.Stage(base.version, claims), claims: claims}, nil
+	return &Transaction{name: n, staged: n.name.Stage(base.version, claims), claims: claims, uploads: freshUploads{}}, nil
 }
 
 // Add takes some changes, as [Name.Apply] does. The same calls store the same packs, so a transaction that is begun again pays for none twice.
@@ -50,6 +51,7 @@ func (t *Transaction) Add(ctx context.Context, changes ...Change) error {
 		if err != nil {
 			return t.name.writeFailure(err)
 		}
+		t.uploads.add(t.held)
 		t.write, t.held, t.stored = names.Write{}, nil, true
 	}
 	changes, err := t.name.prepareAll(ctx, &t.write, changes)
@@ -60,5 +62,5 @@ func (t *Transaction) Add(ctx context.Context, changes ...Change) error {
 // Commit returns the number of the version that has all of the changes, once that is acknowledged. Its errors are those of [Name.Apply].
 func (t *Transaction) Commit(ctx context.Context) (version uint64, _ error) {
 	t.write.Staged, t.write.OnlyRemoves = t.staged, !t.stored && onlyRemove(t.held)
-	return t.name.submit(ctx, t.write, t.held)
+	return t.name.submit(ctx, t.write, t.held, t.uploads)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +25,11 @@ const MaxPacked = 128 << 10
 // WithoutPacking has [Client.Upload] store even a small file at once. Use it for content that may be kept for long before it is given a key.
 func WithoutPacking() PutOption { return func(o *putOptions) { o.unpacked = true } }
 
+// mayPack is false for a temporary file, since packs and versions are kept for good.
+func (o putOptions) mayPack() bool { return !o.unpacked && !o.Term.IsTemporary() }
+
 // Upload reads all of r, and returns it as content for [Name.Apply]. Up to [MaxPacked] bytes stay in
-// memory until then. More are stored at once, as by [Client.PutStream], and stay stored even if no key is given them.
+// memory until then, unless they have a term. More are stored at once, as by [Client.PutStream], and stay stored even if no key is given them.
 func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Content, error) {
 	if err := c.parts().Uploader.MayStore(0); err != nil {
 		return Content{}, err
@@ -36,7 +40,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 		return Content{}, errs.Interrupted(ctx, upload.StreamFailure("read the file", err))
 	} else if len(start) == 0 {
 		return Content{}, nil
-	} else if len(start) <= MaxPacked && !putOptionsOf(opts).unpacked {
+	} else if len(start) <= MaxPacked && putOptionsOf(opts).mayPack() {
 		return Content{pieces: []names.Piece{names.UnstoredPiece(start)}, md5: md5.Sum(start)}, nil
 	}
 	sum := md5.New()
@@ -93,10 +97,14 @@ func (c *Client) uploadLarge(ctx context.Context, f *os.File, size int64, opts [
 
 // storedContent returns the file that put stores, without its MD5.
 func (c *Client) storedContent(opts []PutOption, put func(...PutOption) (ContentID, int64, error)) (Content, error) {
-	root := putOptionsOf(opts).Root
-	cid, size, err := put(append(slices.Clip(opts), WithRoot(root))...)
+	o, began := putOptionsOf(opts), time.Now()
+	cid, size, err := put(append(slices.Clip(opts), WithRoot(o.Root), WithEnds(o.Ends))...)
 	if err != nil {
 		return Content{}, err
 	}
-	return Content{pieces: []names.Piece{{Extent: listing.Extent{File: cid, Root: *root, Length: size}, StoredBy: c.parts().Names}}}, nil
+	piece := names.Piece{Extent: listing.Extent{File: cid, Root: *o.Root, Length: size}, StoredBy: c.parts().Names}
+	if o.Term.IsTemporary() {
+		piece.Term, piece.EndsS, piece.Began = o.Term, o.Ends.Unix(), &began
+	}
+	return Content{pieces: []names.Piece{piece}}, nil
 }

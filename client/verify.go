@@ -12,6 +12,8 @@ import (
 type Stored struct {
 	CID  ContentID
 	Root Root // from [WithRoot] or an earlier [Verdict]; zero if it is not known
+	// Term is that for which the file was stored, or zero. No temporary copy of any other term counts for it.
+	Term Term
 }
 
 // Verdict is what [Client.Verify] found of one file.

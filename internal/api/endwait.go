@@ -51,6 +51,8 @@ func UnknownAfterLoss(cid slot.ContentID, loss string) error {
 func PublicCause(err error) string {
 	if errors.Is(err, ErrCatalogLost) {
 		return ErrCatalogLost.Cause
+	} else if errors.Is(err, ErrExpired) {
+		return ErrExpired.Cause
 	}
 	return ""
 }

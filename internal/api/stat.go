@@ -14,6 +14,8 @@ import (
 type RootRequest struct {
 	CID  slot.ContentID `cbor:"1,keyasint"`
 	Root slot.Hash      `cbor:"2,keyasint"`
+	// Term says which roots to report on if Root is zero: those with that term, or else the permanent ones, or else those with the longest.
+	Term settings.Term `cbor:"75,keyasint,omitempty"`
 }
 
 // FileReport is the health of a file, by the healthiest copy of one root. Its
@@ -43,6 +45,8 @@ type FileReport struct {
 	// Term is that of the entry under Root. Left is the least time for which the keepers will still keep a temporary copy.
 	Term settings.Term `json:"term,omitempty" cbor:"75,keyasint,omitempty"`
 	Left time.Duration `json:"-" cbor:"76,keyasint,omitempty"`
+	// Ends is when Left is over, by the client's clock.
+	Ends time.Time `json:"ends,omitzero" cbor:"77,keyasint,omitzero"`
 	// NowMS is the keeper's Unix time, by which the proofs are dated.
 	NowMS int64 `json:"-" cbor:"12,keyasint,omitempty"`
 }
@@ -57,7 +61,9 @@ func (r *FileReport) UseOurClock(asked time.Time) {
 			}
 		}
 	}
-	r.NowMS = 0
+	if r.NowMS, r.Ends = 0, (time.Time{}); r.Term.IsTemporary() {
+		r.Ends = asked.Add(r.Left).UTC().Truncate(time.Second)
+	}
 }
 
 // ClockLag returns the least by which a clock is behind ours, or ahead if negative, given its time in a reply that has just come.

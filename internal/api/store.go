@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -96,17 +95,6 @@ var ErrNoWitnesses = &rpc.Error{Code: rpc.Unavailable, Cause: "no_witnesses",
 // ErrOverloaded refuses an offer that would have to wait long for processors. It says nothing against the offer's files.
 var ErrOverloaded = &rpc.Error{Code: rpc.Busy, Cause: "overloaded", RetryAfter: 250 * time.Millisecond,
 	Message: "the swarm's processors are busy with other stores; try again shortly"}
-
-// CheckTerm refuses a term that a set does not allow.
-func CheckTerm(set identity.Set, term settings.Term) error {
-	switch {
-	case set.Terms.Allows(term):
-		return nil
-	case len(set.Terms) == 0:
-		return rpc.Errorf(rpc.Usage, "this network stores files only for good, and not for %v; its admin can allow terms with `holdfast terms`", term)
-	}
-	return rpc.Errorf(rpc.Usage, "this network does not store files for %v; its terms are %v", term, set.Terms)
-}
 
 // Stored reports whether the swarm has every file that was offered.
 func (r OfferReply) Stored() bool {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -27,7 +28,9 @@ type Result struct {
 	CID  client.ContentID // zero for a file of a name that cannot be fetched by one
 	Root client.Root      // of a file that was stored
 	Size int64
-	Had  bool // a restore found it already there
+	Term client.Term // zero for a file that is kept for good
+	Ends time.Time   // of a temporary file that was stored
+	Had  bool        // a restore found it already there
 	Err  error
 
 	origin     origin

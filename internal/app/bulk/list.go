@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -66,6 +67,8 @@ type record struct {
 	CID     *client.ContentID `json:"cid,omitempty"`
 	Size    *int64            `json:"size,omitempty"`
 	Root    client.Root       `json:"root,omitzero"`
+	Term    client.Term       `json:"term,omitempty"`
+	Ends    time.Time         `json:"ends,omitzero"`
 	Had     bool              `json:"had,omitempty"`
 	Code    client.Code       `json:"code,omitempty"`
 	Error   string            `json:"error,omitempty"`
@@ -87,7 +90,7 @@ func RawPath(path string) []byte {
 func (r Result) MarshalJSON() ([]byte, error) {
 	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had, origin: r.origin, VerifyOnly: r.verifyOnly}
 	if r.CID != (client.ContentID{}) {
-		line.CID = &r.CID
+		line.CID, line.Term, line.Ends = &r.CID, r.Term, r.Ends
 	}
 	if r.Err != nil {
 		if line.Cause = api.PublicCause(r.Err); isUnderRepair(r.Err) {
@@ -108,6 +111,7 @@ type Item struct {
 	Path string
 	CID  client.ContentID
 	Root client.Root // zero if the list does not say
+	Term client.Term // likewise, or if it is kept for good
 	Size int64       // a hint for showing progress; zero if the list does not say
 	// VerifyOnly means that CID is something that a name needs, such as a pack, and not the file at Path.
 	VerifyOnly bool
@@ -116,6 +120,9 @@ type Item struct {
 	position Position
 	named    *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
 }
+
+// Stored returns what finds or verifies the item.
+func (i Item) Stored() client.Stored { return client.Stored{CID: i.CID, Root: i.Root, Term: i.Term} }
 
 // List is what a list says.
 type List struct {
@@ -231,7 +238,7 @@ func parseRecord(line string) (Item, error) {
 	} else if err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path, Root: r.Root, VerifyOnly: r.VerifyOnly, origin: r.origin, position: r.Position}
+	item := Item{Path: r.Path, Root: r.Root, Term: r.Term, VerifyOnly: r.VerifyOnly, origin: r.origin, position: r.Position}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -92,6 +93,7 @@ type mirror struct {
 type stagedFile struct {
 	name   string
 	size   int64
+	endsS  int64          // Unix time, if it has a term
 	stored *client.Stored // nil if it is only in the name
 }
 
@@ -112,9 +114,9 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 	var changes []client.Change
 	for f := range p.uploaded {
 		if !f.listed {
-			changes = append(changes, client.Change{Object: f.object, Describe: f.describe})
+			changes = append(changes, f.change())
 		}
-		file := stagedFile{name: f.name, size: f.result.Size}
+		file := stagedFile{name: f.name, size: f.result.Size, endsS: f.result.Ends.Unix()}
 		if stored := f.object.Content.Stored(); stored != (client.Stored{}) {
 			file.stored = new(stored)
 		}
@@ -131,7 +133,10 @@ func (m *mirror) reportStaged() {
 	for _, f := range m.staged {
 		r := Result{Path: m.publisher.keyOf(upload{name: f.name}), Size: f.size}
 		if f.stored != nil {
-			r.CID, r.Root = f.stored.CID, f.stored.Root
+			r.CID, r.Root, r.Term = f.stored.CID, f.stored.Root, f.stored.Term
+		}
+		if r.Term.IsTemporary() {
+			r.Ends = time.Unix(f.endsS, 0).UTC()
 		}
 		_ = m.Report(r) // Nothing hangs on it, as no file is removed.
 	}

@@ -25,7 +25,7 @@ func ItemsOf(ctx context.Context, c *client.Client, version *client.Snapshot, pr
 				continue
 			}
 			file := &namedFile{client: c, Content: content, modified: object.Modified}
-			if !yield(Item{Path: object.Key, CID: content.Sum(), Size: content.Size(), named: file}, err) {
+			if !yield(Item{Path: object.Key, CID: content.Sum(), Term: content.Stored().Term, Size: content.Size(), named: file}, err) {
 				return
 			}
 		}

@@ -90,7 +90,7 @@ func (v Preview) actionInName(ctx context.Context, u upload, key string) (Action
 	old, err := p.before.Stat(ctx, key)
 	if client.CodeOf(err) == client.NotFound {
 		return WouldStore, nil
-	} else if err == nil && old.Content.Size() == u.size() && u.mayHave(ctx, old.Content) {
+	} else if err == nil && !old.Content.IsTemporary() && old.Content.Size() == u.size() && u.mayHave(ctx, old.Content) {
 		return WouldKeep, nil
 	}
 	return WouldStore, err

@@ -179,6 +179,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
 	stored := content.Stored()
 	f.result.CID, f.result.Root = stored.CID, stored.Root
+	f.result.Term, f.result.Ends = content.Term()
 	if old.Key != "" {
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
@@ -209,7 +210,7 @@ func (p *publisher) isConfirmed(ctx context.Context, old client.Object) bool {
 		return false
 	}
 	now, err := p.confirmed.Stat(client.WithoutRetries(ctx), old.Key)
-	return err == nil && now.Content.Sum() == old.Content.Sum()
+	return err == nil && now.Content.Sum() == old.Content.Sum() && !now.Content.IsTemporary()
 }
 
 // gather returns the files of the next version, in the order of their keys, or none at the end. It also counts the bytes to pack.
@@ -270,15 +271,15 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 	}
 	changes := make([]client.Change, len(files))
 	for i, f := range files {
-		changes[i] = client.Change{Object: f.object, Describe: f.describe}
+		changes[i] = f.change()
 	}
 	switch version, err := p.name.Apply(ctx, changes...); {
 	case err == nil:
 		p.version = version
-	case len(files) > 1 && (err == errStale || client.CodeOf(err) == client.Denied):
+	case len(files) > 1 && (err == errStale || errors.Is(err, client.ErrTooSlow) || client.CodeOf(err) == client.Denied):
 		p.apply(ctx, files[:len(files)/2])
 		p.apply(ctx, files[len(files)/2:])
-	case err == errStale:
+	case err == errStale || errors.Is(err, client.ErrTooSlow):
 		files[0].fail(err)
 	default:
 		p.giveUp(err)
@@ -286,6 +287,11 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 			f.fail(err)
 		}
 	}
+}
+
+// change allows a term only if the file has just been stored for one.
+func (f *uploaded) change() client.Change {
+	return client.Change{Object: f.object, Describe: f.describe, Temporary: f.result.Term.IsTemporary()}
 }
 
 // describe is [client.Change.Describe]. A file may wait long for its version, and must not then undo a store of its later bytes.

@@ -86,7 +86,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		defer d.tally.finish()
 		reporting.Lock()
 		defer reporting.Unlock()
-		r.Report(Result{Path: d.Path, CID: d.fetchedBy(), Size: d.size, Had: d.had, Err: d.err, verifyOnly: d.VerifyOnly})
+		r.Report(Result{Path: d.Path, CID: d.fetchedBy(), Term: d.Term, Size: d.size, Had: d.had, Err: d.err, verifyOnly: d.VerifyOnly})
 	}
 	deadline, waits := ctx.Deadline()
 	trying := ctx
@@ -266,7 +266,7 @@ func (r *Restore) find(ctx context.Context, d *download) (file File, err error) 
 		if d.named != nil {
 			return d.named.find(ctx)
 		}
-		return r.Source.Find(ctx, client.Stored{CID: d.CID, Root: d.Root})
+		return r.Source.Find(ctx, d.Stored())
 	}
 	if d.gaveWay {
 		file, err = find(ctx)

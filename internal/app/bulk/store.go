@@ -31,6 +31,8 @@ type Sink interface {
 type Store struct {
 	Sink  Sink
 	Stdin io.Reader
+	// Term is how long the files are kept, or zero for good. A path that a name has for good, with the same bytes, stays so.
+	Term client.Term
 	// Remove deletes each file once it is acknowledged and reported.
 	Remove bool
 	// MinAge is how long a file must have been unchanged, if it is to be removed.
@@ -180,8 +182,8 @@ const separator = string(filepath.Separator)
 
 // put stores a file, and notes in u how it was when it was opened.
 func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {
-	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root))
-	if u.isStream() {
+	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root), client.WithEnds(&r.Ends))
+	if r.Term = s.Term; u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
 		return err
 	} else if s.List != nil {
@@ -205,7 +207,7 @@ func (s *Store) optionsFor(u upload) []client.PutOption {
 	opts := []client.PutOption{client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
-	}), client.WithFileName(s.fileNameOf(u))}
+	}), client.WithFileName(s.fileNameOf(u)), client.WithTerm(s.Term)}
 	if s.Remove {
 		opts = append(opts, client.WithReadBack())
 	}

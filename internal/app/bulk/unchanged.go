@@ -36,7 +36,7 @@ func (p *proofs) lookUp(ctx context.Context, stored client.Stored, depth client.
 		report, err := p.client.QuickStat(ctx, stored.CID)
 		return stored, err == nil && report.Root == stored.Root && report.State == api.FileRepairing
 	}
-	report, _ := p.client.Stat(ctx, stored.CID) // After an error it has no state, and the proof says why.
+	report, _ := p.client.StatStored(ctx, stored) // After an error it has no state, and the proof says why.
 	if report.State == api.FileWhole || report.State == api.FileRepairing {
 		stored.Root = report.Root
 	}
@@ -75,6 +75,7 @@ func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client
 }
 
 // contentOf uploads a file, unless old has its bytes and can be read. So a second run stores nothing, unless something was lost.
+// Temporary content never stands for a store, which must last for good, or for a whole term from now.
 func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, opts []client.PutOption) (_ client.Content, isOld bool, err error) {
 	var content client.Content
 	if u.isStream() {
@@ -83,13 +84,18 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 		return content, false, openErr
 	} else {
 		defer file.Close()
-		if isOld, err = p.isStoredAs(ctx, file, u, old); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
+		if isOld, err = p.isStoredAs(ctx, file, u, old, s.Term); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
 			return old, isOld, err
 		}
 		content, err = p.client.UploadOpened(ctx, file, opts...)
 	}
-	if err != nil || old.Sum() != content.Sum() || old.Size() != content.Size() {
+	if err != nil || old.IsTemporary() || old.Sum() != content.Sum() || old.Size() != content.Size() {
 		return content, false, err
+	} else if content.IsTemporary() { // A stream shows only now that its path has its bytes for good.
+		if whole, err := p.isWhole(ctx, old.Pieces()[0].In, client.ProofsOnly); u.isStream() && (whole || isUnderRepair(err)) {
+			return old, true, err
+		}
+		return content, false, nil
 	} else if whole := content.Stored(); whole != (client.Stored{}) || content.Size() == 0 {
 		return content, whole == old.Stored(), nil
 	}
@@ -103,10 +109,11 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	return content, isOld, err
 }
 
-// isStoredAs reports whether a file has the bytes of old, and all of its pieces are whole. One that is packed is left until it has been read.
-func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content) (bool, error) {
+// isStoredAs reports whether a file has the bytes of old, and all of its pieces are whole. One that is packed is left until it
+// has been read, unless that would store it for a term.
+func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content, term client.Term) (bool, error) {
 	pieces := old.Pieces()
-	if u.size() != old.Size() || len(pieces) < 2 && old.Stored() == (client.Stored{}) {
+	if old.IsTemporary() || u.size() != old.Size() || len(pieces) == 0 || len(pieces) == 1 && old.Stored() == (client.Stored{}) && !term.IsTemporary() {
 		return false, nil
 	} else if _, same := holds(ctx, file, old.Sum(), pieces...); !same || u.hasChanged() {
 		return false, nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -16,9 +17,11 @@ import (
 // script that looks only at the exit status must not miss it.
 var worstFirst = []rpc.Code{rpc.NotFound, rpc.Unavailable, rpc.Denied, rpc.Busy, rpc.Usage, rpc.Failed}
 
-// rank is lower for a worse error. An interruption says nothing of a file, and comes last.
+// rank is lower for a worse error. The end of a term is no fault, and must hide none. An interruption says nothing of a file, and comes last.
 func rank(err error) int {
 	if errors.Is(err, context.Canceled) {
+		return len(worstFirst) + 1
+	} else if errors.Is(err, client.ErrExpired) {
 		return len(worstFirst)
 	}
 	return slices.Index(worstFirst, codeOf(err))

@@ -36,7 +36,7 @@ If a part of the listing cannot be read, the rest is listed, its range is report
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, hosts := addClientFlags(cmd), addHostFlag(cmd)
-	long := cmd.Flags().BoolP("long", "l", false, "also show when each file was read for its store, and its content ID")
+	long := cmd.Flags().BoolP("long", "l", false, "also show when each file was read for its store, its content ID, and when it ends if it has a term")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if len(args) == 0 {
@@ -114,9 +114,13 @@ func latestOrHighest(ctx context.Context, cmd *cobra.Command, c *client.Client, 
 func printObject(w io.Writer, version *client.Snapshot, object client.Object, asJSON, long bool) error {
 	var modified time.Time
 	details := ""
+	term, ends := object.Content.Term()
 	if long {
 		modified = object.Modified.UTC().Truncate(time.Second)
 		details = modified.Format(time.RFC3339) + "  " + bulk.IDColumn(object.Content.Stored().CID) + "  "
+	}
+	if long && term.IsTemporary() {
+		details += "(ends " + ends.Format(time.RFC3339) + ")  "
 	}
 	if !asJSON {
 		_, err := fmt.Fprintf(w, "%14d  %s%s\n", object.Content.Size(), details, printable(object.Key))
@@ -129,7 +133,9 @@ func printObject(w io.Writer, version *client.Snapshot, object client.Object, as
 		CID     client.ContentID `json:"cid,omitzero"`
 		Version uint64           `json:"version"`
 		Time    time.Time        `json:"time,omitzero"`
-	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version(), modified})
+		Term    client.Term      `json:"term,omitempty"`
+		Ends    time.Time        `json:"ends,omitzero"`
+	}{object.Key, bulk.RawPath(object.Key), object.Content.Size(), object.Content.Stored().CID, version.Version(), modified, term, ends})
 }
 
 // printable quotes a key that could break a line or steer a terminal.

@@ -115,6 +115,10 @@ type nameReport struct {
 	N     int                 `json:"n"`
 	Worst string              `json:"worst"`
 	Slots []client.SlotReport `json:"slots"`
+	// Term and Ends are those of the first of the files to end. Cause says that some have.
+	Term  client.Term `json:"term,omitempty"`
+	Ends  time.Time   `json:"ends,omitzero"`
+	Cause string      `json:"cause,omitempty"`
 
 	holdings []client.Holding
 	gaps     client.Gaps
@@ -144,7 +148,7 @@ func pathOf(h client.Holding) string { return cmp.Or(h.Key, "(the listing)") }
 func holdingsOf(ctx context.Context, c *client.Client, arg string) (list bulk.List, _ client.Gaps, _ error) {
 	r, err := surveyName(ctx, c, arg)
 	for _, h := range r.holdings {
-		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root, VerifyOnly: !h.IsObject})
+		list.Items = append(list.Items, bulk.Item{Path: pathOf(h), CID: h.CID, Root: h.Root, Term: h.Term, VerifyOnly: !h.IsObject})
 	}
 	return list, r.gaps, err
 }
@@ -154,9 +158,15 @@ func statName(cmd *cobra.Command, c *client.Client, arg string) error {
 	if err != nil {
 		return err
 	}
-	h, worst, err := c.StatWorst(cmd.Context(), r.holdings)
-	if err != nil {
-		return err
+	h, worst, expired := c.StatWorst(cmd.Context(), r.holdings)
+	if expired != nil && !errors.Is(expired, client.ErrExpired) {
+		return expired
+	}
+	r.Cause = api.PublicCause(expired)
+	for _, h := range r.holdings {
+		if h.Term.IsTemporary() && (!r.Term.IsTemporary() || h.Ends.Before(r.Ends)) {
+			r.Term, r.Ends = h.Term, h.Ends
+		}
 	}
 	c.AddFullReads(cmd.Context(), worst.Slots)
 	r.State, r.K, r.N, r.Worst, r.Slots = worst.State, worst.K, worst.N, pathOf(h), worst.Slots
@@ -165,5 +175,11 @@ func statName(cmd *cobra.Command, c *client.Client, arg string) error {
 	}
 	err = printResult(cmd, r, "%s@%d\n%s: %d files of %d bytes, in %d stored files. The one that is worst off has %s:\n%s",
 		r.Name, r.Version, r.State, r.Files, r.Size, len(r.holdings), printable(r.Worst), describeFile(worst, time.Now()))
+	if r.Term.IsTemporary() && !wantsJSON(cmd) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: some of the files are temporary, and the first ends at %s\n", r.Ends.Format(time.RFC3339))
+	}
+	if err == nil && expired != nil && len(r.gaps) == 0 {
+		return itemized{expired}
+	}
 	return afterGaps(cmd, r.gaps, err)
 }

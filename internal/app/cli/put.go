@@ -38,6 +38,11 @@ under that folder, or gives standard input that path. Anyone may read a name.
 or a folder cannot be read or stored, or a folder seems not to be mounted, it changes nothing.
 Paths that are excluded, or refused as secrets or links, stay as the name has them.
 
+--keep stores the files for a term, counted from the start of each one's upload, and not for good.
+The network must allow that term. To store a file again keeps it for a new term, or without
+--keep for good. Only a list in JSON records terms. With --name, a path that is there for
+good with the same bytes stays so, and small files are not packed.
+
 --remove deletes a file only once its line is synced to the file that --list names,
 or a version of the name that has it is acknowledged.
 It leaves alone a file that is open for writing, or has changed within --min-age.
@@ -54,6 +59,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		Example: `  holdfast put block.dat
   holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/
   holdfast put --name mainnet-era era/
+  holdfast put --keep 7d --name snapshots/2027-01-02 snapshot/
   holdfast put --name state --mirror --dry-run snapshot/`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -73,6 +79,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 	// of the name. Turn it on for a database's folder. See journal/removing-and-mirroring.md.
 	cmd.Flags().BoolVar(&o.mirror, "mirror", false, "with --name, also remove the paths that the folders no longer have, all in one version")
 	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "only show what would be stored, kept, removed or refused")
+	term := addKeepFlag(cmd, "keep the files only for this long, such as 7d (default for good)")
 	allowSecrets := addAllowSecretsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if i := slices.Index(paths, bulk.Stdin); i >= 0 && slices.Contains(paths[i+1:], bulk.Stdin) {
@@ -90,7 +97,10 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 			return err
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			job := &bulk.Store{Sink: c, Exclude: globs, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
+			if err := c.CheckTerm(ctx, *term); client.CodeOf(err) == client.Usage { // The stores wait for keepers by themselves.
+				return err
+			}
+			job := &bulk.Store{Sink: c, Term: *term, Exclude: globs, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
 			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
 			for _, own := range config.ClientFiles(path) {
@@ -112,6 +122,12 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 // addAllowSecretsFlag adds the switch that [client.WithSecretsAllowed] describes.
 func addAllowSecretsFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("allow-secrets", false, "also store private keys and other secrets, which anyone can then read for ever")
+}
+
+func addKeepFlag(cmd *cobra.Command, usage string) *client.Term {
+	term := new(client.Term)
+	cmd.Flags().Var(term, "keep", usage)
+	return term
 }
 
 // putOptions are the flags of put that its job does not hold.
@@ -171,7 +187,11 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, o putOptions, run func() 
 	job.Skipped = func(path string) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config's files and the list itself are not stored\n", path)
 	}
+	var firstEnd time.Time
 	job.Report = func(r bulk.Result) (err error) {
+		if r.Err == nil && r.Term.IsTemporary() && (firstEnd.IsZero() || r.Ends.Before(firstEnd)) {
+			firstEnd = r.Ends
+		}
 		if list != nil && r.Err == nil { // First, since the file may change while the output blocks.
 			err = appendFile(cmd, list, r, job.Remove)
 		}
@@ -180,7 +200,11 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, o putOptions, run func() 
 		}
 		return err
 	}
-	if err := run(); err != nil {
+	err := run()
+	if !firstEnd.IsZero() && !wantsJSON(cmd) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: stored for %v, and kept until %s\n", job.Term, firstEnd.Format(time.RFC3339))
+	}
+	if err != nil {
 		return failed.stoppedBy(err)
 	}
 	if list != nil {

@@ -35,6 +35,9 @@ roots, each is listed, and they are read in full until the file's own is found.
 So is an only root that seems readable, unless it was stored or read with this config.
 Such roots are remembered beside the config, in a file that ends in ".roots".
 
+A file that has both permanent and temporary copies is reported on by the permanent ones, unless
+--keep is given. A report on a temporary copy says when it ends.
+
 With --name it reports on the worst off of the files that the name needs, its listing's too.`,
 		Example: `  holdfast stat bafkr4if...`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -48,8 +51,8 @@ With --name it reports on the worst off of the files that the name needs, its li
 	// --read shows that the file can be read and is genuine, whatever roots are remembered. It is off because it downloads the
 	// whole file. Turn it on when a root is in doubt. The gain was not measured. See journal/health-belongs-to-a-root.md.
 	read := cmd.Flags().Bool("read", false, "read each file in full, to check that it is what its ID names")
-	name := addNameFlag(cmd)
-	cmd.MarkFlagsMutuallyExclusive("name", "read")
+	name, term := addNameFlag(cmd), addKeepFlag(cmd, "report on the temporary copies of this term, if there are any")
+	cmd.MarkFlagsMutuallyExclusive("name", "read", "keep")
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
 		c, err := openClient(config)
 		if err != nil {
@@ -62,6 +65,10 @@ With --name it reports on the worst off of the files that the name needs, its li
 		report := c.Stat
 		if *read {
 			report = c.ReadAndStat
+		} else if term.IsTemporary() {
+			report = func(ctx context.Context, cid client.ContentID) (client.FileReport, error) {
+				return c.StatStored(ctx, client.Stored{CID: cid, Term: *term})
+			}
 		}
 		var failed failures
 		for _, id := range ids {
@@ -96,6 +103,9 @@ func stat(cmd *cobra.Command, c *client.Client, reportOn func(context.Context, c
 func describeFile(r client.FileReport, now time.Time) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v\n%s: %d bytes in %d slots, any %d of which give it back\n", r.CID, r.State, r.Size, r.N, r.K)
+	if r.Term.IsTemporary() {
+		fmt.Fprintf(&text, "This copy is temporary. It was stored for %v, and may be gone after %s.\n", r.Term, r.Ends.Format(time.RFC3339))
+	}
 	if r.Genuine == nil {
 		fmt.Fprintln(&text, "This is the state of the slots that are stored under that ID. --read also downloads the file, and checks it.")
 	} else if !*r.Genuine {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ Any other file is read in full.
 Your own names have the roots of their large files. Small ones are packed, and each pack is
 read in full, and shown under the first path in it. The listing's own files are verified too.
 
+A temporary copy counts only for a file whose term is given: by its name, by its line in
+a list in JSON, or by --keep. A file that has expired is "not_found", with the cause "expired".
+
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable". A path whose last line
 in the list records a failed store is "failed" too. The exit status is that of the
@@ -49,12 +53,16 @@ If slow output is cut off, "get --list" and "verify --list" then fail for what i
 	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe; needs a list with roots")
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
-	name := addNameFlag(cmd)
+	name, term := addNameFlag(cmd), addKeepFlag(cmd, "also count temporary copies of this term, for files that are given with none")
+	cmd.MarkFlagsMutuallyExclusive("name", "keep")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := limitTime(cmd, timeout)
 		files, err := namedFiles(ctx, cmd, *list, *name, args)
 		if err != nil {
 			return err
+		}
+		for i, item := range files.Items {
+			files.Items[i].Term = cmp.Or(item.Term, *term)
 		}
 		if *proofsOnly && slices.ContainsFunc(files.Items, func(item bulk.Item) bool { return item.Root == client.Root{} }) {
 			return usagef("--proofs-only needs each file's root: give it a list from `put --json`, or from `verify --json`")
@@ -105,7 +113,7 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	items := files.Items
 	stored := make([]client.Stored, len(items))
 	for i, item := range items {
-		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
+		stored[i] = item.Stored()
 	}
 	var at bulk.Position
 	deadline, isTimed := ctx.Deadline()
@@ -155,13 +163,14 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 
 func printVerdict(cmd *cobra.Command, item bulk.Item, at bulk.Position, v client.Verdict) error {
 	line := struct {
-		Path       string `json:"path"`
-		RawPath    []byte `json:"raw_path,omitempty"`
-		VerifyOnly bool   `json:"verify_only,omitempty"`
+		Path       string      `json:"path"`
+		RawPath    []byte      `json:"raw_path,omitempty"`
+		VerifyOnly bool        `json:"verify_only,omitempty"`
+		Term       client.Term `json:"term,omitempty"`
 		client.Verdict
 		*failure
 		bulk.Position
-	}{Path: item.Path, RawPath: bulk.RawPath(item.Path), VerifyOnly: item.VerifyOnly, Verdict: v, Position: at}
+	}{Path: item.Path, RawPath: bulk.RawPath(item.Path), VerifyOnly: item.VerifyOnly, Term: item.Term, Verdict: v, Position: at}
 	word, details := "ok", ""
 	if v.Err != nil {
 		line.failure, word = new(failureOf(v.Err)), "FAILED"

@@ -30,7 +30,7 @@ var openAPI []byte
 
 // Swarm is what the gateway needs of a client. [Through] makes one.
 type Swarm interface {
-	Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error)
+	Put(ctx context.Context, body io.Reader, acked *client.Copy, opts ...client.PutOption) (client.ContentID, int64, error)
 	Find(ctx context.Context, cid client.ContentID) (File, error)
 }
 
@@ -45,8 +45,8 @@ func Through(c *client.Client) Swarm { return through{c} }
 
 type through struct{ c *client.Client }
 
-func (t through) Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error) {
-	opts := []client.PutOption{client.WithCopy(acked)}
+func (t through) Put(ctx context.Context, body io.Reader, acked *client.Copy, opts ...client.PutOption) (client.ContentID, int64, error) {
+	opts = append(opts, client.WithCopy(acked))
 	if u, ok := body.(*upload); ok {
 		opts = append(opts, client.WithExpectedSize(u.size))
 	}
@@ -206,6 +206,8 @@ func (g *Gateway) fail(w http.ResponseWriter, r *http.Request, err error) {
 		status = http.StatusRequestEntityTooLarge
 	case code == client.Usage:
 		status = http.StatusBadRequest
+	case errors.Is(err, client.ErrExpired):
+		status = http.StatusGone
 	case code == client.NotFound:
 		status = http.StatusNotFound
 	case code == client.Denied:

@@ -33,7 +33,7 @@ type shelf struct {
 	onPut   func()
 }
 
-func (s *shelf) Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error) {
+func (s *shelf) Put(ctx context.Context, body io.Reader, acked *client.Copy, _ ...client.PutOption) (client.ContentID, int64, error) {
 	data, err := io.ReadAll(body)
 	if s.onPut != nil {
 		s.onPut()

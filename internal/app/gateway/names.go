@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/conditional"
 )
 
@@ -34,7 +36,7 @@ func (g *Gateway) serveName(w http.ResponseWriter, r *http.Request) {
 			return redirectToFolder(w, name)
 		}
 		err = g.serveKey(w, r, version, key)
-		if plain := withoutDotSteps(key); client.CodeOf(err) == client.NotFound && plain != key {
+		if plain := withoutDotSteps(key); client.CodeOf(err) == client.NotFound && !errors.Is(err, client.ErrExpired) && plain != key {
 			return g.serveKey(w, r, version, plain)
 		}
 		return err
@@ -89,9 +91,13 @@ func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object cli
 
 // findContent is [Gateway.find] for a file of a name. One that is stored whole goes through the gateway's cache.
 func (g *Gateway) findContent(r *http.Request, content client.Content) (File, error) {
-	if stored := content.Stored(); stored != (client.Stored{}) {
+	term, ends := content.Term()
+	mayHaveEnded := term.IsTemporary() && time.Now().After(ends) // The cache would go on serving it.
+	if stored := content.Stored(); stored != (client.Stored{}) && !mayHaveEnded {
 		file, err := g.find(r, stored.CID)
-		if isMiss := client.CodeOf(err) == client.NotFound || client.CodeOf(err) == client.Usage; err != nil && !isMiss || err == nil && file.Size() == content.Size() {
+		if err = api.OfTerm(stored.Term, err); errors.Is(err, client.ErrExpired) {
+			return nil, err
+		} else if isMiss := client.CodeOf(err) == client.NotFound || client.CodeOf(err) == client.Usage; err != nil && !isMiss || err == nil && file.Size() == content.Size() {
 			return file, err
 		}
 		// The listing and the swarm disagree. The read below says how, and never that the path does not exist.

@@ -24,6 +24,11 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 		g.fail(w, r, client.ErrTooLarge)
 		return
 	}
+	term, err := termOf(r)
+	if err != nil {
+		g.fail(w, r, err)
+		return
+	}
 	defer inTransfer(r)()
 	if !g.enter(w, r, &g.uploads, client.Busy) {
 		return
@@ -32,7 +37,8 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 
 	body := &upload{body: r.Body, size: r.ContentLength, conn: http.NewResponseController(w), idle: g.config.Idle}
 	var acked client.Copy
-	cid, size, err := g.swarm.Put(r.Context(), body, &acked)
+	var ends time.Time
+	cid, size, err := g.swarm.Put(r.Context(), body, &acked, client.WithTerm(term), client.WithEnds(&ends))
 	switch {
 	case body.err != nil:
 		refuse(w, http.StatusBadRequest, client.Usage, "the body broke off, so nothing was stored: "+body.err.Error())
@@ -45,9 +51,19 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusOK, struct {
 			CID  client.ContentID `json:"cid"`
 			Size int64            `json:"size"`
+			Term client.Term      `json:"term,omitempty"`
+			Ends time.Time        `json:"ends,omitzero"`
 			client.Copy
-		}{cid, size, acked})
+		}{cid, size, term, ends, acked})
 	}
+}
+
+// termOf returns the term that a store asks for by ?keep=7d, or zero.
+func termOf(r *http.Request) (client.Term, error) {
+	if texts, given := r.URL.Query()["keep"]; given {
+		return client.ParseTerm(strings.Join(texts, ","))
+	}
+	return 0, nil
 }
 
 // notAFile says why a request's body is not the whole of a file and nothing else, or returns zero.

@@ -27,6 +27,7 @@ import (
 
 var (
 	errWrongKind = errors.New("the entry is not of the kind that was asked for")
+	errPartGone  = rpc.Errorf(rpc.Unavailable, "a temporary list of parts names one that the keepers do not have")
 	errIsPart    = rpc.Errorf(rpc.Usage, "that is the ID of one part of a larger file, and no content ID: fetch the file by its own")
 )
 
@@ -153,6 +154,8 @@ func (l *PartList) copy(ctx context.Context, out *streams.Sink, from, to int64) 
 func (l *PartList) failure(i int64, err error) error {
 	if err == nil {
 		return nil
+	} else if l.Entry.Term.IsTemporary() && errs.CodeOf(err) == rpc.NotFound {
+		return errPartGone
 	}
 	return errs.Because(err, rpc.Unavailable, "part %d of %d", i+1, l.Entry.Parts())
 }
@@ -160,7 +163,9 @@ func (l *PartList) failure(i int64, err error) error {
 // read is [locate.Search.Run] for a reader that is given only locations of what was asked for, and the size that they claim for it.
 func (s *search) read(ctx context.Context, read func(_ context.Context, _ api.Location, size int64) (advanced bool, _ error)) error {
 	var refusal error
-	err := s.Run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
+	var gone, others bool // Anyone can store a list whose parts are gone, so that counts only if there is nothing else.
+	err := s.Run(ctx, func(ctx context.Context, loc api.Location) (_ bool, err error) {
+		defer func() { gone, others = gone || IsPartGone(err), others || !IsPartGone(err) }()
 		size, err := s.sizeAt(ctx, loc)
 		if err == errIsPart {
 			refusal = err
@@ -170,8 +175,14 @@ func (s *search) read(ctx context.Context, read func(_ context.Context, _ api.Lo
 		}
 		return read(ctx, loc, size)
 	})
+	if err != nil && gone && !others && ctx.Err() == nil {
+		return api.ErrPartExpired
+	}
 	return cmp.Or(refusal, err)
 }
+
+// IsPartGone reports whether a read of one temporary list failed for a part that the keepers are sure not to have.
+func IsPartGone(err error) bool { return errors.Is(err, errPartGone) }
 
 // sizeAt returns the size that a location claims for what is searched for, or why it cannot serve.
 func (s *search) sizeAt(ctx context.Context, loc api.Location) (_ int64, err error) {

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -18,6 +21,7 @@ type Piece struct {
 	listing.Extent
 	Name     *slot.Name // whose listing it was read from, if any
 	StoredBy *Names     // that uploaded it, if it was not read from a listing
+	Began    *time.Time // when that upload did, if it has a term
 	Unstored []byte     // its bytes, until they are packed
 }
 
@@ -32,15 +36,16 @@ func (p Piece) IsUnstored() bool { return p.Unstored != nil }
 // Holder returns the stored file or version that has the piece.
 func (p Piece) Holder() Stored {
 	if p.Version > 0 {
-		return Stored{p.Name.Version(p.Version).ID(), p.Root}
+		return Stored{CID: p.Name.Version(p.Version).ID(), Root: p.Root}
 	}
-	return Stored{p.File, p.Root}
+	return Stored{p.File, p.Root, p.Term}
 }
 
 // Stored is a file or a version, with its root.
 type Stored struct {
 	CID  slot.ContentID
 	Root slot.Hash
+	Term settings.Term
 }
 
 // CopyPieces writes a range of some pieces, taken end to end, to w.
@@ -81,7 +86,7 @@ func (ns *Names) copyWhole(ctx context.Context, p Piece, w io.Writer, from, to i
 	case out.Err() != nil:
 		return out.Err()
 	}
-	return AsDependency(err)
+	return AsDependency(api.OfTerm(p.Term, err))
 }
 
 var errTooLong = errors.New("there are more bytes than expected")

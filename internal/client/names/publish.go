@@ -46,7 +46,7 @@ func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ erro
 	if err := n.storeVersion(ctx, v, encoded); err != nil {
 		return commitOutcome{v.Tried, v.Contended}, err
 	}
-	ns.cache.versions.add(Stored{v.Statement.ID(), v.Ref.Root}, encoded, cap(encoded))
+	ns.cache.versions.add(Stored{CID: v.Statement.ID(), Root: v.Ref.Root}, encoded, cap(encoded))
 	if s, err := ns.versionAt(ctx, n.ID, v.Ref); err == nil {
 		n.remember(*s, 0)
 	}

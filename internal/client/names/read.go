@@ -41,7 +41,7 @@ var errOtherVersion = errors.New("it is another version with the same number")
 
 // versionBytes returns a version whose signature holds. The caller must not change it.
 func (ns *Names) versionBytes(ctx context.Context, name slot.Name, ref slot.VersionRef) ([]byte, error) {
-	stored := Stored{name.Version(ref.Number).ID(), ref.Root}
+	stored := Stored{CID: name.Version(ref.Number).ID(), Root: ref.Root}
 	return ns.cache.versions.get(ctx, stored, func() ([]byte, int, error) {
 		var b streams.Appender
 		s := ns.finder.NewSearch(stored.CID, ref.Root)
@@ -126,9 +126,10 @@ func (ns *Names) nodeBytes(ctx context.Context, cid slot.ContentID) ([]byte, err
 }
 
 // AsDependency rewords the error of a file that a name points at. That such a file is unknown says nothing of whether
-// a key exists, or of whether the name must be resumed, and a bad ID there is no mistake of the caller's.
+// a key exists, or of whether the name must be resumed, and a bad ID there is no mistake of the caller's. The end of a term stays as it is.
 func AsDependency(err error) error {
 	switch {
+	case errors.Is(err, api.ErrExpired):
 	case errs.CodeOf(err) == rpc.NotFound || errors.Is(err, api.ErrCatalogLost):
 		return rpc.Errorf(rpc.Unavailable, "a file that the name needs is missing: %v", err)
 	case errs.CodeOf(err) == rpc.Usage:

@@ -121,7 +121,7 @@ func (bs *batcher) join(file *encodedFile) (_ *batch, first bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	size, b := file.slotSize(), bs.forming
-	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code; first {
+	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code || file.entry.Term != b.files[0].entry.Term; first {
 		b = bs.begin()
 	}
 	b.files, b.room = append(b.files, file), b.room-size

@@ -93,7 +93,7 @@ func (w *partWriter) store(number int, start int64, r io.ReaderAt, size int64, l
 		letNext()
 	}
 	o, sent, pace := w.options, int64(0), partPace{size: size}
-	o.as, o.Root, o.Acked, o.Following = slot.PartAt(start), new(slot.Hash), new(Copy), w.following
+	o.as, o.Root, o.Acked, o.Ends, o.Following = slot.PartAt(start), new(slot.Hash), new(Copy), new(time.Time), w.following
 	o.Progress = func(done, _ int64) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -171,7 +171,7 @@ func (w *partWriter) finish(ctx context.Context) (slot.ContentID, error) {
 // cause, and adds what the store has left behind.
 func (w *partWriter) giveUp(cause error) error {
 	err := cmp.Or(w.stores.Wait(), cause)
-	if w.stored == 0 {
+	if w.stored == 0 || w.options.Term.IsTemporary() {
 		return err
 	}
 	return fmt.Errorf("%w (parts stored so far: %d. They stay, count against the quota, and are not sent again if the store is repeated)", err, w.stored)

@@ -99,7 +99,7 @@ func (u *Uploader) putEachPart(ctx context.Context, r io.ReaderAt, size int64, o
 	}
 	w := newWriter(nil, nil)
 	cid, err := w.addAll(ctx, r)
-	if errs.CodeOf(err) != rpc.Denied {
+	if errs.CodeOf(err) != rpc.Denied || o.Term.IsTemporary() {
 		return cid, err
 	}
 	free := u.knownParts(ctx, r, w.begun, size)
@@ -119,14 +119,16 @@ func (w *partWriter) addAll(ctx context.Context, r io.ReaderAt) (slot.ContentID,
 	return w.finish(ctx)
 }
 
-// knownParts returns the sizes of a file's parts, from an offset on, of which the swarm has a copy.
+// knownParts returns the sizes of a file's parts, from an offset on, of which the swarm has a permanent copy.
 // It reads no further if it has neither the first nor the last of those, so a new file is still refused at once.
 func (u *Uploader) knownParts(ctx context.Context, r io.ReaderAt, from, size int64) map[int64]int64 {
 	known, partSize := map[int64]int64{}, u.core.PartSize()
 	isKnown := func(start int64) bool {
 		if id, err := hashPart(ctx, r, start, min(partSize, size-start)); err == nil {
-			for range u.finder.LocationsOf(ctx, id) {
-				return true
+			for loc := range u.finder.LocationsOf(ctx, id) {
+				if !loc.Place.Entry.Term.IsTemporary() {
+					return true
+				}
 			}
 		}
 		return false
@@ -155,7 +157,7 @@ func mayHaveWholeFiles(network identity.Set) bool {
 func (u *Uploader) putIfStoredWhole(ctx context.Context, network identity.Set, cid slot.ContentID, r io.ReaderAt, size int64, o Options) (slot.ContentID, error) {
 	var claimed []slot.Entry
 	for loc := range u.finder.LocationsOf(ctx, cid) {
-		if e := loc.Place.Entry; e.Kind == slot.File && e.Size == size && network.HasHadCode(e.Code) {
+		if e := loc.Place.Entry; e.Kind == slot.File && e.Size == size && e.Term == o.Term && network.HasHadCode(e.Code) {
 			claimed = append(claimed, e)
 		}
 	}

@@ -79,7 +79,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (slot.Conten
 // runUnder is [store.run] under one code. It returns [errRecode] if a keeper asks for another.
 func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, size int64) (slot.ContentID, error) {
 	entry := s.options.as
-	entry.Size, entry.Code = size, code
+	entry.Size, entry.Code, entry.Term = size, code, s.options.Term
 	if hosts := int(entry.Code.N); !isSmall(entry) && s.core.MaxConns < hosts {
 		return slot.ContentID{}, rpc.Errorf(rpc.Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.core.MaxConns)
 	}
@@ -103,6 +103,9 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 		defer leave()
 		s.mayTakeTurn = wasCrowded
 		err = s.storeInBatch(ctx)
+	}
+	if err == nil {
+		err = s.options.noteEnd()
 	}
 	switch {
 	case err == nil:

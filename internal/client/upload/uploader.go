@@ -7,6 +7,7 @@
 //	small files         batch.go
 //	large files         putparts.go, partwriter.go, spool.go
 //	a name's version    version.go
+//	a term              term.go
 package upload
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/scatter"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
@@ -87,12 +89,15 @@ type Options struct {
 	ReadBack  bool
 	FileName  string
 	Searched  bool // for secrets, by the caller
+	Term      settings.Term
 
 	// These are told of the acknowledgement.
 	Root      *slot.Hash
 	Acked     *Copy
+	Ends      *time.Time // is left alone for a permanent file
 	PartAcked func(offset int64, acked Copy)
 
+	began   time.Time    // when the upload did, if it has a term
 	as      slot.Entry   // gives the kind and the parameter
 	onlyAs  []slot.Entry // if there are any, a file that encodes as none of them is not offered
 	version *Version     // nil unless it is a version of a name
@@ -102,6 +107,6 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Progress: func(_, _ int64) {}, Unchanged: func() error { return nil }, Following: func() int64 { return 0 },
-		Root: new(slot.Hash), Acked: new(Copy), PartAcked: func(int64, Copy) {},
+		Root: new(slot.Hash), Acked: new(Copy), Ends: new(time.Time), PartAcked: func(int64, Copy) {},
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -49,6 +50,7 @@ const (
 type storedCopy struct {
 	api.Location
 	file  int            // in the batch
+	term  settings.Term  // that the caller gave for it
 	slots []UnprovedSlot // by index; one that is proved has no reason
 
 	proved  atomic.Int64

@@ -11,10 +11,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
+
+// A report is on the copies of one term. For a bare ID those are the permanent ones, if the keepers know of any, and the report says if
+// they are not. For a [Stored], and so for each part of a file, it is on none that does not count.
 
 // Stat reads a file in full only if the keepers' report may be on other bytes.
 func (vf *Verifier) Stat(ctx context.Context, cid slot.ContentID) (api.FileReport, error) {
@@ -22,10 +26,23 @@ func (vf *Verifier) Stat(ctx context.Context, cid slot.ContentID) (api.FileRepor
 	if err != nil {
 		return report, err
 	}
+	return vf.readIfInDoubt(ctx, cid, report)
+}
+
+// StatStored is [Verifier.Stat] for the copies that count for a file. It takes no notice of its root.
+func (vf *Verifier) StatStored(ctx context.Context, file Stored) (api.FileReport, error) {
+	report, err := vf.reportThatCounts(ctx, file)
+	if err != nil {
+		return report, err
+	}
+	return vf.readIfInDoubt(ctx, file.CID, report)
+}
+
+func (vf *Verifier) readIfInDoubt(ctx context.Context, cid slot.ContentID, report api.FileReport) (api.FileReport, error) {
 	if len(report.Roots) == 0 && report.Kind != slot.PartList && (!seemsReadable(report) || vf.roots.has(cid, report.Root, report.Size)) {
 		return report, nil
 	}
-	return vf.authenticateFile(ctx, cid, report, vf.Stat)
+	return vf.authenticateFile(ctx, cid, report, vf.StatStored)
 }
 
 // ReadAndStat reads the copies under a content ID until it finds the file's own, and reports on that.
@@ -34,7 +51,15 @@ func (vf *Verifier) ReadAndStat(ctx context.Context, cid slot.ContentID) (api.Fi
 	if err != nil {
 		return api.FileReport{}, err
 	}
-	return vf.authenticateFile(ctx, cid, report, vf.ReadAndStat)
+	return vf.authenticateFile(ctx, cid, report, vf.readAndStatPart)
+}
+
+func (vf *Verifier) readAndStatPart(ctx context.Context, part Stored) (api.FileReport, error) {
+	report, err := vf.reportThatCounts(ctx, part)
+	if err != nil {
+		return api.FileReport{}, err
+	}
+	return vf.authenticateFile(ctx, part.CID, report, vf.readAndStatPart)
 }
 
 func seemsReadable(report api.FileReport) bool {
@@ -47,7 +72,7 @@ func (vf *Verifier) QuickStat(ctx context.Context, cid slot.ContentID) (api.File
 	if err != nil || report.Kind != slot.PartList {
 		return report, err
 	}
-	inParts, err := vf.statInParts(ctx, cid, report, vf.keepersReport)
+	inParts, err := vf.statInParts(ctx, cid, report, vf.reportThatCounts)
 	if other := slices.IndexFunc(report.Roots, isNoPartList); other >= 0 && !seemsReadable(inParts) { // The list may be a squatter's.
 		return vf.StatRoot(ctx, api.RootRequest{CID: cid, Root: report.Roots[other].Root})
 	}
@@ -57,6 +82,19 @@ func (vf *Verifier) QuickStat(ctx context.Context, cid slot.ContentID) (api.File
 // keepersReport returns the report on whichever entry under an ID is worst off.
 func (vf *Verifier) keepersReport(ctx context.Context, cid slot.ContentID) (api.FileReport, error) {
 	return askForReport(ctx, vf, api.Stat, cid)
+}
+
+// reportThatCounts is [Verifier.keepersReport] among the copies that count for a file.
+func (vf *Verifier) reportThatCounts(ctx context.Context, file Stored) (report api.FileReport, err error) {
+	if file.Term.IsTemporary() {
+		report, err = vf.StatRoot(ctx, api.RootRequest{CID: file.CID, Term: file.Term})
+	} else {
+		report, err = vf.keepersReport(ctx, file.CID)
+	}
+	if err == nil && !file.counts(report.Term) {
+		return api.FileReport{}, onlyTemporary(report.Term)
+	}
+	return report, api.OfTerm(file.Term, err)
 }
 
 // StatRoot returns the keepers' report on one root of a file.
@@ -113,7 +151,7 @@ func (vf *Verifier) canRead(ctx context.Context, report api.FileReport) bool {
 
 // authenticateReport turns a keeper's report on some roots, which it must list, into one on the file. It reads no list of parts.
 func (vf *Verifier) authenticateReport(ctx context.Context, cid slot.ContentID, report api.FileReport) (_ api.FileReport, err error) {
-	genuine, found := vf.authenticateRoots(ctx, cid)
+	genuine, found := vf.authenticateRoots(ctx, cid, report.Term)
 	if found != (slot.Hash{}) {
 		if report, err = vf.StatRoot(ctx, api.RootRequest{CID: cid, Root: found}); err != nil {
 			return api.FileReport{}, err
@@ -150,14 +188,14 @@ type rootAndSize struct {
 	size int64
 }
 
-// authenticateRoots reads the copies under a content ID until one is genuine. It
+// authenticateRoots reads the copies under a content ID and a term until one is genuine. It
 // returns what it learned of each root, and the genuine one, or else a wrongly encoded one that gave the content.
-func (vf *Verifier) authenticateRoots(ctx context.Context, cid slot.ContentID) (genuine map[rootAndSize]bool, found slot.Hash) {
+func (vf *Verifier) authenticateRoots(ctx context.Context, cid slot.ContentID, term settings.Term) (genuine map[rootAndSize]bool, found slot.Hash) {
 	genuine = map[rootAndSize]bool{}
 	refuted := map[slot.Entry]bool{}
 	for loc := range vf.finder.LocationsOf(ctx, cid) {
 		entry := loc.Place.Entry
-		if refuted[entry] || entry.Kind == slot.PartList {
+		if refuted[entry] || entry.Kind == slot.PartList || entry.Term != term {
 			continue
 		}
 		if err := vf.core.Gatherer.Authenticate(ctx, loc, io.Discard); err == nil {

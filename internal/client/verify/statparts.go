@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -21,7 +23,7 @@ import (
 const statWidth = 8
 
 // A statFunc reports on one ID.
-type statFunc func(context.Context, slot.ContentID) (api.FileReport, error)
+type statFunc func(context.Context, Stored) (api.FileReport, error)
 
 // healthOf orders the states of a file from worst to best.
 func healthOf(state string) int {
@@ -59,7 +61,7 @@ func (vf *Verifier) statInParts(ctx context.Context, cid slot.ContentID, told ap
 		told.Size, told.Root = 0, slot.Hash{} // They are the list's. Without it, the file's are not known.
 		return told, nil
 	}
-	list := vf.findPartList(ctx, cid, alone)
+	list := vf.findPartList(ctx, cid, told.Term, alone)
 	if list == nil {
 		return api.FileReport{}, errs.Interrupted(ctx, rpc.Errorf(rpc.Unavailable, "no list of parts that can be read now is that of %v; try again later", cid))
 	}
@@ -72,9 +74,9 @@ func (vf *Verifier) statInParts(ctx context.Context, cid slot.ContentID, told ap
 
 // findPartList returns the list that is proved to be the file's, or nil. If the ID has no other root,
 // it also returns a list whose last part cannot be read, so that a report can say which parts are lost.
-func (vf *Verifier) findPartList(ctx context.Context, cid slot.ContentID, alone bool) *fetch.PartList {
+func (vf *Verifier) findPartList(ctx context.Context, cid slot.ContentID, term settings.Term, alone bool) *fetch.PartList {
 	for loc := range vf.finder.LocationsOf(ctx, cid) {
-		if loc.Place.Entry.Kind != slot.PartList {
+		if loc.Place.Entry.Kind != slot.PartList || loc.Place.Entry.Term != term {
 			continue
 		}
 		list, err := vf.lists.ReadPartList(ctx, loc)
@@ -94,13 +96,16 @@ func addParts(ctx context.Context, l *fetch.PartList, report api.FileReport, sta
 	asking.SetLimit(statWidth)
 	for i := range l.Entry.Parts() {
 		asking.Go(func() error {
-			part, err := statPart(ctx, l.ID(i))
+			part, err := statPart(ctx, Stored{CID: l.ID(i), Term: l.Entry.Term})
 			part, err = asState(ctx, part, err)
 			parts[i], roots[i] = api.PartReport{CID: l.ID(i), Offset: l.Start(i), Size: l.SizeOf(i), State: part.State}, part.Root
 			mu.Lock()
 			defer mu.Unlock()
 			if cmp.Or(cmp.Compare(healthOf(part.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
 				worst, worstAt = part, i
+			}
+			if part.Term.IsTemporary() && part.Ends.Before(report.Ends) {
+				report.Left, report.Ends = part.Left, part.Ends
 			}
 			allRead = allRead && part.Genuine != nil && *part.Genuine
 			return err
@@ -122,7 +127,7 @@ func addParts(ctx context.Context, l *fetch.PartList, report api.FileReport, sta
 // asState takes the outcome for one of several files. What is wrong with that one alone is a state, and no error.
 func asState(ctx context.Context, report api.FileReport, err error) (api.FileReport, error) {
 	switch {
-	case err == nil || ctx.Err() != nil || errors.Is(err, api.ErrNoKeeper):
+	case err == nil || ctx.Err() != nil || errors.Is(err, api.ErrNoKeeper) || errors.Is(err, api.ErrExpired):
 	case errs.CodeOf(err) == rpc.NotFound:
 		return api.FileReport{State: api.FileLost, Slots: []api.SlotReport{}}, nil
 	case errs.CodeOf(err) == rpc.Unavailable:
@@ -132,7 +137,9 @@ func asState(ctx context.Context, report api.FileReport, err error) (api.FileRep
 }
 
 // Worst returns the index and the report of whichever of some files is worst off. There must be at least one.
+// It leaves out those that have expired, and then returns [api.ErrExpired] beside the rest.
 func Worst(ctx context.Context, files int, stat func(_ context.Context, i int) (api.FileReport, error)) (int, api.FileReport, error) {
+	expired := 0
 	var mu sync.Mutex
 	worst, worstAt := api.FileReport{State: api.FileWhole}, files
 	asking, ctx := errgroup.WithContext(ctx)
@@ -143,7 +150,10 @@ func Worst(ctx context.Context, files int, stat func(_ context.Context, i int) (
 			report, err = asState(ctx, report, err)
 			mu.Lock()
 			defer mu.Unlock()
-			if cmp.Or(cmp.Compare(healthOf(report.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
+			if errors.Is(err, api.ErrExpired) {
+				expired++
+				return nil
+			} else if cmp.Or(cmp.Compare(healthOf(report.State), healthOf(worst.State)), cmp.Compare(i, worstAt)) < 0 {
 				worst, worstAt = report, i
 			}
 			return err
@@ -151,6 +161,10 @@ func Worst(ctx context.Context, files int, stat func(_ context.Context, i int) (
 	}
 	if err := asking.Wait(); err != nil {
 		return 0, api.FileReport{}, err
+	} else if expired == files {
+		return 0, api.FileReport{}, rpc.Errorf(rpc.Usage, "there is nothing to report on, as all of the files have expired")
+	} else if expired > 0 {
+		return worstAt, worst, fmt.Errorf("%d of the stored files are left out: %w", expired, api.ErrExpired)
 	}
 	return worstAt, worst, nil
 }

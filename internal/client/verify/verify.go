@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/locate"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -36,6 +37,15 @@ const (
 type Stored struct {
 	CID  slot.ContentID
 	Root slot.Hash // zero if it is not known
+	Term settings.Term
+}
+
+// counts reports whether a copy under some term may stand for the file. A root is only a hint, so nothing
+// else keeps a temporary copy from passing for a permanent one.
+func (f Stored) counts(term settings.Term) bool { return term == f.Term || !term.IsTemporary() }
+
+func onlyTemporary(term settings.Term) error {
+	return rpc.Errorf(rpc.Unavailable, "the only copy that was found is temporary, and does not count unless its term of %v is given, as with --keep: store it again to keep it for good", term)
 }
 
 // Verdict is what [Verifier.Verify] found of one file.
@@ -74,9 +84,9 @@ const (
 func (vf *Verifier) Verify(ctx context.Context, files []Stored, depth Depth) iter.Seq[Verdict] {
 	return func(yield func(Verdict) bool) {
 		for batch := range slices.Chunk(files, verifyBatch) {
-			for _, verdict := range vf.verifyBatch(ctx, batch, depth) {
+			for i, verdict := range vf.verifyBatch(ctx, batch, depth) {
 				if verdict.Err != nil {
-					verdict.Err = errs.Interrupted(ctx, verdict.Err)
+					verdict.Err = errs.Interrupted(ctx, api.OfTerm(batch[i].Term, verdict.Err))
 				}
 				if !yield(verdict) {
 					return
@@ -102,7 +112,7 @@ func (vf *Verifier) verifyBatch(ctx context.Context, files []Stored, depth Depth
 	verdicts, pages := vf.locateAll(ctx, cids)
 	for i, f := range files {
 		verdicts[i].Root = f.Root
-		pages[i].Locations = rootFirst(pages[i].Locations, f.Root) // The known root is the cheap one to check.
+		pages[i].Locations = rootFirst(pages[i].Locations, f) // The known root is the cheap one to check.
 	}
 	readable := make([]*slot.Entry, len(files)) // the entry of each file's best copy, if that can be read
 	for {
@@ -113,10 +123,17 @@ func (vf *Verifier) verifyBatch(ctx context.Context, files []Stored, depth Depth
 				if !ok {
 					break
 				}
-				// A file has one root under each code and kind, so the others need not be tried.
-				if own, entry := readable[i], loc.Place.Entry; own == nil || own.Code != entry.Code || own.Kind != entry.Kind || own.Root == entry.Root {
+				own, entry := readable[i], loc.Place.Entry
+				if !files[i].counts(entry.Term) {
+					if verdicts[i].N == 0 {
+						verdicts[i].Err = onlyTemporary(entry.Term)
+					}
+					continue
+				}
+				// A file has one root under each code, kind and term, so the others need not be tried.
+				if own == nil || own.Code != entry.Code || own.Kind != entry.Kind || own.Term != entry.Term || own.Root == entry.Root {
 					stored := newStoredCopy(i, loc)
-					stored.unheard = locate.AwaitsHosts(pages[i].Whereabouts, loc)
+					stored.term, stored.unheard = files[i].Term, locate.AwaitsHosts(pages[i].Whereabouts, loc)
 					copies = append(copies, stored)
 					break
 				}
@@ -140,12 +157,13 @@ func proofBytes(copies []*storedCopy) (bytes int64) {
 	return bytes
 }
 
-// rootFirst returns the locations under a root, and then the others. It overwrites all.
-func rootFirst(all []api.Location, root slot.Hash) []api.Location {
-	under := func(loc api.Location) bool { return loc.Place.Entry.Root == root }
-	return slices.Concat(
-		slices.DeleteFunc(slices.Clone(all), func(loc api.Location) bool { return !under(loc) }),
-		slices.DeleteFunc(all, under))
+// rootFirst returns the locations under a file's root, then those under its term, and then the others. It overwrites all.
+func rootFirst(all []api.Location, f Stored) []api.Location {
+	rank := func(loc api.Location) int {
+		return slices.Index([]bool{loc.Place.Entry.Root == f.Root, loc.Place.Entry.Term == f.Term, true}, true)
+	}
+	slices.SortStableFunc(all, func(a, b api.Location) int { return rank(a) - rank(b) })
+	return all
 }
 
 // judgeAll judges copies that have been challenged, at most one of each file. A copy that is its file's

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/client/locate"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -22,11 +23,17 @@ func (vf *Verifier) judgeInParts(ctx context.Context, stored *storedCopy, known 
 	if err != nil {
 		verdict.Proved, verdict.Unproved = 0, nil // The list's proofs say nothing of the file.
 		verdict.Err = errs.Because(err, rpc.Unavailable, "its list of parts was proved, but the file could not be read: verify it again, and store it again if you have it")
+		if fetch.IsPartGone(err) {
+			verdict.Err = api.ErrPartExpired
+		}
 		return verdict
 	}
-	parts := vf.verifyParts(ctx, list, known, depth)
+	parts := vf.verifyParts(ctx, list, known, stored.term, depth)
 	for i, part := range parts {
-		if part.Err != nil && part.compare(verdict) < 0 {
+		if errs.CodeOf(part.Err) == rpc.NotFound && list.Entry.Term.IsTemporary() {
+			verdict.Proved, verdict.Unproved, verdict.Err = 0, nil, api.ErrPartExpired
+			break
+		} else if part.Err != nil && part.compare(verdict) < 0 {
 			code := rpc.Unavailable
 			if part.IsReadable() {
 				code = rpc.Failed
@@ -54,17 +61,17 @@ func rootOfVerdicts(parts []Verdict) slot.Hash {
 
 // verifyParts returns a verdict on each part. A part with only one root is not read in full, as long
 // as the roots of all the parts then give the known one.
-func (vf *Verifier) verifyParts(ctx context.Context, l *fetch.PartList, known slot.Hash, depth Depth) []Verdict {
+func (vf *Verifier) verifyParts(ctx context.Context, l *fetch.PartList, known slot.Hash, term settings.Term, depth Depth) []Verdict {
 	if known != (slot.Hash{}) {
-		verdicts := vf.verifyEach(ctx, l, true, depth)
+		verdicts := vf.verifyEach(ctx, l, term, true, depth)
 		if rootOfVerdicts(verdicts) == known || slices.ContainsFunc(verdicts, func(v Verdict) bool { return !v.IsReadable() }) {
 			return verdicts
 		}
 	}
-	return vf.verifyEach(ctx, l, false, depth)
+	return vf.verifyEach(ctx, l, term, false, depth)
 }
 
-func (vf *Verifier) verifyEach(ctx context.Context, l *fetch.PartList, assumeSoleRoots bool, depth Depth) (verdicts []Verdict) {
+func (vf *Verifier) verifyEach(ctx context.Context, l *fetch.PartList, term settings.Term, assumeSoleRoots bool, depth Depth) (verdicts []Verdict) {
 	ids := make([]slot.ContentID, l.Entry.Parts())
 	for i := range ids {
 		ids[i] = l.ID(int64(i))
@@ -75,18 +82,19 @@ func (vf *Verifier) verifyEach(ctx context.Context, l *fetch.PartList, assumeSol
 			_, pages = vf.locateAll(ctx, some)
 		}
 		for i, id := range some {
-			parts[i] = Stored{CID: id, Root: soleRoot(pages[i])}
+			parts[i] = Stored{CID: id, Root: soleRoot(pages[i], l.Entry.Term), Term: term}
 		}
 		verdicts = append(verdicts, vf.verifyBatch(ctx, parts, depth)...)
 	}
 	return verdicts
 }
 
-// soleRoot returns the root that all of an ID's locations have, or zero.
-func soleRoot(page locate.Answer) slot.Hash {
-	differs := func(loc api.Location) bool { return loc.Place.Entry != page.Locations[0].Place.Entry }
-	if len(page.Locations) == 0 || page.Next != nil || slices.ContainsFunc(page.Locations, differs) {
+// soleRoot returns the root that all of an ID's locations under a term have, or zero.
+func soleRoot(page locate.Answer, term settings.Term) slot.Hash {
+	all := slices.DeleteFunc(slices.Clone(page.Locations), func(loc api.Location) bool { return loc.Place.Entry.Term != term })
+	differs := func(loc api.Location) bool { return loc.Place.Entry != all[0].Place.Entry }
+	if len(all) == 0 || page.Next != nil || slices.ContainsFunc(all, differs) {
 		return slot.Hash{}
 	}
-	return page.Locations[0].Place.Entry.Root
+	return all[0].Place.Entry.Root
 }

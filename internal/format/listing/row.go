@@ -17,6 +17,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -78,6 +79,10 @@ type Extent struct {
 	Length int64     `cbor:"5,keyasint"`
 	// Packed is the BLAKE3 of these bytes alone, if they lie among others. Without it the extent is all of File.
 	Packed slot.ContentID `cbor:"6,keyasint,omitzero"`
+	// Term is that for which File was stored, and EndsS the Unix time until which it is then kept, by the writer's clock. They only
+	// tell readers what to expect: it is the file's own entry that lets it end. Packs and versions have neither.
+	Term  settings.Term `cbor:"-1,keyasint,omitempty"`
+	EndsS int64         `cbor:"7,keyasint,omitempty"`
 }
 
 // IsPacked reports whether e lies among other bytes, in a file or version of at most [MaxSize].
@@ -95,7 +100,9 @@ func (e Extent) isValid() bool {
 	inFile := e.File != slot.ContentID{} && e.Version == 0
 	inVersion := e.File == slot.ContentID{} && e.Version != 0 && e.Root != slot.Hash{}
 	inBounds := e.Offset >= 0 && e.Length > 0 && e.Offset <= maxOffset && e.Length <= maxOffset-e.Offset
-	if e.IsPacked() {
+	if e.Term.Validate() != nil || e.Term.IsTemporary() != (e.EndsS != 0) || e.Term.IsTemporary() && e.IsPacked() {
+		return false
+	} else if e.IsPacked() {
 		return inBounds && e.Offset+e.Length <= MaxSize && (inFile || inVersion || e.isLocal())
 	}
 	return inBounds && inFile && e.Offset == 0
@@ -153,11 +160,13 @@ func (r Row) equal(o Row) bool {
 
 // Weight estimates the bytes that a row takes when encoded. Only writers use it, to decide where to cut.
 func (r Row) Weight() int {
-	const perRow, perExtent, perThirdHash, perPair = 34, 82, 35, 4
+	const perRow, perExtent, perThirdHash, perTerm, perPair = 34, 82, 35, 10, 4
 	weight := perRow + len(r.Key) + perExtent*len(r.Extents) + r.attributeBytes() + perPair*len(r.Meta)
 	for _, e := range r.Extents {
 		if e.IsPacked() && e.File != (slot.ContentID{}) && e.Root != (slot.Hash{}) {
 			weight += perThirdHash
+		} else if e.Term.IsTemporary() {
+			weight += perTerm
 		}
 	}
 	return weight

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -35,7 +37,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		judged = s.judgeMiss(ctx)
 	}
 	v, unlisted := s.View(), s.Catalog.FindUnlisted(cid, 1)
-	copies := s.bestOfEachRoot(v, s.Catalog.Find(cid))
+	copies := ofOneTerm(s.bestOfEachRoot(v, s.Catalog.Find(cid)), req)
 	if session, _ := s.Catalog.Session(); session == 0 || session != v.Session {
 		return api.FileReport{}, node.ErrNoQuorum // we ping no host, and the seats may have moved
 	} else if v.Phase == view.Scanning {
@@ -71,7 +73,9 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		report.State = api.FileUnavailable // as when it is being rescued from those hosts
 	}
 	report.MayLackRoots = v.Phase != view.Complete || s.Catalog.Generation().WordWanted() ||
-		slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
+		slices.ContainsFunc(unlisted, func(f catalog.Found) bool {
+			return f.Place.Entry.Root != report.Root && f.Place.Entry.Term == report.Term
+		})
 	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
 		for _, c := range append([]copyOf{c}, others[:min(len(others), api.MaxRoots-1)]...) {
@@ -81,6 +85,27 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	}
 	report.NowMS = time.Now().UnixMilli()
 	return report, nil
+}
+
+// ofOneTerm returns the copies that a report may be on. A temporary one says nothing of the health of a permanent one.
+func ofOneTerm(copies []copyOf, req api.RootRequest) []copyOf {
+	if len(copies) == 0 {
+		return nil
+	}
+	fitness := func(c copyOf) time.Duration {
+		switch e := c.place.Entry; {
+		case e.Root == req.Root && req.Root != slot.Hash{}:
+			return math.MaxInt64
+		case e.Term == req.Term:
+			return math.MaxInt64 - 1
+		case e.Term == settings.Permanent:
+			return math.MaxInt64 - 2
+		default:
+			return e.Term.Duration()
+		}
+	}
+	term := slices.MaxFunc(copies, func(a, b copyOf) int { return cmp.Compare(fitness(a), fitness(b)) }).place.Entry.Term
+	return slices.DeleteFunc(copies, func(c copyOf) bool { return c.place.Entry.Term != term })
 }
 
 func unlistedError(format string, args ...any) error {

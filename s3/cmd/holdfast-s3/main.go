@@ -25,7 +25,8 @@ const help = `Serve an operator's names as S3 buckets.
 Anyone can read a bucket, and a delete frees no space.
 
 Usage:
-  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]... [--hold-mib N] [--allow-secrets]
+  holdfast-s3 [--config FILE] [--listen ADDR] [--domain NAME]... [--keep BUCKET=TIME]...
+              [--hold-mib N] [--allow-secrets]
   holdfast-s3 credentials [--config FILE] [--json]
   holdfast-s3 version
 
@@ -33,6 +34,8 @@ Flags:
   --config FILE   an operator's config (default $HOLDFAST_CONFIG)
   --listen ADDR   where to serve plain HTTP (default ` + defaultAddr + `)
   --domain NAME   a host name of this front; BUCKET.NAME then serves that bucket
+  --keep BUCKET=TIME
+                  store that bucket's new objects for a term, such as 7d, and not for good
   --hold-mib N    MiB of TMPDIR in which uploads wait to be stored as one file
                   (default 10880); with 0, each part is stored as it comes
   --allow-secrets also store private keys, which anyone can then read for ever
@@ -73,6 +76,7 @@ func main() {
 type command struct {
 	config, listen             string
 	domains                    front.Domains
+	terms                      front.Terms
 	credentials, json, version bool
 	holdMiB                    uint64
 	allowSecrets               bool
@@ -84,6 +88,7 @@ func parse(args []string) (cmd command, _ error) {
 	flags.StringVar(&cmd.config, "config", os.Getenv("HOLDFAST_CONFIG"), "")
 	flags.StringVar(&cmd.listen, "listen", defaultAddr, "")
 	flags.Var(&cmd.domains, "domain", "")
+	flags.Var(&cmd.terms, "keep", "")
 	flags.Uint64Var(&cmd.holdMiB, "hold-mib", front.DefaultHold>>20, "")
 	flags.BoolVar(&cmd.allowSecrets, "allow-secrets", false, "")
 	flags.BoolVar(&cmd.json, "json", false, "")
@@ -128,6 +133,11 @@ func (cmd command) run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	for bucket, term := range cmd.terms {
+		if err := c.CheckTerm(ctx, term); client.CodeOf(err) == client.Usage { // A front starts with no keeper too.
+			return fmt.Errorf("--keep %s: %w", bucket, err)
+		}
+	}
 	c.FollowHosts()
-	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, int64(min(cmd.holdMiB, math.MaxInt64>>20))<<20, cmd.config+".attempts", slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
+	return front.Serve(ctx, c, keys, cmd.listen, cmd.domains, cmd.terms, int64(min(cmd.holdMiB, math.MaxInt64>>20))<<20, cmd.config+".attempts", slog.New(slog.NewTextHandler(logpipe.New(os.Stderr), nil)))
 }

@@ -49,7 +49,7 @@ func TestACompleteThatSucceededUnheardUndoesNoDelete(t *testing.T) {
 	log, logged := io.Pipe()
 	keys := front.Credentials{AccessKey: other.keys.AccessKeyID, SecretKey: other.keys.SecretAccessKey}
 	go func() {
-		logged.CloseWithError(front.Serve(t.Context(), c, keys, "127.0.0.1:0", nil, front.DefaultHold, s.Config+".attempts", slog.New(slog.NewTextHandler(logged, nil))))
+		logged.CloseWithError(front.Serve(t.Context(), c, keys, "127.0.0.1:0", nil, nil, front.DefaultHold, s.Config+".attempts", slog.New(slog.NewTextHandler(logged, nil))))
 	}()
 	first, err := bufio.NewReader(log).ReadString('\n')
 	check(t, err)

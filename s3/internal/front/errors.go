@@ -22,6 +22,10 @@ func (f *front) s3Error(err error) error {
 	if errors.Is(err, client.ErrSecret) {
 		f.log.Warn("a secret was refused", "err", err)
 		return invalidRequest(err.Error())
+	} else if errors.Is(err, client.ErrTooSlow) { // A client would repeat a 500, to no avail.
+		return invalidRequest(err.Error())
+	} else if errors.Is(err, client.ErrExpired) {
+		return s3err.APIError{Code: "Expired", Description: err.Error(), HTTPStatusCode: http.StatusGone}
 	}
 	code, status := "InternalError", http.StatusInternalServerError
 	switch client.CodeOf(err) {

@@ -30,7 +30,7 @@ func (f *front) CreateMultipartUpload(request context.Context, in s3response.Cre
 	attributes.Modified = firstAttemptOf(request)
 	out.Bucket, out.Key = *in.Bucket, *in.Key
 	out.UploadId, err = f.uploads.add(&upload{
-		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, parts: map[int32]*part{},
+		bucket: strings.Clone(*in.Bucket), key: strings.Clone(*in.Key), attributes: attributes, term: f.terms[*in.Bucket], parts: map[int32]*part{},
 		spooled: map[int32]*part{}, partSearch: partSearch{search: f.client.NewSecretSearch(strings.Clone(*in.Key))},
 		algorithm: types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))),
 		kind:      types.ChecksumType(strings.Clone(string(in.ChecksumType))),
@@ -143,7 +143,7 @@ func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMult
 		return err
 	}
 	tried := &completion{parts: digestOf(in.MultipartUpload.Parts), etag: o.Content.ETag(), checksum: parseChecksum(o.Checksum)}
-	err = f.tryToApply(request, u.bucket, writing(request, o))
+	err = f.tryToApply(request, u.bucket, f.writing(request, u.bucket, o))
 	if unsure, ok := errors.AsType[*client.UnsureError](err); ok {
 		tried.version, u.inDoubt = unsure.Version, tried
 	} else if err == nil {
@@ -223,7 +223,7 @@ func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Obj
 	case in.MpuObjectSize != nil && *in.MpuObjectSize != size:
 		err = s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
 	default:
-		o.Content, err = f.storeParts(parts)
+		o.Content, err = f.storeParts(parts, u.term)
 	}
 	return o, err
 }

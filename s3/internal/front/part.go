@@ -29,13 +29,13 @@ type part struct {
 }
 
 // store does nothing if the part has been stored, or is no longer wanted.
-func (p *part) store(ctx context.Context, c *client.Client) error {
+func (p *part) store(ctx context.Context, c *client.Client, term client.Term) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.isStored.Load() {
 		return nil
 	}
-	content, err := c.UploadOpened(ctx, p.spool.File, client.WithoutPacking(), client.WithoutSearch(), client.WithReadBack())
+	content, err := c.UploadOpened(ctx, p.spool.File, client.WithTerm(term), client.WithoutPacking(), client.WithoutSearch(), client.WithReadBack())
 	if p.isDiscarded.Load() {
 		return nil
 	} else if err != nil {

@@ -43,6 +43,7 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if cid := o.Content.Stored().CID; cid != (client.ContentID{}) {
 		httpOf(request).Response.Header.Set(contentIDHeader, cid.String())
 	}
+	tellEnd(request, o.Content)
 	conditions := conditionsOf(request, "")
 	if err := conditions.checkRead(&o); err != nil {
 		return out, o.Content, 0, err
@@ -103,9 +104,13 @@ func (f *front) GetObject(request context.Context, in *s3.GetObjectInput) (*s3.G
 }
 
 func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	get, _, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode, PartNumber: in.PartNumber})
+	get, content, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode, PartNumber: in.PartNumber})
 	if get == nil {
 		return nil, err
+	} else if err == nil && content.IsTemporary() { // Its row stays when it ends, and no clock can say that it has.
+		if err := f.client.CheckEnd(f.life, content); err != nil {
+			return nil, f.s3Error(err)
+		}
 	}
 	out := &s3.HeadObjectOutput{
 		ETag: get.ETag, LastModified: get.LastModified, AcceptRanges: get.AcceptRanges, Metadata: get.Metadata,

@@ -124,7 +124,7 @@ func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*p
 			p.isHeld = true
 			return p, nil
 		} else if isCleared {
-			return f.receive(b, client.WithoutPacking(), client.WithoutSearch())
+			return f.receive(b, client.WithTerm(u.term), client.WithoutPacking(), client.WithoutSearch())
 		}
 		giveBack, freed := f.spoolRoom.take(b.size, isNext)
 		if giveBack != nil {
@@ -258,7 +258,7 @@ func (f *front) storeCleared(u *upload) error {
 		}
 	}
 	u.mu.Unlock()
-	err := f.storeSpooled(parts)
+	err := f.storeSpooled(parts, u.term)
 	u.update(func() {
 		for _, p := range parts {
 			p.isTended = false
@@ -273,12 +273,12 @@ func (f *front) storeCleared(u *upload) error {
 }
 
 // storeSpooled leaves a part in its spool if its store fails, so the sender need not send an acknowledged part again.
-func (f *front) storeSpooled(parts []*part) error {
+func (f *front) storeSpooled(parts []*part, term client.Term) error {
 	stores, ctx := errgroup.WithContext(f.life)
 	stores.SetLimit(spoolsStoredAtOnce)
 	for _, p := range parts {
 		if !p.isStored.Load() && ctx.Err() == nil {
-			stores.Go(func() error { return p.store(f.life, f.client) })
+			stores.Go(func() error { return p.store(f.life, f.client, term) })
 		}
 	}
 	return f.s3Error(cmp.Or(stores.Wait(), f.life.Err()))

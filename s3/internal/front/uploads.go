@@ -28,6 +28,7 @@ type upload struct {
 	id          string
 	bucket, key string
 	attributes  client.Attributes
+	term        client.Term
 	algorithm   types.ChecksumAlgorithm
 	kind        types.ChecksumType
 	began       time.Time

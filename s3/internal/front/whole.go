@@ -3,6 +3,7 @@ package front
 import (
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
 	"hash"
 	"io"
 	"slices"
@@ -65,15 +66,15 @@ func (f *front) holdSpool(u *upload, size int64) *spool {
 }
 
 // storeParts stores the parts that complete an upload, which have been searched. The caller holds the upload's lock.
-func (f *front) storeParts(parts []*part) (client.Content, error) {
+func (f *front) storeParts(parts []*part, term client.Term) (client.Content, error) {
 	if !slices.ContainsFunc(parts, func(p *part) bool { return !p.isHeld || p.isStored.Load() }) {
-		whole, err := f.storeWhole(parts)
-		if err == nil || client.CodeOf(err) != client.Failed {
+		whole, err := f.storeWhole(parts, term)
+		if err == nil || client.CodeOf(err) != client.Failed || errors.Is(err, client.ErrTooSlow) {
 			return whole, f.s3Error(err)
 		}
 		f.log.Warn("an upload could not be stored as one file, so its parts are tried", "err", err) // They need no more of TMPDIR.
 	}
-	if err := f.storeSpooled(parts); err != nil {
+	if err := f.storeSpooled(parts, term); err != nil {
 		return client.Content{}, err
 	}
 	contents := make([]client.Content, len(parts))
@@ -84,7 +85,7 @@ func (f *front) storeParts(parts []*part) (client.Content, error) {
 }
 
 // storeWhole leaves the parts in their spools, for a Complete that is tried again.
-func (f *front) storeWhole(parts []*part) (client.Content, error) {
+func (f *front) storeWhole(parts []*part, term client.Term) (client.Content, error) {
 	var size int64
 	readers, sums := make([]io.Reader, len(parts)), make([][md5.Size]byte, len(parts))
 	for i, p := range parts {
@@ -95,7 +96,7 @@ func (f *front) storeWhole(parts []*part) (client.Content, error) {
 		size += p.size
 	}
 	whole, err := f.client.Upload(f.life, io.MultiReader(readers...),
-		client.WithExpectedSize(size), client.WithoutPacking(), client.WithoutSearch(), client.WithReadBack())
+		client.WithExpectedSize(size), client.WithTerm(term), client.WithoutPacking(), client.WithoutSearch(), client.WithReadBack())
 	return whole.SentInParts(sums...), err
 }
 

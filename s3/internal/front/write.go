@@ -16,8 +16,9 @@ import (
 )
 
 // writing returns the change that gives a key an object, if the request's conditions hold in the version just before.
-func writing(request context.Context, o client.Object) client.Change {
-	change := client.Change{Object: o}
+// Only a bucket with a term takes temporary content, so a copy into any other is refused.
+func (f *front) writing(request context.Context, bucket string, o client.Object) client.Change {
+	change := client.Change{Object: o, Temporary: f.terms[bucket].IsTemporary()}
 	if given := conditionsOf(request, ""); given != (conditions{}) {
 		change.If = given.checkWrite
 	}
@@ -32,16 +33,17 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	if err != nil {
 		return out, err
 	}
-	body, err := f.receive(sent, client.WithFileName(*in.Key))
+	body, err := f.receive(sent, client.WithFileName(*in.Key), client.WithTerm(f.terms[*in.Bucket]))
 	if err != nil {
 		return out, err
 	}
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
 	o.Checksum, o.Modified = body.checksum.String(), firstAttemptOf(request)
-	if err := f.apply(request, *in.Bucket, writing(request, o)); err != nil {
+	if err := f.apply(request, *in.Bucket, f.writing(request, *in.Bucket, o)); err != nil {
 		return out, err
 	}
+	tellEnd(request, o.Content)
 	out.ETag, out.ChecksumType = *quoted(o.Content.ETag()), body.checksum.kind()
 	body.checksum.addTo(&out)
 	return out, nil
@@ -60,7 +62,7 @@ func (f *front) copySource(request context.Context, source string) (bucket strin
 	return bucket, o, conditionsOf(request, ofCopySource).checkSource(&o)
 }
 
-// CopyObject gives another key the same stored bytes, and so the same ETag and checksum.
+// CopyObject gives another key the same stored bytes, and so the same ETag, checksum and end.
 // Within a bucket it copies what the source has in the version just before its own, so it undoes no other write.
 func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, _ error) {
 	bucket, first, err := f.copySource(request, *in.CopySource)
@@ -72,10 +74,11 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	given := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
 
 	began := startOf(request)
-	change, within := writing(request, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
+	change, within := f.writing(request, *in.Bucket, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
 	if within {
 		change.From = first.Key
 	}
+	copied := first.Content
 	change.Describe = func(source, _ *client.Object) (a client.Attributes, _ error) {
 		if !within {
 			source = &first
@@ -93,10 +96,14 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		} else { // A copy that seemed older than its source would be made again at each sync.
 			a.Modified = a.Modified.Add(time.Nanosecond)
 		}
-		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
+		result.ETag, result.LastModified, copied = quoted(a.ETag()), modified(a), source.Content
 		return a, nil
 	}
-	return s3response.CopyObjectOutput{CopyObjectResult: result}, f.apply(request, *in.Bucket, change)
+	if err := f.apply(request, *in.Bucket, change); err != nil {
+		return out, err
+	}
+	tellEnd(request, copied)
+	return s3response.CopyObjectOutput{CopyObjectResult: result}, nil
 }
 
 // deletion of a key that is absent succeeds, whatever its conditions: those of HTTP, and those that S3 adds.
