@@ -152,6 +152,7 @@ func (n *Network) take(newest *identity.Trust, addrOf func(identity.ID) string) 
 	}
 	r.Settings = r.Settings.WithCode(theirs.Code).Pinned()
 	r.Closed, r.RevokedInvitations, r.Sides, r.NoSides = theirs.Closed, theirs.RevokedInvitations, theirs.Sides, theirs.NoSides
+	r.Terms = theirs.Terms
 	if theirs.Scope != identity.Unsigned && theirs.Scope != r.scope() {
 		r.Private = new(theirs.Scope == identity.Private)
 	}

@@ -12,14 +12,14 @@ import (
 
 // Init makes a network in dir, with a keeper at each address. The first
 // members of them embed etcd; zero means as many as is of use. Most seats are for invited hosts.
-// If it is cut off, it can be called again.
-func Init(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
-	return create(dir, record{Settings: settings.Pinned(), Members: members, Closed: true}, addrs)
+// Writers may choose any of the terms. If it is cut off, it can be called again.
+func Init(dir string, settings config.Settings, addrs []string, members int, terms ...Term) (*Network, error) {
+	return create(dir, record{Settings: settings.Pinned(), Members: members, Terms: terms, Closed: true}, addrs)
 }
 
 // InitOpen is [Init] for a network in which guests may take any seat.
-func InitOpen(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
-	return create(dir, record{Settings: settings.Pinned(), Members: members}, addrs)
+func InitOpen(dir string, settings config.Settings, addrs []string, members int, terms ...Term) (*Network, error) {
+	return create(dir, record{Settings: settings.Pinned(), Members: members, Terms: terms}, addrs)
 }
 
 func create(dir string, r record, addrs []string) (*Network, error) {
@@ -126,7 +126,7 @@ func (n *Network) makeKeys(addrs []string) error {
 func finishInit(dir string, asked record) (*Network, error) {
 	if n, err := Open(dir); err == nil && n.record.Unwritten && n.SetNumber() == 1 && n.IsNew() {
 		sameKeepers := slices.EqualFunc(n.record.Keepers, asked.Keepers, func(a, b keeper) bool { return a.Addr == b.Addr })
-		if r := n.record; sameKeepers && r.Settings == asked.Settings && r.Members == asked.Members && r.Closed == asked.Closed {
+		if r := n.record; sameKeepers && r.Settings == asked.Settings && r.Members == asked.Members && r.Closed == asked.Closed && slices.Equal(r.Terms, asked.Terms) {
 			return n, n.FinishWrites()
 		}
 	}

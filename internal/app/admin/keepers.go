@@ -102,6 +102,9 @@ func (r record) validate() error {
 	if r.Members < 1 || r.Members != usefulMembers(r.Members) || r.Members > len(r.Keepers) {
 		return fmt.Errorf("%d of %d keepers cannot be the members: choose 1, 3 or 5, and no more than there are", r.Members, len(r.Keepers))
 	}
+	if err := r.Terms.Validate(); err != nil {
+		return err
+	}
 	taken := map[string]bool{}
 	for i := range r.Keepers {
 		addrs, err := r.addrs(i)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -48,6 +49,8 @@ type record struct {
 	Adding    string               `toml:"adding,omitempty"`    // the ID of one whose config is being written
 	Seeds     []rpc.Peer           `toml:"seeds,omitempty"`     // see [WriteSeeds]
 	Private   *bool                `toml:"private,omitempty"`   // the admin's choice; see [record.scope]
+
+	Terms settings.Terms `toml:"terms,omitempty"` // as in the set
 
 	// A record that has none of these is of an open network.
 	Closed             bool                    `toml:"closed,omitempty"`

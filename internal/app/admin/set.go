@@ -49,7 +49,7 @@ func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
 	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline ||
 		next.Closed != last.Closed || lacksCodes(last, next) || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) ||
-		!next.Sides.Equal(last.Sides) || next.NoSides != last.NoSides || n.lacksChosenScope() {
+		!slices.Equal(next.Terms, last.Terms) || !next.Sides.Equal(last.Sides) || next.NoSides != last.NoSides || n.lacksChosenScope() {
 		n.signAfter(last.Number)
 	}
 }
@@ -83,7 +83,7 @@ func (n *Network) describeSet() identity.Set {
 	set := identity.Set{Code: network.Code, Deadline: network.Deadline, Members: n.record.Members}
 	set.Closed, set.RevokedInvitations = n.record.Closed, n.record.RevokedInvitations
 	set.Sides, set.NoSides = n.record.Sides, n.record.NoSides
-	set.Scope = n.record.scope()
+	set.Scope, set.Terms = n.record.scope(), n.record.Terms
 	set.PartSize = int64(n.record.Settings.PartSize)
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)

@@ -70,7 +70,7 @@ func newRig(b Bench, s config.Settings, keepers, members int) (*rig, error) {
 }
 
 // newRigBy is [newRig] for a network that is made by [admin.Init] or [admin.InitOpen].
-func newRigBy(create func(string, config.Settings, []string, int) (*admin.Network, error), b Bench, s config.Settings, keepers, members int) (_ *rig, err error) {
+func newRigBy(create func(string, config.Settings, []string, int, ...admin.Term) (*admin.Network, error), b Bench, s config.Settings, keepers, members int) (_ *rig, err error) {
 	r := &rig{Bench: b, block: [2]byte{200 + rand.N[byte](50), 8 * rand.N[byte](32)}}
 	if r.settings, err = s.Network(); err != nil {
 		return nil, err
