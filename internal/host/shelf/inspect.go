@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
@@ -24,9 +25,10 @@ type Report struct {
 	Length int64          `json:"length"` // of the body
 	OK     bool           `json:"ok"`     // all of the slot matches the file's root
 
-	Group  group.ID `json:"group"`
-	Order  uint32   `json:"order"` // from the shelf's label; zero if its head is lost
-	Sealed bool     `json:"sealed"`
+	Term   settings.Term `json:"term,omitempty"`
+	Group  group.ID      `json:"group"`
+	Order  uint32        `json:"order"` // from the shelf's label; zero if its head is lost
+	Sealed bool          `json:"sealed"`
 	// Unlisted means that the shelf has a packing list, which omits this slot.
 	Unlisted bool `json:"unlisted,omitempty"`
 }
@@ -95,7 +97,7 @@ func inspectShelf(dir string, id group.ShelfID) ([]Report, error) {
 		}
 		layout := p.Entry.Layout()
 		reports = append(reports, Report{
-			CID: p.Entry.CID, Index: id.Index, OK: err == nil,
+			CID: p.Entry.CID, Term: p.Entry.Term, Index: id.Index, OK: err == nil,
 			File:   filepath.Join(dir, fileName(id)),
 			Offset: SlotsAt + p.Offset + layout.BodyAt(), Length: layout.Body(),
 			Group: id.Group, Order: head.Label.Order, Sealed: head.Sealed(), Unlisted: hasList && !listed.Has(p),
