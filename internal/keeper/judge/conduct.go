@@ -41,7 +41,7 @@ type conduct struct {
 
 // Close ends a challenge that [Host.Due] returned.
 func (h *Host) Close(now Time, id group.ID, o Outcome) {
-	s := h.shelves[id]
+	s := h.shelf(id)
 	s.open, s.owed, s.bare = false, o == Void, o == Excused
 	h.openSlots -= s.slots
 	if h.open--; o != Void {

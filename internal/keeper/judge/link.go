@@ -36,9 +36,9 @@ type backlog struct {
 func (h *Host) SetLink(l Link) { h.link = l }
 
 // weigh brings a shelf's size up to date. It must not be open.
-func (h *Host) weigh(id group.ID, s *shelf) {
+func (h *Host) weigh(s *shelf) {
 	if h.link.Slots != nil {
-		s.slots = h.link.Slots(id)
+		s.slots = h.link.Slots(s.id)
 	}
 }
 

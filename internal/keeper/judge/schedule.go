@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -21,7 +22,10 @@ func (h *Host) mostOpen(shelves int) int {
 
 // schedule is when each of a host's shelves is to be challenged.
 type schedule struct {
-	shelves   map[group.ID]*shelf
+	// shelves has those that the host held at the last round, in the catalog's order, and then any that have left with a challenge
+	// open. A worker walks five million of them in each beat, so they lie side by side, and the walk looks none up.
+	shelves   []shelf
+	byID      []int32 // positions in shelves, by rising ID
 	open      int
 	listed    time.Duration // real; when shelves was last brought up to date
 	through   time.Duration // real; see [Host.ProvedThrough]
@@ -32,6 +36,7 @@ type schedule struct {
 }
 
 type shelf struct {
+	id       group.ID
 	asked    time.Duration // real
 	due      time.Duration // real; when the challenge last asked fell due
 	proved   time.Duration // real; zero if this keeper has not seen it
@@ -46,7 +51,15 @@ type shelf struct {
 	// inherited means that this keeper has yet to challenge the shelf, whose times come from
 	// [Host.Resume].
 	inherited bool
-	listed    bool // scratch, for forgetting shelves that have left
+}
+
+// shelf returns nil for one that is not known. The pointer holds until the next [Host.Due].
+func (h *Host) shelf(id group.ID) *shelf {
+	at, found := slices.BinarySearchFunc(h.byID, id, func(at int32, id group.ID) int { return bytes.Compare(h.shelves[at].id[:], id[:]) })
+	if !found {
+		return nil
+	}
+	return &h.shelves[h.byID[at]]
 }
 
 // Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
@@ -54,17 +67,17 @@ type shelf struct {
 // again when a later time becomes known.
 func (h *Host) Resume(through time.Duration) {
 	h.through = max(h.through, through)
-	for id, s := range h.shelves {
-		if s.inherited {
-			h.inherit(id, s)
+	for i := range h.shelves {
+		if s := &h.shelves[i]; s.inherited {
+			h.inherit(s)
 		}
 	}
 }
 
 // inherit dates a shelf by the last of its turns that is known to have been taken.
-func (h *Host) inherit(id group.ID, s *shelf) {
+func (h *Host) inherit(s *shelf) {
 	s.inherited, s.asked = true, h.through-1 // as a turn at that very time was not taken
-	s.next = s.asked + h.untilTurn(id, s.asked)
+	s.next = s.asked + h.untilTurn(s.id, s.asked)
 	s.sound = s.next - h.period
 }
 
@@ -94,70 +107,72 @@ func (h *Host) Settled() bool {
 // Next come shelves that were hurried, starting with those whose turn a failed keeper may have
 // missed. Last come shelves that had nothing to prove: a dead keeper's open group seems empty
 // until it is sealed, and its files may by then be overdue.
-func (h *Host) Due(now Time, held []group.ID) []group.ID {
+func (h *Host) Due(now Time, held []group.ID) (ids []group.ID) {
 	h.update(now, held)
-	var due, owed, bare []group.ID
+	var due, owed, bare []waitingShelf
 	var oldest time.Duration
 	fresh := 0 // open, but not for so long that the host seems to be stalling
-	for _, id := range held {
-		switch s := h.shelves[id]; {
+	from := now.Real - h.deadline.ProofBacklog()
+	for i := range held {
+		switch s := &h.shelves[i]; {
 		case s.open:
 			if oldest = max(oldest, now.Real-s.asked); now.Real-s.asked < h.deadline.Recheck() {
 				fresh++
 			}
-		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
-			if due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked); s.inherited {
+		case h.untilTurn(s.id, s.asked) <= now.Real-s.asked:
+			if due, s.due = append(due, waitingShelf{s, s.asked}), s.asked+h.untilTurn(s.id, s.asked); s.inherited {
 				s.due = now.Real // The delay so far is not this keeper's.
 			}
 		case s.owed:
-			owed, s.due = append(owed, id), now.Real
+			owed, s.due = append(owed, waitingShelf{s, h.untilTurn(s.id, from)}), now.Real
 		case s.bare && now.Real-s.asked > h.deadline.Recheck():
-			bare, s.due = append(bare, id), now.Real
+			bare, s.due = append(bare, waitingShelf{shelf: s}), now.Real
 		}
 	}
-	from := now.Real - h.deadline.ProofBacklog()
-	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
-	slices.SortFunc(due, func(a, b group.ID) int {
-		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
-	})
+	slices.SortFunc(owed, func(a, b waitingShelf) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortFunc(due, func(a, b waitingShelf) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.next, b.next)) })
 	room := min(h.window(now, len(held))-fresh, h.mostOpen(len(held))-h.open)
 	pace := 0
 	if oldest > h.deadline.Prompt() && !h.queueGrows(oldest) && !h.Silent(now) && !h.link.Storm {
 		// The host is only late, which must not slow its challenges. They go a little faster than their turns come.
 		pace = 1 + int(float64(len(held))*float64(h.deadline.Beat())/float64(h.period)*3/2)
 	}
-	due = h.admit(now, slices.Concat(due, owed, bare), room, pace)
-	for _, id := range due {
-		h.shelves[id].unqueued = fresh+len(due) <= narrowWindow(len(held))
+	opened := h.admit(now, slices.Concat(due, owed, bare), room, pace)
+	for _, s := range opened {
+		ids, s.unqueued = append(ids, s.id), fresh+len(opened) <= narrowWindow(len(held))
 	}
-	return due
+	return ids
+}
+
+// waitingShelf is one that could be challenged. Among those that wait for the same reason, the lowest rank goes first.
+type waitingShelf struct {
+	*shelf
+	rank time.Duration
 }
 
 // admit opens the first of some challenges, while there is room in the window and the link can answer all that are open in a third
 // of the grace. Up to pace of those that have been put off need only a free link.
-func (h *Host) admit(now Time, waiting []group.ID, room, pace int) (opened []group.ID) {
-	for _, id := range waiting {
-		inWindow := len(opened) < room
-		if !inWindow && (len(opened) >= pace || !h.putOff(now, id)) {
+func (h *Host) admit(now Time, waiting []waitingShelf, room, pace int) (opened []*shelf) {
+	for _, w := range waiting {
+		s, inWindow := w.shelf, len(opened) < room
+		if !inWindow && (len(opened) >= pace || !h.putOff(now, s)) {
 			continue
 		}
-		s := h.shelves[id]
-		h.weigh(id, s)
+		h.weigh(s)
 		busy, takes := h.linkBusyFor(now), h.answerTime(s.slots)
 		if free := busy < h.deadline.Prompt(); !free && (!inWindow || busy+takes > h.deadline.ChallengeLate()) {
 			break
 		}
 		s.asked, s.open, s.inherited = now.Real, true, false
 		h.open, h.openSlots, h.clearAt = h.open+1, h.openSlots+s.slots, now.Real+busy+takes
-		opened = append(opened, id)
+		opened = append(opened, s)
 	}
 	return opened
 }
 
 // putOff reports whether a shelf's turn came half a grace ago.
-func (h *Host) putOff(now Time, id group.ID) bool {
-	asked := h.shelves[id].asked
-	return now.Real-asked-h.untilTurn(id, asked) >= h.deadline.Recheck()
+func (h *Host) putOff(now Time, s *shelf) bool {
+	return now.Real-s.asked-h.untilTurn(s.id, s.asked) >= h.deadline.Recheck()
 }
 
 // window returns how many challenges may be open on the host at once, unless they have waited
@@ -179,35 +194,61 @@ func (h *Host) window(now Time, shelves int) int {
 func narrowWindow(shelves int) int { return max(2, shelves/48) }
 
 // DueSince returns the real time at which an open challenge fell due.
-func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
+func (h *Host) DueSince(id group.ID) time.Duration { return h.shelf(id).due }
 
-// update brings the list of shelves into line with the catalog's. A new shelf
-// has just passed its first proof, and can wait for its turn.
+// update brings the list of shelves into line with the catalog's.
 func (h *Host) update(now Time, held []group.ID) {
-	since, through := cmp.Or(h.listed, now.Real), now.Real
-	h.allSlots = 0
-	for _, id := range held {
-		s := h.shelves[id]
-		if s == nil {
-			s = &shelf{asked: since, sound: since, next: since + h.untilTurn(id, since)}
-			h.weigh(id, s)
-			if h.shelves[id] = s; h.listed == 0 && h.through != 0 {
-				h.inherit(id, s)
-			}
-		}
-		s.listed, s.owed, through = true, s.owed || h.hurry, min(through, s.next)
-		h.allSlots += s.slots
+	if !h.lists(held) {
+		h.relist(cmp.Or(h.listed, now.Real), held)
 	}
-	h.listed, h.through = now.Real, through
-	for id, s := range h.shelves {
-		if !s.listed && !s.open {
-			delete(h.shelves, id)
-		}
-		s.listed = false
+	h.listed, h.through, h.allSlots = now.Real, now.Real, 0
+	for i := range held {
+		s := &h.shelves[i]
+		s.owed, h.through, h.allSlots = s.owed || h.hurry, min(h.through, s.next), h.allSlots+s.slots
 	}
 	if h.hurry {
 		h.hurry, h.lastHurry = false, now.Real
 	}
+}
+
+// lists reports whether the shelves are just those, in that order.
+func (h *Host) lists(held []group.ID) bool {
+	if len(held) != len(h.shelves) {
+		return false
+	}
+	for i, id := range held {
+		if h.shelves[i].id != id {
+			return false
+		}
+	}
+	return true
+}
+
+// relist forgets the shelves that have left, unless a challenge is open. A new shelf has just passed
+// its first proof, at the given time or later, and can wait for its turn.
+func (h *Host) relist(since time.Duration, held []group.ID) {
+	shelves := make([]shelf, len(held))
+	for i, id := range held {
+		s := &shelves[i]
+		if known := h.shelf(id); known != nil {
+			*s, known.open = *known, false // so that only those that have left are open in the old list
+			continue
+		}
+		*s = shelf{id: id, asked: since, sound: since, next: since + h.untilTurn(id, since)}
+		if h.weigh(s); h.listed == 0 && h.through != 0 {
+			h.inherit(s)
+		}
+	}
+	for _, s := range h.shelves {
+		if s.open {
+			shelves = append(shelves, s)
+		}
+	}
+	h.shelves, h.byID = shelves, make([]int32, len(shelves))
+	for i := range h.byID {
+		h.byID[i] = int32(i)
+	}
+	slices.SortFunc(h.byID, func(a, b int32) int { return bytes.Compare(shelves[a].id[:], shelves[b].id[:]) })
 }
 
 // untilTurn returns how long after t the shelf's next turn comes.
@@ -219,18 +260,18 @@ func (h *Host) untilTurn(id group.ID, t time.Duration) time.Duration {
 
 // LastProof returns the real time at which the shelf last passed, or zero.
 func (h *Host) LastProof(id group.ID) time.Duration {
-	if s := h.shelves[id]; s != nil {
+	if s := h.shelf(id); s != nil {
 		return s.proved
 	}
 	return 0
 }
 
 // Covers records which slots the proof that a shelf has just passed was of. Nil means all that it will ever have.
-func (h *Host) Covers(id group.ID, offsets *[]int64) { h.shelves[id].covered = offsets }
+func (h *Host) Covers(id group.ID, offsets *[]int64) { h.shelf(id).covered = offsets }
 
 // LastProofOf is [Host.LastProof] for one slot, which may have come later.
 func (h *Host) LastProofOf(id group.ID, offset int64) time.Duration {
-	if s := h.shelves[id]; s != nil && s.covered != nil {
+	if s := h.shelf(id); s != nil && s.covered != nil {
 		if _, ok := slices.BinarySearch(*s.covered, offset); !ok {
 			return 0
 		}
@@ -241,7 +282,7 @@ func (h *Host) LastProofOf(id group.ID, offset int64) time.Duration {
 // LastSound returns the earliest real time at which the shelf can have been lost, or zero for an
 // unknown shelf. Unlike [Host.LastProof], it counts other keepers' proofs.
 func (h *Host) LastSound(id group.ID) time.Duration {
-	if s := h.shelves[id]; s != nil {
+	if s := h.shelf(id); s != nil {
 		return max(s.proved, s.sound)
 	}
 	return 0
