@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -131,19 +130,6 @@ func TestAHostThatLeftACountIsNotMadeAgain(t *testing.T) {
 		t.Fatal("the host that left has a new folder")
 	}
 	want(t, done, "host", "leave", "--no-wait", "--dir", dir)
-}
-
-// B2253.
-func TestTheHostsOfACountAreToldThatTheyShareADisk(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	_, log := startThreeHosts(t, dir)
-	awaitNthRunning(t, dir, 0)
-	log.await(t, "host started")
-	variables, err := os.ReadFile(filepath.Join("/proc", regexp.MustCompile(`pid=(\d+)`).FindStringSubmatch(log.String())[1], "environ"))
-	if check(t, err); !bytes.Contains(variables, []byte("HOLDFAST_DISK_SHARERS=3\x00")) {
-		t.Error("the first host takes the disk for its own")
-	}
 }
 
 // B2308

@@ -7,15 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ferrowood/holdfast/internal/app/volunteer"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -73,30 +73,29 @@ func TestOneOfAFoldersHostsComesBackWithItsDisk(t *testing.T) {
 	awaitStarts(2)
 }
 
+// B2253.
 func TestHostsThatAreStartedApartOfferTheirDisksRoomOnce(t *testing.T) {
 	t.Parallel()
 	root, port := t.TempDir(), freePorts(9)
 	admin := filepath.Join(root, "network")
 	want(t, done, "init", "--dir", admin, loopback(port))
-	var offered int64
+	startLogged(t, "keeper", "--dir", filepath.Join(admin, "keeper-1"))
 	for i := range 6 {
-		dir := filepath.Join(root, fmt.Sprint("host-", i))
-		startLogged(t, "host", "--dir", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3+i))
-		before(t, time.Now().Add(waitLimit), func() error {
-			for _, r := range lines[volunteer.Report](t, run(t, "host", "status", "--json", "--dir", dir)) {
-				if r.Running != nil && r.Running.Free > 0 {
-					offered += r.Running.Free
-					return nil
-				}
+		startLogged(t, "host", "--dir", filepath.Join(root, fmt.Sprint("host-", i)), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3+i))
+	}
+	var status api.SwarmReport
+	before(t, time.Now().Add(waitLimit), func() error {
+		for _, status = range lines[api.SwarmReport](t, run(t, "status", "--json", "--config", filepath.Join(admin, "operator.toml"))) {
+			if len(status.Hosts) == 6 && !slices.ContainsFunc(status.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good }) {
+				return nil
 			}
-			return errors.New("a host offers no room")
-		})
-	}
+		}
+		return fmt.Errorf("the hosts are %+v", status.Hosts)
+	})
 	free, err := disk.Dir(root).Free()
-	if check(t, err); offered > 2*free {
-		err = fmt.Errorf("the hosts offer %d bytes of %d", offered, free)
+	if check(t, err); status.BytesFree > 2*free || status.BytesFree < free/2 {
+		t.Errorf("the hosts offer %d bytes of %d", status.BytesFree, free)
 	}
-	knownbug.Shows(t, "B2253", err)
 }
 
 // startLogged starts a command that is stopped when the test ends, or has waited too long.

@@ -60,7 +60,7 @@ The lane code would also compute about a quarter of a rebuild's lanes from whole
 - **It gives standbys no credit in a storm,** since a keeper's standbys are unproved, and it does see the uneven seats. So it is pessimistic under outages: 34 minutes, for storms of 6 to 7% that took 16 to 25. `plan --outages home` agrees with the keepers, and admits 1.2 PB.
 - **Room is as it was.** In the harsh storm stores stop near hour 15 ([B490](bugs/b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md)). Its hosts offer twice what they hold, and the model's fullest hosts are then out of room too. So we left that refusal, and `plan` says what to offer.
 - **Room on too few hosts.** `bytes_admissible` counts only room that n distinct hosts could fill. Stores are not refused for [B1985](bugs/b1985-only-n-hosts-have-room.md): if n large hosts take stores, and no host that joins may stop them, then so do n large hosts beside any small ones.
-  [B2253](bugs/b2253-hosts-on-one-disk-each-offered-all-its-room.md) is open too, so `bytes_free` counts a shared disk once for each host that was started apart.
+  A disk that hosts share counts once ([B2253](bugs/b2253-hosts-on-one-disk-each-offered-all-its-room.md)).
 
 ## The simulator
 A tenth of the seeds draw the fault `homes`: half a day of twelve homes' outages, within a deadline and a half. None lasts over seven graces.

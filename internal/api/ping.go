@@ -20,6 +20,8 @@ type PingRequest struct {
 	Generation uint64 `cbor:"5,keyasint,omitempty"`
 	// Keep is the free bytes that uploads must leave for repairs. Only the host's own keeper gives it.
 	Keep *int64 `cbor:"6,keyasint,omitempty"`
+	// KeptOnDisk comes with Keep. It is what the other hosts on the same disk keep.
+	KeptOnDisk int64 `cbor:"35,keyasint,omitempty"`
 	// SaveMark makes the ping fail unless the host has that mark, or a later one, on its disk.
 	SaveMark *identity.Signed[group.Mark]  `cbor:"20,keyasint,omitempty"`
 	Charges  []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"` // to be saved with it
@@ -75,6 +77,9 @@ type PingReply struct {
 	NoTally bool       `cbor:"22,keyasint,omitempty"` // it is new, or has lost the file that had its mark
 	// Unwritable means that it can make no file, though its disk is not full.
 	Unwritable bool `cbor:"64,keyasint,omitempty"`
+	// DiskID is the same for the hosts of one machine that lie on one disk, and FreeOnDisk is what they could take together.
+	DiskID     uint32 `cbor:"35,keyasint,omitempty"`
+	FreeOnDisk int64  `cbor:"36,keyasint,omitempty"`
 	// NoNews means that it has had no [News] for a grace. Every keeper that has a session sends some far more often.
 	NoNews bool `cbor:"80,keyasint,omitempty"`
 

@@ -53,7 +53,7 @@ type Config struct {
 	Keepers []rpc.Peer // any one of them can name the rest
 
 	Space    int64      // most bytes of disk to use; zero for no limit
-	Sharers  int        // hosts on its disk, itself included; zero if no other is known
+	DiskID   uint32     // see [disk.ID]; zero if no other host can be on its disk
 	Traffic  int64      // most bytes to move in a month, as far as taking fewer shelves can ensure that; zero for no limit
 	Up, Down int64      // its link, in bytes a second; zero to have it find the limit
 	Disk     int64      // bytes a second that its disk reads; zero if unknown
@@ -178,8 +178,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.vouchers.set(cfg.Vouchers)
 	h.monthMeter.month, h.taken.counted = h.state.get().Month, h.state.get().Slots
 	store, err := shelf.Open(fsys, shelf.Options{
-		Reserve: true, Sharers: cfg.Sharers,
-		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
+		Reserve: true,
+		Host:    cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
 		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 		h.applyNews(*req.News)
 	}
 	if req.Keep != nil {
-		h.store.KeepForRepairs(*req.Keep)
+		h.store.KeepForRepairs(*req.Keep, req.KeptOnDisk)
 	}
 	if req.SaveMark != nil {
 		h.state.keepCharges(req.Charges)
@@ -61,7 +61,9 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 
 func (h *Host) pingReply() api.PingReply {
 	v := api.PingReply{Boot: h.boot, Disk: h.cfg.Disk, Crowded: h.link.Crowded()}
-	v.Free, _ = h.room()
+	if v.Free, _ = h.room(); h.cfg.DiskID != 0 {
+		v.DiskID, v.FreeOnDisk = h.cfg.DiskID, h.store.FreeOnDisk()
+	}
 	v.Unwritable = h.writes.failing.Load()
 	v.Version, v.Roster = api.ThisVersion(), h.roster.latest(h.cfg.Self.Trust())
 	v.Up, v.Down = h.link.Rates()

@@ -16,6 +16,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // limitSpace restarts some hosts with a limit.
@@ -311,6 +313,49 @@ func TestASmallHostThatJoinsNLargeOnesStopsNoStore(t *testing.T) {
 			_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
 			s.must(err)
 			time.Sleep(s.deadline.Prompt())
+		}
+	})
+}
+
+// sharedDisk has one capacity for the folders of several hosts.
+type sharedDisk struct {
+	capacity int64
+	folders  []*disktest.FS
+}
+
+type onSharedDisk struct {
+	disk.FS
+	*sharedDisk
+}
+
+func (d onSharedDisk) Free() (int64, error) {
+	free := d.capacity
+	for _, folder := range d.folders {
+		free -= folder.Used()
+	}
+	return max(0, free), nil
+}
+
+// B2253. No host has a limit, or is told of the others by whoever starts it.
+func TestHostsThatShareADiskLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, shared := newSwarm(t), &sharedDisk{capacity: 70 << 20}
+		stop(s.hosts...)
+		for _, h := range s.hosts {
+			h.shares, shared.folders = shared, append(shared.folders, h.memory.files)
+		}
+		s.limitSpace(0, s.hosts...)
+		if free := s.anyStatus().BytesFree; free > shared.capacity || free < shared.capacity*3/4 {
+			t.Errorf("status counts %d free bytes on a disk of %d", free, shared.capacity)
+		}
+		s.fill()
+		if used := s.anyStatus().BytesUsed; used < shared.capacity/2 {
+			t.Errorf("the swarm took only %d bytes", used)
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		if lost := s.anyStatus().SlotsLost; lost > 0 {
+			t.Errorf("a deadline after a host has left, %d slots are lost", lost)
 		}
 	})
 }

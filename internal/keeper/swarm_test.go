@@ -69,6 +69,7 @@ type node struct {
 	region    string
 	vouchers  identity.Vouchers    // a host's; change or read them only while it is stopped
 	disk      int64                // the speed that it gives
+	shares    *sharedDisk          // with other hosts, if it is set
 	link      int64                // its limit each way, in bytes a second
 	space     int64                // its limit, if it has one
 	dial      rpc.Dial             // of a keeper, if not the usual
@@ -175,9 +176,12 @@ func (s *swarm) newHost(self *identity.Self, vouchers ...identity.Voucher) *node
 		s.placeHost(h)
 	}
 	h.run = func(ctx context.Context, l net.Listener) error {
-		leaving := h.leaving
+		leaving, files, diskID := h.leaving, h.files(), uint32(0)
+		if h.shares != nil {
+			files, diskID = onSharedDisk{files, h.shares}, 1
+		}
 		node, err := host.New(host.Config{
-			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
+			Self: s.afresh(h.self), DataDir: h.dir, FS: files, DiskID: diskID, Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
 			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers, Leaving: func() bool { return leaving },
 			Vouchers: h.vouchers, SaveVouchers: func(all identity.Vouchers) error { h.vouchers = all; return nil },
 		})

@@ -612,7 +612,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
 | [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a wrong clock gave a wrong count of a host's traffic | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
-| [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts that are started apart on one disk, with no `--space`, each offer all of its room | **partly fixed** |
+| [B2253](b2253-hosts-on-one-disk-each-offered-all-its-room.md) | hosts that are started apart on one disk, with no `--space`, each offered all of its room | fixed |
 | [B2254](b2254-a-new-holder-had-its-predecessors-proof.md) | `stat` gave a slot's new holder its predecessor's proof | fixed |
 | [B2255](b2255-a-resume-pointed-at-bytes-that-were-then-freed.md) | a resume pointed at bytes that their hosts then freed | fixed |
 | [B2256](b2256-one-stalling-host-hid-a-name.md) | one host that stalled made a name unreadable, after many failed writes | fixed |

@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -176,7 +175,7 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 		Space: int64(settings.Space), Traffic: int64(settings.Traffic), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
 		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}
-	cfg.Sharers, _ = strconv.Atoi(os.Getenv(sharersVariable))
+	cfg.DiskID = disk.ID(cfg.DataDir)
 	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {
 		return err
 	}

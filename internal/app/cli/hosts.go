@@ -12,15 +12,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // restartInterval is the least time between two starts of one of a folder's hosts, as in the systemd units.
 const restartInterval = 5 * time.Second
-
-// sharersVariable tells each of a folder's hosts how many of them lie on its disk. Each would otherwise offer the same free bytes.
-const sharersVariable = "HOLDFAST_DISK_SHARERS"
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left. Each may have a disk of its own, so one
 // that fails or is killed holds up no other, and is started again once its disk is there. One that was asked to stop stays so.
@@ -45,7 +41,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 		if err != nil {
 			return err
 		}
-		h := &childHost{dir: config.NthDir(dir, i), siblings: dirs, settings: nth, secret: secret, fleet: processes, log: log}
+		h := &childHost{dir: config.NthDir(dir, i), settings: nth, secret: secret, fleet: processes, log: log}
 		if !slices.Contains(dirs, h.dir) {
 			log.Info("this host has left; for a new one in its place, delete the note and start again", "note", leftNote(h.dir))
 			continue
@@ -74,7 +70,6 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 // childHost is one of a folder's hosts.
 type childHost struct {
 	dir      string
-	siblings []string // the folders of all the hosts, with its own
 	settings config.Host
 	secret   identity.InvitationSecret // of the private invitation that this run was given, if any
 	fleet    *fleet.Fleet
@@ -110,17 +105,6 @@ func (h *childHost) startDue() bool {
 	return h.process == nil || hasKey(h.dir) // One that has run must come back as the same host.
 }
 
-// sharers counts the hosts whose data lies on the same disk as this one's.
-func (h *childHost) sharers() (count int) {
-	own := disk.MountPoint(config.DataDir(h.dir))
-	for _, dir := range h.siblings {
-		if disk.MountPoint(config.DataDir(dir)) == own {
-			count++
-		}
-	}
-	return count
-}
-
 func (h *childHost) start() (err error) {
 	defer func() { h.triedAt, h.startErr = time.Now(), err }()
 	holdfast, err := os.Executable()
@@ -138,7 +122,7 @@ func (h *childHost) start() (err error) {
 		command = append(command, "--space", h.settings.Space.String())
 	}
 	inviteFolder(h.dir, h.settings.Network, h.secret, h.log)
-	process, err := h.fleet.Start(h.dir, command, fleet.FewThreads, fmt.Sprint(sharersVariable, "=", h.sharers()))
+	process, err := h.fleet.Start(h.dir, command, fleet.FewThreads)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,8 @@
 package shelf
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -22,11 +20,11 @@ func TestAStoreOnASharedDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
 		"nothing is held, nor kept": {true, 2 * kept, 2 * kept},
 	} {
 		fsys := disktest.New()
-		r := newRig(t, fsys, Options{Sharers: 7}, 10*kept)
+		r := newRig(t, fsys, Options{}, 10*kept)
 		if !c.empty {
 			r.putAll()
 		}
-		r.store.KeepForRepairs(kept)
+		r.store.KeepForRepairs(kept, 6*min(kept, r.store.Used()))
 		fsys.SetCapacity(fsys.Used() + maxSlack + c.onDisk)
 		if got := r.store.Free(); got > c.free || got < c.free*3/5 {
 			t.Errorf("%s: it offers %d bytes, want %d", name, got, c.free)
@@ -38,12 +36,12 @@ func TestAStoreOnASharedDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
 func TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
 	const kept = 100_000
 	fsys := disktest.New()
-	r := newRig(t, fsys, Options{Sharers: 7}, kept)
-	r.store.KeepForRepairs(kept)
+	r := newRig(t, fsys, Options{}, kept)
+	r.store.KeepForRepairs(kept, 6*kept)
 	fsys.SetCapacity(fsys.Used() + maxSlack + 7*kept)
-	var spent error
 	if forStores := r.store.Free() - kept; forStores > 0 {
-		spent = fmt.Errorf("it offers stores %d bytes of the room for repairs", forStores)
+		t.Errorf("it offers stores %d bytes of the room for repairs", forStores)
+	} else if _, err := r.store.space.reserve(kept/2, forUploads); err != ErrFull {
+		t.Errorf("an upload into that room: %v", err)
 	}
-	knownbug.Shows(t, "B2253", spent)
 }

@@ -28,22 +28,28 @@ const (
 
 // Free returns how many more bytes of slots the store would take. The trash
 // counts as free once it has had its first day, unless it is needed. On a shared disk it leaves out
-// what the others keep for repairs, taking them to be like itself, but any of them may use that for its own.
+// what the others keep for repairs, but any of them may use that for its own.
 func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
-	keptByOthers := (s.space.sharers - 1) * min(s.space.kept, s.space.used)
-	onDisk = max(onDisk-keptByOthers, min(onDisk, maxSlack+s.space.kept))
+	onDisk = s.space.lessOthers(onDisk)
 	trash := s.space.trash.totals()
 	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
 }
 
-// KeepForRepairs sets how many of the free bytes uploads must leave. Rebuilds may take them.
-func (s *Store) KeepForRepairs(bytes int64) {
+func (s *space) lessOthers(onDisk int64) int64 {
+	return max(onDisk-s.keptByOthers, min(onDisk, maxSlack+s.kept))
+}
+
+// FreeOnDisk returns how many more bytes of slots the disk would take, from all the stores on it together.
+func (s *Store) FreeOnDisk() int64 { return max(0, s.space.diskFree()-maxSlack) }
+
+// KeepForRepairs sets how many of the free bytes uploads must leave, and how many more of the disk's are for other stores on it. Rebuilds may take them.
+func (s *Store) KeepForRepairs(bytes, byOthers int64) {
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
-	s.space.kept = bytes
+	s.space.kept, s.space.keptByOthers = bytes, max(0, byOthers)
 }
 
 // NoHoles reports whether the store takes no new slots because it has a limit, and its disk has
@@ -174,21 +180,21 @@ type space struct {
 	limit int64
 	trash *trash
 
-	hasReserve bool  // see [Options.Reserve]
-	sharers    int64 // see [Options.Sharers]
+	hasReserve bool // see [Options.Reserve]
 
 	// reserving is held while the trash is emptied, which is too slow for mu.
 	reserving sync.Mutex
 	untested  bool // for holes, though there is a limit
 
-	mu        sync.Mutex
-	sizes     map[group.ShelfID]int64
-	used      int64 // the sum of sizes
-	others    int64 // the host's own files, as they were at the start
-	reserved  int64 // for writes under way
-	kept      int64 // for repairs; see [Store.KeepForRepairs]
-	fullUntil time.Time
-	noHoles   bool
+	mu           sync.Mutex
+	sizes        map[group.ShelfID]int64
+	used         int64 // the sum of sizes
+	others       int64 // the host's own files, as they were at the start
+	reserved     int64 // for writes under way
+	kept         int64 // for repairs; see [Store.KeepForRepairs]
+	keptByOthers int64
+	fullUntil    time.Time
+	noHoles      bool
 	// overdraft is how far upkeep may go over a lowered limit, until the surplus
 	// has moved. Without it no shelf could be sealed, and all would have to move.
 	overdraft int64
@@ -210,7 +216,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sharers: int64(max(1, opts.Sharers)), sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sizes: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and
@@ -253,6 +259,9 @@ func (s *space) take(n int64, need need) (taken, hopeless bool) {
 	onDisk := s.diskFree()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if need == forUploads {
+		onDisk = s.lessOthers(onDisk)
+	}
 	trash := s.trash.totals()
 	room := s.room(onDisk, trash, need)
 	left := room + trash.reclaimable - n

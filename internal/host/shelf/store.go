@@ -57,8 +57,6 @@ type Options struct {
 	// damaged. Nil means tags that anybody can make.
 	Host  *identity.Self
 	Space int64 // most bytes of disk for shelves and trash; zero for no limit
-	// Sharers is how many stores lie on its disk, itself included. Zero means one.
-	Sharers int
 	// Reserve has the store hold 20 KiB of disk, with which it can mend slots when no block is free.
 	Reserve bool
 	// LastLimit is what [Store.LastLimit] gave before this start; zero if unknown.

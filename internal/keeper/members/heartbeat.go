@@ -223,6 +223,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
 	req.SetNumber = s.Self.Trust().Set().Number
 	req.Keep = new(v.Room.KeptOn(v.Host(record.Num))) // Stores that are placed between two pings all count on the same room.
+	req.KeptOnDisk = v.Room.KeptBeside(v.Host(record.Num))
 	// A keeper that may deny files must hear at once of a copy of it that has been started elsewhere. Others
 	// can wait for the period, or two catalogs would each begin a generation at every beat.
 	if !v.Generation.WordWanted() {
@@ -313,7 +314,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.NoTally = reply.NoTally
 	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
-	p.Unwritable = reply.Unwritable
+	p.Unwritable, p.DiskID, p.FreeOnDisk = reply.Unwritable, reply.DiskID, max(0, reply.FreeOnDisk)
 	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
 	p.Version = reply.Version.Sanitized()

@@ -201,6 +201,7 @@ func (s *Service) Count(v *view.View) {
 		s.Catalog.SetProved(time.Now().Add(through - now.Real))
 	}
 	s.countUnfilled(v)
+	v.ShareDisks()
 	v.Room = v.MeasureRoom(forNewFiles)
 	v.Room.Largest = s.Catalog.LargestShelf()
 	v.Weigh()

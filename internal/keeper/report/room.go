@@ -35,7 +35,7 @@ func shelvesWithNoSpareHost(v *view.View, count catalog.CodeCount) int64 {
 		} else if h.StatusAt.IsZero() {
 			return 0 // It may be a large one.
 		}
-		fits = append(fits, int64(h.Shelves)+min(h.Status.Free/max(1, v.Room.Shelf), count.Groups))
+		fits = append(fits, int64(h.Shelves)+min(h.OwnFree()/max(1, v.Room.Shelf), count.Groups))
 	}
 	if len(fits) <= count.Code.N {
 		return 0

@@ -34,7 +34,7 @@ func (v *View) Headroom(network settings.Network) Headroom {
 	var frees []int64
 	for h := range v.All() {
 		if h.Record.Standing == api.Good && !h.StatusAt.IsZero() {
-			free := min(max(h.Status.Free, 0), maxFree)
+			free := h.OwnFree()
 			frees, hr.Free = append(frees, free), hr.Free+free
 		}
 	}

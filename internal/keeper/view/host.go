@@ -35,6 +35,8 @@ type Status struct {
 	SparesKnown  bool            `cbor:"92,keyasint,omitempty"` // its inventory has been taken since its keeper was long without a quorum
 	NoTally      bool            `cbor:"91,keyasint,omitempty"` // see [api.PingReply.NoTally]
 	Free         int64           `cbor:"8,keyasint"`
+	DiskID       uint32          `cbor:"35,keyasint,omitempty"` // see [api.PingReply.DiskID]
+	FreeOnDisk   int64           `cbor:"36,keyasint,omitempty"`
 	Up           int64           `cbor:"9,keyasint"`
 	Down         int64           `cbor:"10,keyasint"`
 	Disk         int64           `cbor:"11,keyasint,omitempty"`
@@ -95,6 +97,10 @@ type Host struct {
 	StatusAt   time.Time
 	Stale      bool          // no ping has been answered for a grace, whatever Status says
 	Dated      time.Duration // if it is ours, the first count that had this status
+
+	// OfferedTwice is the part of its free bytes that others on its disk offer too, and ShelvesBeside is what those hold. See [View.ShareDisks].
+	OfferedTwice  int64
+	ShelvesBeside int
 
 	// ReadersPeer is where it last answered, which the catalog may have been unable to record.
 	ReadersPeer rpc.Peer

@@ -68,7 +68,7 @@ func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 }
 
 // freeOn returns a host's room. Only whole shelves count.
-func (r Room) freeOn(h *Host) int64 { return min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) }
+func (r Room) freeOn(h *Host) int64 { return h.OwnFree() - h.OwnFree()%max(1, r.Shelf) }
 
 // maxFree keeps the sum of what hosts claim from overflowing.
 const maxFree = 1 << 44
@@ -87,6 +87,11 @@ func (r Room) KeptOn(h *Host) int64 {
 	}
 	shelves := int64(math.Ceil(r.Reserve * float64(h.Shelves-h.Unfilled)))
 	return max(r.Shelf, r.Largest) + max(0, shelves-1)*r.Shelf
+}
+
+// KeptBeside returns the bytes of a host's disk that stores must leave for the other hosts on it.
+func (r Room) KeptBeside(h *Host) int64 {
+	return int64(r.Reserve * float64(h.ShelvesBeside) * float64(r.Shelf))
 }
 
 // forLosses returns the part of [Room.KeptOn] that is not for rebuilds within a grace either. If the silent host

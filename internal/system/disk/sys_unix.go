@@ -3,7 +3,9 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -79,4 +81,13 @@ func nextData(f *os.File, off int64) (int64, error) {
 
 func sameDisk(a, b fs.FileInfo) bool {
 	return a.Sys().(*syscall.Stat_t).Dev == b.Sys().(*syscall.Stat_t).Dev
+}
+
+// deviceOf takes a folder that need not exist yet. One that cannot be read gets a device of its own.
+func deviceOf(dir string) string {
+	var s unix.Stat_t
+	if unix.Stat(cmp.Or(MountPoint(dir), "/"), &s) != nil {
+		return dir
+	}
+	return fmt.Sprint(s.Dev)
 }

@@ -115,3 +115,5 @@ func uncache(*os.File) {}
 func sameDisk(_, _ fs.FileInfo) bool { return true }
 
 func extend(*os.File, int64) {}
+
+func deviceOf(dir string) string { return MountPoint(dir) }
