@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -73,7 +75,6 @@ func wantWatched(t *testing.T, c *catalog.Catalog, least, most time.Duration) {
 func TestManyKeepersRaiseTheClockNoFasterThanOne(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		b, began := newClockBed(t), time.Now()
-		writes := b.client().Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(1))
 		var keepers []*catalog.Catalog
 		notes := map[time.Time]group.Instant{}
 		for id := range byte(8) {
@@ -92,13 +93,13 @@ func TestManyKeepersRaiseTheClockNoFasterThanOne(t *testing.T) {
 				}
 			}
 		}
-		for batch := range writes {
-			for _, e := range batch.Events {
-				if most := 12 + int64(time.Since(began)/(45*time.Second)); string(e.Kv.Key) == clockKey && e.Kv.Version > most {
-					t.Fatalf("over %d writes in %v", most, time.Since(began))
-				}
-			}
-			break
+		stream, err := b.client().GetStream(t.Context(), clockKey)
+		must(t, err)
+		reply, err := clientv3.GetStreamToGetResponse(stream)
+		must(t, err)
+		record := reply.Kvs[slices.IndexFunc(reply.Kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == clockKey })]
+		if most := 12 + int64(time.Since(began)/(45*time.Second)); record.Version > most {
+			t.Errorf("%d writes in %v", record.Version, time.Since(began))
 		}
 	})
 }
