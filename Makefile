@@ -99,8 +99,8 @@ race-s3: bin/race/overlay.json
 # of goroutines in its process, and each of these tests has a whole swarm. Those that last a day
 # of fake time take minutes, so they start first, each in a process of its own.
 KEEPER_LONG = NewKeys(Lose|Have|TakeNoFileAfter)|OlderHostsThatFail|NewlyLeaked|NewHostsReplaceOlder|ALabelTakesNo|IsSpreadOut|SpreadingMovesNo|AFewOfItsPings|StoredDuringAWait
-# This one would take a quarter of an hour. TestOldGuestsTakeNoFileWithANewlyLeakedInvitation runs the same code on fewer hosts.
-KEEPER_TOO_LONG = TestGuestsTakeNoFileHoweverManyAndOld
+# The first would take a quarter of an hour, and the second only adds a day with no keeper. TestOldGuestsTakeNoFileWithANewlyLeakedInvitation runs the same code on fewer hosts.
+KEEPER_TOO_LONG = TestGuestsTakeNoFileHoweverManyAndOld|TestNewKeysDoNotAge
 race-keeper: bin/race/overlay.json
 	$(RACE_TEST) -c -o bin/race/keeper.test ./internal/keeper
 	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' > bin/race/keeper.all

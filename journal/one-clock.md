@@ -7,7 +7,7 @@ A file's term needs a clock too, and there a wrong one would delete data.
 ## The rule
 The catalog has one count, of the time that keepers with a session have watched pass (`catalog/clock.go`). No wall clock goes into it.
 A keeper's reading moves on with its steady clock, or up to what another has written, and it writes on condition that nobody has written since.
-That is one write in 45 s for all keepers together, and it does not move the catalog's mark, so no host writes to its disk for it.
+That is one write in 45 s for all keepers together, and about five more when one starts, and it does not move the catalog's mark, so no host writes to its disk for it.
 
 **The count is never set forward.** It begins at one constant in every new catalog, and goes back with a restore. So a later reading less an earlier one never overstates the time between them,
 whichever histories they are from. A count in a record goes back together with the clock, and a record that is recovered is noted anew.

@@ -64,6 +64,15 @@ func (b clockBed) forge(value []byte) {
 	must(b.t, err)
 }
 
+// writes returns how often the clock has been written.
+func (b clockBed) writes() int64 {
+	stream, err := b.client().GetStream(b.t.Context(), clockKey)
+	must(b.t, err)
+	reply, err := clientv3.GetStreamToGetResponse(stream)
+	must(b.t, err)
+	return reply.Kvs[slices.IndexFunc(reply.Kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == clockKey })].Version
+}
+
 // wantWatched requires a catalog's clock to be within a range of its start.
 func wantWatched(t *testing.T, c *catalog.Catalog, least, most time.Duration) {
 	t.Helper()
@@ -93,13 +102,9 @@ func TestManyKeepersRaiseTheClockNoFasterThanOne(t *testing.T) {
 				}
 			}
 		}
-		stream, err := b.client().GetStream(t.Context(), clockKey)
-		must(t, err)
-		reply, err := clientv3.GetStreamToGetResponse(stream)
-		must(t, err)
-		record := reply.Kvs[slices.IndexFunc(reply.Kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == clockKey })]
-		if most := 12 + int64(time.Since(began)/(45*time.Second)); record.Version > most {
-			t.Errorf("%d writes in %v", record.Version, time.Since(began))
+		before := b.writes()
+		if time.Sleep(10 * 45 * time.Second); b.writes() > before+11 {
+			t.Errorf("%d writes in ten steps", b.writes()-before)
 		}
 	})
 }
