@@ -142,7 +142,7 @@ func (s *Service) joinedBy(label group.Label) group.Instant {
 	}
 	// A day makes a host old. With this bound its other labels seldom need a write.
 	if age = min(age, 2*s.Deadline.Day()); age > 0 {
-		return min(joined, s.Catalog.ClockAtMost().Add(-age))
+		return min(joined, s.Catalog.Clock().Add(-age))
 	}
 	return label.Joined
 }
