@@ -65,6 +65,7 @@ Its large stores were relayed in the calm, and sent directly in the storm. It ha
 - **A host could hang a store** by owning up to blocks and taking that back, or slow it without end by owning up slowly. It is now a host's turn whenever no relay has its next block.
 - **A low `--rate` on a network with a short deadline** had hosts give up before the first stripe was whole. Such a client goes directly.
 - **Timing calls to tell whether hosts are nearby** failed on full processors: loopback seemed 4.4 ms away, and a storm's fill was relayed. The kernel's own time for a connection's handshake now decides.
+- **Always beginning with 16 stripes** cost a minute on an uplink of 1 Mbit/s, where all were given up just before they arrived. Waiting longer for them did not help. The first number now follows from how long the hosts took to open.
 - Deciding at the offer, from the files that had been encoded so far, sent the first small files of a folder directly. Files now count from the start of their store.
 
 ## Promises

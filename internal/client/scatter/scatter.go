@@ -79,6 +79,7 @@ type run struct {
 	ticket  api.Ticket
 	stripes api.Stripes
 	keys    []api.TagKey
+	began   time.Time
 
 	plan     *plan
 	receiver []receiver
@@ -117,10 +118,10 @@ func (s *Sender) Run(ctx context.Context, job Job) error {
 		return err
 	}
 	defer leave()
-	began := time.Now()
+	r.began = time.Now()
 	r.open()
 	if r.loop(); r.err == nil && 2*r.plan.count(func(h *host) bool { return int(h.at.Next) == stripes.Count() }) > stripes.Code.N {
-		s.choice.noteRelayed(stripes, time.Since(began), 2*r.held > r.arrived)
+		s.choice.noteRelayed(stripes, time.Since(r.began), 2*r.held > r.arrived)
 	}
 	return r.err
 }
@@ -232,8 +233,12 @@ func (r *run) beginStripes(now time.Time) (waiting bool) {
 
 // heard takes a host's report.
 func (r *run) heard(index int, at api.Assembly) {
-	now := time.Now()
+	const handshakeTrips, besidesHeads = 4, 3 << 10 // for a new connection, and in a request with its ticket
+	now, wasOpening := time.Now(), r.plan.opened.IsZero()
 	arrived, spread := r.plan.heard(now, index, at)
+	if wasOpening && !r.plan.opened.IsZero() {
+		r.uplink.noteOpening(len(r.Slots)*(len(r.Heads)+besidesHeads), now.Sub(r.began)-handshakeTrips*r.choice.distance())
+	}
 	for _, t := range spread {
 		// A short stripe overtakes long ones on any link.
 		if size, _ := r.stripes.Sizes(t.stripe); 2*size >= erasure.StripeSize || r.uplink.pace().usual == 0 {

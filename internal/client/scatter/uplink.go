@@ -16,6 +16,8 @@ const (
 	// On an idle link a stripe reaches its relay within idleTrips round trips and uploadSlack: two are for a handshake, five
 	// for TCP's slow start, and one for the call. The limit is what the link has carried in aimTrips, so it grows until the link is full.
 	idleTrips, aimTrips, uploadSlack = 8, 10, 50 * time.Millisecond
+	// firstBurst is the most of the link's time that the first stripes may be expected to take.
+	firstBurst = 6 * time.Second
 	// rateMemory is how many times the aim a measure of the link's rate counts, unless a higher one comes.
 	rateMemory = 5
 	// samples is how many stripes' times are remembered.
@@ -72,6 +74,16 @@ func (u *uplink) ask() *turn {
 	u.waiting = append(u.waiting, t)
 	u.grant()
 	return t
+}
+
+// noteOpening takes how long a ticket's first requests waited for the link, beyond their round trips. Until a stripe has
+// arrived, that is all that can keep a slow link from being handed minutes of them.
+func (u *uplink) noteOpening(bytes int, waited time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.arrivals == 0 && waited > 0 {
+		u.limit = max(min(u.limit, int(float64(bytes)*float64(firstBurst)/float64(waited)/erasure.StripeSize)), fewestUploads)
+	}
 }
 
 // size returns the limit.
