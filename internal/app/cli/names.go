@@ -35,7 +35,6 @@ func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	if err = cmp.Or(err, checkFolder(folder, paths)); err != nil {
 		return err
 	}
-	go limitGarbage(ctx, clientGarbage)
 	folder = strings.TrimSuffix(folder, "/")
 	var version uint64
 	var removed []string

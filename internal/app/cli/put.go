@@ -100,6 +100,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 			if err := c.CheckTerm(ctx, *term); client.CodeOf(err) == client.Usage { // The stores wait for keepers by themselves.
 				return err
 			}
+			go limitGarbage(ctx, clientGarbage)
 			job := &bulk.Store{Sink: c, Term: *term, Exclude: globs, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
 			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
