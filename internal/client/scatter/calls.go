@@ -116,6 +116,8 @@ func (r *run) give(index int, stripes []int) {
 
 // encode reads and encodes a stripe for use, which must not keep it. A failure ends the run.
 func (r *run) encode(stripe int, use func(erasure.Codeword)) error {
+	r.encoders <- struct{}{}
+	defer func() { <-r.encoders }()
 	size, _ := r.stripes.Sizes(stripe)
 	buf := buffers.Borrow(r.stripes.Code.CodewordSize(size))
 	defer buffers.GiveBack(buf)

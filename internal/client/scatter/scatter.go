@@ -67,6 +67,9 @@ func New(c *core.Core) *Sender {
 	return &Sender{core: c, uplink: newUplink(c.Throttle.Up), room: &room{maxConns: c.MaxConns, held: map[identity.ID]int{}}}
 }
 
+// maxEncoders keep up with one ticket's hosts. Each holds a codeword of 1 MiB, and a window's stripes may all begin at once.
+const maxEncoders = 3
+
 // tick is how often tries are checked for lateness.
 const tick = 25 * time.Millisecond
 
@@ -86,6 +89,7 @@ type run struct {
 	relaying map[*try]*relayCall
 	nextTurn *turn // that it has asked the uplink for
 	events   chan func()
+	encoders chan struct{}  // has an element for each stripe that is being encoded
 	reading  sync.WaitGroup // calls that may yet use [Job.ReadStripe]
 	err      error
 
@@ -110,6 +114,7 @@ func (s *Sender) Run(ctx context.Context, job Job) error {
 		Sender: s, Job: job, ctx: ctx, id: api.TicketID{Group: ticket.Group, Offset: ticket.Places[0].Offset}, ticket: ticket, stripes: stripes,
 		keys: make([]api.TagKey, stripes.Code.N), plan: newPlan(stripes, mathrand.IntN(stripes.Code.N)),
 		receiver: make([]receiver, stripes.Code.N), relaying: map[*try]*relayCall{}, events: make(chan func(), 4*stripes.Code.N),
+		encoders: make(chan struct{}, maxEncoders),
 	}
 	defer r.finish(cancel)
 	job.Relaying(true)
