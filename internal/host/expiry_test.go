@@ -119,6 +119,17 @@ func TestNoKeeperEndsAPermanentSlot(t *testing.T) {
 		}
 		r.wantToStay(s, s.List(0))
 	})
+	for name, lost := range map[string]int64{"over which its twin is to be copied": 0, "over whose lost header its twin is to be copied": slot.Align} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, time.Hour)
+			s := r.stockTerms(permanent)
+			twin := r.twin(s)
+			source := r.successorOf(twin, 0)
+			r.want("", overwrite(r.locate(s, 0).File, shelf.SlotsAt, lost))
+			_, _ = r.seal(twin, 3, 0), errOf(order(r, api.CopySlots, api.CopyOrder{Shelf: s.ID, Places: twin.List(0), From: source.peer})) // It may refuse either.
+			r.wantToStay(s, s.List(0))
+		})
+	}
 	t.Run("whose header has rotted into a term", func(t *testing.T) {
 		r := newRig(t, time.Hour)
 		s := r.stockTerms(permanent)

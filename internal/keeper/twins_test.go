@@ -24,11 +24,11 @@ import (
 
 // Twins are a temporary and a permanent copy of the same bytes. These tests have the client take neither for the other.
 
-var anHour, _ = settings.ParseTerm("1h")
+var twinTerm, _ = settings.ParseTerm("2m")
 
 func newSwarmForTwins(t *testing.T) *swarm {
 	network := rpctest.NewNetwork()
-	network.PartSize, network.Terms = testPart, settings.Terms{anHour}
+	network.PartSize, network.Terms = testPart, settings.Terms{twinTerm}
 	return startSwarmIn(t, network, 4, 7, quorumtest.Deadline, false)
 }
 
@@ -91,14 +91,14 @@ func TestATemporaryCopyIsNeverVerifiedAsPermanent(t *testing.T) {
 	for name, size := range map[string]int{"whole": 200 << 10, "in parts": 2*testPart + 1} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, f := newSwarmForTwins(t), largeFile(size)
-			temporary := s.storeTwin(f, anHour)
+			temporary := s.storeTwin(f, twinTerm)
 			s.must(s.verifyTwin(temporary))
 			for _, asked := range []client.Stored{{CID: f.cid}, {CID: f.cid, Root: temporary.Root}} {
 				if err := s.verifyTwin(asked); client.CodeOf(err) != client.Unavailable {
 					t.Errorf("with no permanent copy: %v", err)
 				}
 			}
-			if report, err := s.client.Stat(t.Context(), f.cid); err != nil || report.Term != anHour || report.Ends.IsZero() {
+			if report, err := s.client.Stat(t.Context(), f.cid); err != nil || report.Term != twinTerm || report.Ends.IsZero() {
 				t.Errorf("the report has the term %q, and ends at %v: %v", report.Term, report.Ends, err)
 			}
 			if report, err := s.client.StatStored(t.Context(), client.Stored{CID: f.cid}); client.CodeOf(err) != client.Unavailable {
@@ -136,7 +136,7 @@ func TestATemporaryCopyIsNeverVerifiedAsPermanent(t *testing.T) {
 func TestAPermanentListOverTemporaryPartsIsNoPermanentFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, f := newSwarmForTwins(t), largeFile(2*testPart)
-		s.storeTwin(f, anHour)
+		s.storeTwin(f, twinTerm)
 		s.storeAsIs(s.packLevel(f, testPart))
 		if err := s.verifyTwin(client.Stored{CID: f.cid}); client.CodeOf(err) != client.Unavailable {
 			t.Errorf("verify: %v", err)
@@ -155,12 +155,12 @@ func TestTwinsThatAreStoredAtOnceEachGetTheirCopy(t *testing.T) {
 		files := []file{largeFile(1000), largeFile(2000), largeFile(3000)}
 		var stores sync.WaitGroup
 		for _, f := range files {
-			stores.Go(func() { s.storeTwin(f, anHour) })
+			stores.Go(func() { s.storeTwin(f, twinTerm) })
 			stores.Go(func() { s.storeTwin(f, settings.Permanent) })
 		}
 		stores.Wait()
 		for _, f := range files {
-			if terms := s.termsOfCopies(f.cid); !slices.Equal(terms, []client.Term{settings.Permanent, anHour}) {
+			if terms := s.termsOfCopies(f.cid); !slices.Equal(terms, []client.Term{settings.Permanent, twinTerm}) {
 				t.Errorf("the copies have the terms %q", terms)
 			}
 		}
@@ -170,7 +170,7 @@ func TestTwinsThatAreStoredAtOnceEachGetTheirCopy(t *testing.T) {
 func TestOnlyAChangeThatSaysSoTakesTemporaryContent(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmForTwins(t)
-		own := client.Object{Key: "f", Content: client.Join(s.uploadTwin(random(200<<10), 0), s.uploadTwin(random(10), anHour))}
+		own := client.Object{Key: "f", Content: client.Join(s.uploadTwin(random(200<<10), 0), s.uploadTwin(random(10), twinTerm))}
 		n, err := s.client.OpenName("n")
 		s.must(err)
 		_, err = s.apply(n, client.Change{Object: own, Temporary: true})
@@ -182,14 +182,14 @@ func TestOnlyAChangeThatSaysSoTakesTemporaryContent(t *testing.T) {
 			}
 		}
 
-		time.Sleep(31 * time.Minute)
+		time.Sleep(twinTerm.Duration()/2 + time.Second)
 		if _, err := s.apply(n, client.Change{Object: own, Temporary: true}); !errors.Is(err, client.ErrTooSlow) {
 			t.Errorf("an upload that has used half of its term: %v", err)
 		}
 		_, err = s.apply(s.name("other"), client.Change{Object: listed, Temporary: true})
 		s.must(err)
 		_, want := own.Content.Term()
-		if term, ends := s.contentAt("other", "g").Term(); term != anHour || !ends.Equal(want) {
+		if term, ends := s.contentAt("other", "g").Term(); term != twinTerm || !ends.Equal(want) {
 			t.Errorf("the copy has the term %q and ends at %v, want %v", term, ends, want)
 		}
 	})
@@ -201,10 +201,10 @@ func TestAStoreThatUsesHalfOfItsTermFails(t *testing.T) {
 		r, w := io.Pipe()
 		go func() {
 			w.Write(random(3 * testPart))
-			time.Sleep(31 * time.Minute)
+			time.Sleep(twinTerm.Duration()/2 + time.Second)
 			w.Close()
 		}()
-		if _, _, err := s.client.PutStream(t.Context(), r, client.WithTerm(anHour)); !errors.Is(err, client.ErrTooSlow) {
+		if _, _, err := s.client.PutStream(t.Context(), r, client.WithTerm(twinTerm)); !errors.Is(err, client.ErrTooSlow) {
 			t.Errorf("the store ended with %v", err)
 		}
 	})
@@ -226,7 +226,7 @@ func TestAPathThatIsTemporaryIsNotUnchangedForAStoreForGood(t *testing.T) {
 			var pieces []client.Content
 			for _, size := range job.sizes {
 				data = append(data, random(size)...)
-				pieces = append(pieces, s.uploadTwin(data[len(data)-size:], anHour))
+				pieces = append(pieces, s.uploadTwin(data[len(data)-size:], twinTerm))
 			}
 			_, err := s.apply(s.name("n"), client.Change{Object: client.Object{Key: "f", Content: client.Join(pieces...)}, Temporary: true})
 			s.must(err)
@@ -246,17 +246,17 @@ func TestAStoreForATermRenewsATemporaryPathAndLeavesAPermanentOne(t *testing.T) 
 			s, data := newSwarmForTwins(t), random(size)
 			for range 2 {
 				began := time.Now().Truncate(time.Second)
-				s.publishTwin(&bulk.Store{Term: anHour}, data, false)
-				if term, ends := s.contentAt("n", "f").Term(); term != anHour || ends.Before(began.Add(time.Hour)) || ends.After(time.Now().Add(time.Hour)) {
+				s.publishTwin(&bulk.Store{Term: twinTerm}, data, false)
+				if term, ends := s.contentAt("n", "f").Term(); term != twinTerm || ends.Before(began.Add(twinTerm.Duration())) || ends.After(time.Now().Add(twinTerm.Duration())) {
 					t.Errorf("stored at %v, it has the term %q and ends at %v", began, term, ends)
 				}
-				time.Sleep(time.Minute)
+				time.Sleep(5 * time.Second)
 			}
 			s.publishTwin(&bulk.Store{}, data, false)
-			s.publishTwin(&bulk.Store{Term: anHour}, data, false)
+			s.publishTwin(&bulk.Store{Term: twinTerm}, data, false)
 			n, err := s.client.OpenName("n")
 			s.must(err)
-			stream := &bulk.Store{Sink: s.client, Term: anHour, Stdin: bytes.NewReader(data), Report: func(r bulk.Result) error { return r.Err }}
+			stream := &bulk.Store{Sink: s.client, Term: twinTerm, Stdin: bytes.NewReader(data), Report: func(r bulk.Result) error { return r.Err }}
 			_, err = stream.Publish(t.Context(), s.client, n, "f", []string{bulk.Stdin})
 			if s.must(err); s.contentAt("n", "f").IsTemporary() {
 				t.Error("the path has become temporary")
@@ -270,10 +270,10 @@ func TestOnlyAFileWithATermIsCalledExpired(t *testing.T) {
 		s := newSwarmForTwins(t)
 		gone, listed := largeFile(1000), largeFile(2*testPart)
 		list := slot.ListOfParts(testPart)
-		list.Term = anHour
+		list.Term = twinTerm
 		s.storeAsIs(s.packAs(list, listed.level(testPart))) // It has outlasted its parts.
 		for f, bare := range map[client.ContentID]client.Code{gone.cid: client.NotFound, listed.cid: client.Unavailable} {
-			stored := client.Stored{CID: f, Term: anHour}
+			stored := client.Stored{CID: f, Term: twinTerm}
 			_, findErr := s.client.FindStored(t.Context(), stored)
 			_, statErr := s.client.StatStored(t.Context(), stored)
 			for i, err := range []error{findErr, statErr, s.verifyTwin(stored)} {
@@ -286,7 +286,7 @@ func TestOnlyAFileWithATermIsCalledExpired(t *testing.T) {
 			}
 		}
 		s.keeper.stop()
-		if _, err := s.client.FindStored(t.Context(), client.Stored{CID: gone.cid, Term: anHour}); client.CodeOf(err) != client.Unavailable {
+		if _, err := s.client.FindStored(t.Context(), client.Stored{CID: gone.cid, Term: twinTerm}); client.CodeOf(err) != client.Unavailable {
 			t.Errorf("with no keeper: %v", err)
 		}
 	})
