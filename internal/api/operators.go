@@ -19,6 +19,9 @@ type OperatorUsage struct {
 	ID    identity.ID `cbor:"1,keyasint"`
 	Used  int64       `cbor:"2,keyasint"`
 	Quota *int64      `cbor:"3,keyasint,omitempty"` // nil unless [SetQuota] has overruled the key's
+	// Today is what it has stored with a term in its present day. Allowance is nil unless [SetQuota] has set one.
+	Today     int64  `cbor:"75,keyasint,omitempty"`
+	Allowance *int64 `cbor:"76,keyasint,omitempty"`
 }
 
 // OwnUsage is the answer to [ShowUsage].
@@ -31,4 +34,9 @@ type OwnUsage struct {
 type Quota struct {
 	Operator identity.ID `cbor:"1,keyasint"`
 	Bytes    int64       `cbor:"2,keyasint"`
+	// Temporary means that it is the operator's allowance: the most that it may store with a term in a day.
+	Temporary bool `cbor:"75,keyasint,omitempty"`
 }
+
+// UsualAllowance is that of an operator for whom none has been set. With files of 30 days, it can then hold about its quota again.
+func UsualAllowance(quota int64) int64 { return quota/30 + min(quota, 1) }

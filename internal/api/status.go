@@ -10,7 +10,9 @@ type SwarmReport struct {
 	Bytes             int64        `json:"bytes" cbor:"2,keyasint"`
 	Groups            int64        `json:"groups" cbor:"3,keyasint"`
 	SlotsLost         int64        `json:"slots_lost" cbor:"4,keyasint"`
-	Holes             int64        `json:"holes" cbor:"5,keyasint"` // lost slots that a rebuild could not make
+	Holes             int64        `json:"holes" cbor:"5,keyasint"`                                 // lost slots that a rebuild could not make
+	FilesPastTerm     int64        `json:"files_past_term,omitempty" cbor:"750,keyasint,omitempty"` // that cannot be read and are no loss: their terms are over, and a recovery has listed them again
+	TemporaryBytes    int64        `json:"temporary_bytes,omitempty" cbor:"751,keyasint,omitempty"` // of Bytes, in groups that have a term
 	Moving            int64        `json:"shelves_moving" cbor:"6,keyasint"`
 	ProofsChecked     int64        `json:"proofs_checked" cbor:"7,keyasint"`
 	ProofLag          float64      `json:"proof_lag_seconds" cbor:"8,keyasint"` // how far the slowest keeper is behind with its challenges

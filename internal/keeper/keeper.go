@@ -94,7 +94,7 @@ func (keeper *Keeper) Run(ctx context.Context, l net.Listener) error {
 	c, err := catalog.Open(filepath.Join(cfg.DataDir, IndexDir), catalog.Options{
 		Etcd: etcd.store, Self: rpc.Peer{ID: cfg.Self.ID(), Addr: cfg.Addr}, Deadline: cfg.Settings.Deadline, Log: cfg.Log,
 		Trust: cfg.Self.Trust(), CheckSet: cfg.CheckSet, FS: cfg.IndexFS,
-		OnGroup: func(rec *group.Record) { k.groups.Note(rec); k.node.News.Raise() },
+		OnGroup: func(rec *group.Record) { k.groups.Note(rec); k.expiry.Note(rec); k.node.News.Raise() },
 		OnHost:  func(h catalog.Host) { k.members.Note(h); k.node.News.Raise() },
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/expiry"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
@@ -52,6 +53,7 @@ type services struct {
 	repair     *repair.Service
 	recovery   *recovery.Service
 	trash      *trash.Service
+	expiry     *expiry.Service
 	lookup     *lookup.Service
 	roster     *roster.Service
 	report     *report.Service
@@ -75,6 +77,7 @@ func newServices(n *node.Node, sets *trust.Sets, restored bool, member *quorum.N
 	})
 	k.recovery = recovery.New(n, recovery.Deps{Load: k.load, Groups: k.groups, Members: k.members, Audit: k.audit, Handover: k.handover})
 	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
+	k.expiry = expiry.New(n)
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.roster = roster.New(n)
 	k.report = report.New(n, report.Deps{
@@ -120,6 +123,7 @@ func (k *services) tick() *view.View {
 	guard.Run(func() { k.groups.Tick(v, k.intake.IsOpen) })
 	guard.Run(k.groups.StartRecordingProofs)
 	guard.Run(func() { k.recovery.Tick(v) })
+	guard.Run(func() { k.expiry.Tick(v) })
 	guard.Run(func() { k.names.Tick(v) })
 	guard.Run(func() { k.audit.Tick(v) })
 	guard.Run(func() { k.repair.Tick(v) })

@@ -24,8 +24,11 @@ type Operator struct {
 	// OwnKey means that the operator made the key itself. The folder then never had its config, and Owner is sure.
 	OwnKey bool `json:"-" toml:"own_key,omitempty"`
 
-	Used    int64 `json:"used" toml:"-"` // in the bytes that a quota counts
-	Revoked bool  `json:"revoked" toml:"-"`
+	Used int64 `json:"used" toml:"-"` // in the bytes that a quota counts
+	// Today is what it has stored with a term in its present day, and Allowance the most that it may, or zero for no limit.
+	Today     int64 `json:"temporary_today" toml:"-"`
+	Allowance int64 `json:"allowance" toml:"-"`
+	Revoked   bool  `json:"revoked" toml:"-"`
 }
 
 func operatorOf(c config.Client) Operator {
@@ -95,10 +98,17 @@ func (n *Network) Operators(ctx context.Context) (all []Operator, _ error) {
 		return nil, err
 	}
 	known := n.issued()
+	for id, operator := range known {
+		operator.Allowance = api.UsualAllowance(operator.Quota)
+		known[id] = operator
+	}
 	for _, u := range usage {
 		operator := known[u.ID]
 		if operator.ID, operator.Used = u.ID, u.Used; u.Quota != nil {
 			operator.Quota = *u.Quota
+		}
+		if operator.Today, operator.Allowance = u.Today, api.UsualAllowance(operator.Quota); u.Allowance != nil {
+			operator.Allowance = *u.Allowance
 		}
 		known[u.ID] = operator
 	}
@@ -114,8 +124,17 @@ func (n *Network) Operators(ctx context.Context) (all []Operator, _ error) {
 
 // SetQuota has the keepers overrule the quota in an operator's key. Zero is no limit.
 func (n *Network) SetQuota(ctx context.Context, operator identity.ID, bytes int64) error {
+	return n.sendQuota(ctx, api.Quota{Operator: operator, Bytes: bytes})
+}
+
+// SetAllowance sets the most that an operator may store with a term in a day. Zero is no limit.
+func (n *Network) SetAllowance(ctx context.Context, operator identity.ID, bytes int64) error {
+	return n.sendQuota(ctx, api.Quota{Operator: operator, Bytes: bytes, Temporary: true})
+}
+
+func (n *Network) sendQuota(ctx context.Context, quota api.Quota) error {
 	return n.retryOrder(ctx, "the quota may not be set yet", func(keepers *api.Keepers) error {
-		_, err := api.Ask(ctx, keepers, api.SetQuota, api.Quota{Operator: operator, Bytes: bytes})
+		_, err := api.Ask(ctx, keepers, api.SetQuota, quota)
 		return err
 	})
 }

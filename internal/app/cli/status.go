@@ -59,6 +59,12 @@ func describeSwarm(r client.SwarmReport) string {
 	if r.SlotsUnlisted > 0 {
 		fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
 	}
+	if r.TemporaryBytes > 0 {
+		fmt.Fprintf(table, "Temporary\t%s of the files have a term\n", humanize.Bytes(uint64(r.TemporaryBytes)))
+	}
+	if r.FilesPastTerm > 0 {
+		fmt.Fprintf(table, "Past their term\t%d files that a recovery has listed again, and that are no loss\n", r.FilesPastTerm)
+	}
 	if r.SlotsWrittenOff > 0 {
 		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots\n", r.SlotsWrittenOff)
 	}

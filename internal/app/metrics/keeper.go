@@ -61,6 +61,7 @@ func (r report) repair(o *api.SwarmOverview) {
 	r.gauge("swarm_slots_lost", "Slots waiting to be rebuilt.", float64(o.Now.Lost))
 	r.gauge("swarm_slots_at_risk", "Slots on silent hosts, inside the grace.", float64(o.Now.AtRisk))
 	r.gauge("swarm_holes", "Lost slots that a rebuild could not make.", float64(o.Report.Holes))
+	r.gauge("swarm_temporary_bytes", "Bytes of the files that have a term.", float64(o.Report.TemporaryBytes))
 	r.gauge("swarm_slots_written_off", "Slots that were wrongly encoded, and are neither proved nor rebuilt.", float64(o.Report.SlotsWrittenOff))
 	r.gauge("swarm_copies_retired", "Lost copies of files that are whole elsewhere.", float64(o.Report.CopiesRetired))
 	r.gauge("swarm_shelves_moving", "Shelves being rebuilt now.", float64(o.Report.Moving))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -82,6 +83,13 @@ type Record struct {
 	Losses []Loss `cbor:"35,keyasint,omitempty"`
 	// Unproved has the seats that a recovery gave on a label alone, and whose holders have passed no challenge since.
 	Unproved Indexes `cbor:"73,keyasint,omitempty"`
+
+	// Term is that of the files which an open group takes, and then the [List.Term] of its list.
+	Term settings.Term `cbor:"75,keyasint,omitempty"`
+	// Listed is when a temporary group's list last changed or was recovered, by the catalog's clock.
+	Listed Instant `cbor:"76,keyasint,omitempty"`
+	// Ended is set once the term is over. It stays if permanent files turn up on the shelves, and are listed.
+	Ended *Ending `cbor:"77,keyasint,omitempty"`
 }
 
 // Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder.

@@ -70,8 +70,8 @@ type Options struct {
 
 	// OnGroup and OnHost are called by Run, one call at a time, for each record
 	// that is loaded or changed. They may read the catalog, but must not wait
-	// for a write: the mirror stands still until they return. Records vanish
-	// only when etcd goes back in time, and then a new session begins.
+	// for a write: the mirror stands still until they return. A record vanishes
+	// only long after its group has ended, or when etcd goes back in time, and then a new session begins.
 	OnGroup func(*group.Record)
 	OnHost  func(Host)
 }

@@ -73,7 +73,7 @@ func (c *Catalog) RestoreCharges(ctx context.Context, all []api.Charge) error {
 			defer c.mu.RUnlock()
 			for _, line := range lines {
 				id, own := line.Operator, c.state.chargeOf(line.Operator)
-				if line.Used > own.Used {
+				if line.Used > own.Used && !isTermAccount(id) { // Such an account's earlier days would all count as today.
 					c.state.charge(t, id, c.opts.Self.ID, line.Used-own.Used, true)
 				}
 				if line.Quota != nil && (own.Quota == nil || line.QuotaMS > own.QuotaMS) {

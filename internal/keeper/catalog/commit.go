@@ -54,7 +54,7 @@ func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Pla
 func (c *Catalog) CommitAll(ctx context.Context, rec *group.Record, places group.List, operator Operator, swap *HeadSwap) []error {
 	requests := make([]*commit, len(places))
 	for i, place := range places {
-		if !belongs(place, rec) {
+		if !belongs(place, rec) || place.Entry.Term != rec.Term {
 			return slices.Repeat([]error{fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)}, len(places))
 		}
 		requests[i] = &commit{rec: rec, place: place, operator: operator, swap: swap, done: make(chan error, 1)}

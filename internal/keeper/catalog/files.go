@@ -150,7 +150,8 @@ type Totals struct {
 	Seats  int64           // that are held, in groups that have files
 	Stored forecast.Stored // its bytes include those of slots that were never committed, and are only kept
 
-	MiscodedSlots int64 // that have been written off
+	TemporaryBytes int64 // of Bytes, in groups that have a term
+	MiscodedSlots  int64 // that have been written off
 	// RecoveredSeats counts those of the first k seats that have holders, in the groups that were found on the shelves.
 	RecoveredSeats int64
 	UnprovedSeats  int64 // see [group.Record.Unproved]
@@ -165,7 +166,7 @@ func (c *Catalog) Totals() Totals {
 		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
 			t.Files += int64(len(list))
 			t.Seats += int64(rec.Code.N)
-			t.Bytes += c.state.entries.bytes[id]
+			t.addBytes(rec, c.state.entries.bytes[id])
 			t.Stored = t.Stored.Plus(rec.Code, int64(len(list)*rec.Code.N), c.state.entries.spans[id]*int64(rec.Code.N))
 		}
 	}
@@ -192,6 +193,12 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 		}
 	}
 	t.Files += sign * int64(rec.Contents.Files)
-	t.Bytes += sign * rec.Contents.Bytes
+	t.addBytes(rec, sign*rec.Contents.Bytes)
 	t.Stored = t.Stored.Plus(rec.Code, sign*int64(rec.Contents.Files*rec.Code.N), sign*rec.Contents.Span*int64(rec.Code.N))
+}
+
+func (t *Totals) addBytes(rec *group.Record, bytes int64) {
+	if t.Bytes += bytes; rec.Term.IsTemporary() {
+		t.TemporaryBytes += bytes
+	}
 }

@@ -43,7 +43,7 @@ func (c *Catalog) Groups() iter.Seq[*group.Record] {
 				return len(some)
 			})
 			for rec := range Walk(batch[:n]) {
-				if !yield(rec) {
+				if rec != &noRecord && !yield(rec) {
 					return
 				}
 			}
@@ -78,7 +78,7 @@ func (c *Catalog) ShelfCount(num group.HostNum) int {
 	return read(c, func(s *state) int { return len(s.shelves[num]) })
 }
 
-// CreateGroup records a new group, exactly as given. One that is adopted from
+// CreateGroup records a new group as given, but that it notes in rec the term of a list. One that is adopted from
 // the shelves already sealed comes with its packing list; an indexed one may
 // do without. If the ID is taken by any other record that is not damaged, it is an [ErrConflict].
 func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group.List) error {
@@ -92,7 +92,9 @@ func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group
 			}
 			return fmt.Errorf("group %v exists already: %w", rec.ID, ErrConflict)
 		}
-		t.about = rec.ID
+		if t.about = rec.ID; rec.Stage != group.Open {
+			c.noteList(rec, list)
+		}
 		t.require(stillAt(groupKey(rec.ID), read(c, func(s *state) int64 { return s.damaged[groupKey(rec.ID)] })))
 		if rec.Stage == group.Sealed {
 			t.putEntries(rec.ID, list)
@@ -123,6 +125,7 @@ func (c *Catalog) Rescue(ctx context.Context, from group.ID, plan func(*group.Re
 		} else if made.Stage != group.Sealed || !matches(list, made) {
 			return fmt.Errorf("create group %v: the packing list does not match the record", made.ID)
 		}
+		c.noteList(made, list)
 		t.require(stillAt(groupKey(from), old.revision))
 		t.putEntries(made.ID, list)
 		t.do(put(groupKey(made.ID), made), put(groupKey(from), rec))
@@ -141,7 +144,7 @@ func matches(list group.List, rec *group.Record) bool {
 // standing or failed read since the caller read it, it is an [ErrConflict]. The rest
 // of a host's record has no say, since the host can change that at will.
 //
-// Only [Catalog.Seal], [Catalog.Extend] and [Catalog.Strike] can end a group's open stage or set its contents.
+// Only [Catalog.Seal], [Catalog.Extend], [Catalog.Strike] and [Catalog.End] can end a group's open stage or set its contents.
 func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
 	return c.UpdateShelves(ctx, id, change, nil, unchanged...)
 }

@@ -23,8 +23,10 @@ const (
 	kindUnlisted    = "f" // host's number: an unlistedRecord
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host
+	kindDeleted     = "i" // the last group that was deleted. The catalog's revision is that of its latest key, so a deletion needs a write
 	kindRoll        = "j" // how many hosts have ever joined
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease. Keeper ID, number: a postPart, likewise
+	kindDay         = "m" // operator ID: an allowanceDay
 	kindGeneration  = "n" // a generationRecord
 	kindQuotaDate   = "o" // operator ID: the Unix time, in milliseconds, at which its quota was overruled
 	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved

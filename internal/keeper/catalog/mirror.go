@@ -174,6 +174,11 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 	// A group may have been indexed and have grown again within these events.
 	standing := slices.DeleteFunc(slices.Clone(n.groups), func(rec *group.Record) bool { return c.state.group(rec.ID).value != rec })
 	c.mu.Unlock()
+	for _, rec := range n.groups {
+		if rec.Ended != nil && c.state.group(rec.ID).value == nil { // It has ended and been deleted within these events.
+			c.index.Unwant(rec.ID)
+		}
+	}
 	c.indexLists(standing)
 	c.dropEntries(standing...)
 	c.saved.save(changes)
@@ -188,8 +193,8 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 // caller holds c.applying, so the state cannot change.
 func (c *Catalog) indexLists(groups []*group.Record) {
 	for _, rec := range groups {
-		if rec.Stage == group.Sealed {
-			c.index.Unwant(rec.ID) // if its list has grown, all of it is in etcd again
+		if rec.Stage == group.Sealed || rec.Ended != nil && rec.Contents.Files == 0 {
+			c.index.Unwant(rec.ID) // If its list has grown, all of it is in etcd again.
 		}
 		if rec.Stage != group.Indexed || rec.Contents.Files == 0 || c.index.Holds(rec.ID, rec.Contents.List) {
 			continue

@@ -46,6 +46,12 @@ func (c *Catalog) QuotaOf(operator identity.ID, granted int64) int64 {
 
 // SetQuota overrules the quota in an operator's key.
 func (c *Catalog) SetQuota(ctx context.Context, quota api.Quota) error {
+	if quota.Temporary {
+		if err := c.BeginDay(ctx, quota.Operator); err != nil { // An account's ID does not tell whose it is.
+			return err
+		}
+		quota.Operator = TermAccount(quota.Operator)
+	}
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		c.mu.RLock()
 		defer c.mu.RUnlock()
@@ -75,9 +81,11 @@ func (s *state) charge(t *txn, operator, keeper identity.ID, bytes int64, alone 
 // Operators returns those that have been charged or given a quota, in no order.
 func (c *Catalog) Operators() []api.OperatorUsage {
 	return read(c, func(s *state) (all []api.OperatorUsage) {
-		for id := range s.operators {
-			if line := s.chargeOf(id); !isRemovalAccount(id) {
-				all = append(all, api.OperatorUsage{ID: id, Used: line.Used, Quota: line.Quota})
+		ids := slices.Concat(slices.Collect(s.operators), slices.Collect(maps.Keys(s.days)))
+		slices.SortFunc(ids, func(a, b identity.ID) int { return slices.Compare(a[:], b[:]) })
+		for _, id := range slices.Compact(ids) {
+			if line := s.chargeOf(id); !isRemovalAccount(id) && !isTermAccount(id) {
+				all = append(all, api.OperatorUsage{ID: id, Used: line.Used, Quota: line.Quota, Today: c.usedToday(id), Allowance: s.chargeOf(TermAccount(id)).Quota})
 			}
 		}
 		return all

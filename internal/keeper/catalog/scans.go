@@ -84,7 +84,7 @@ func (c *Catalog) ChangedGroups(since *Cursor) (records []*group.Record, all boo
 	}
 	all = now.state != since.state
 	for _, g := range c.state.groups {
-		if all || g.revision > since.revision {
+		if g.value != &noRecord && (all || g.revision > since.revision) {
 			records = append(records, g.value)
 		}
 	}

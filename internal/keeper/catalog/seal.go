@@ -26,6 +26,7 @@ func (c *Catalog) Seal(ctx context.Context, id group.ID) error {
 				t.require(noEntriesSince(id, c.Generation().Revision))
 				list, _ := c.Places(id)
 				rec.Stage, rec.Contents = group.Sealed, list.Contents()
+				c.noteList(rec, list)
 			}
 			return nil
 		})
@@ -56,6 +57,12 @@ func (c *Catalog) Extend(ctx context.Context, id group.ID, plan func(*group.Reco
 		if longer.Validate() != nil || slices.ContainsFunc(added, func(p group.Place) bool { return !belongs(p, rec) }) {
 			return fmt.Errorf("extend group %v: the files do not fit its packing list", id)
 		}
+		if !c.HasEnded(old) {
+			rec.Ended = nil
+		} else if slices.ContainsFunc(added, group.Place.IsTemporary) {
+			return fmt.Errorf("the term of group %v has ended: %w", id, ErrConflict)
+		}
+		c.noteList(rec, longer)
 		t.require(noEntriesSince(id, seen))
 		if old.Stage == group.Indexed {
 			t.putEntries(id, longer)
@@ -81,6 +88,7 @@ func (c *Catalog) Strike(ctx context.Context, id group.ID, contents group.Conten
 			return fmt.Errorf("the packing list of group %v has changed: %w", id, ErrConflict)
 		}
 		rec.Stage, rec.Contents, rec.Struck = group.Indexed, rest.Contents(), true
+		c.noteList(rec, rest)
 		edit(rec)
 		return nil
 	})
@@ -109,6 +117,7 @@ func (c *Catalog) ReplaceList(ctx context.Context, id group.ID, lost group.Conte
 			return fmt.Errorf("that list cannot replace the one of group %v: %w", id, ErrConflict)
 		}
 		rec.Contents, rec.Checked = list.Contents(), false
+		c.noteList(rec, list)
 		return nil
 	})
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 const MaxSpares = 1 << 14
 
 // sparesRecord has the stored rows of one group's [shelves.Table]. The catalog need not know the group.
-// It is emptied and never deleted, as an [unlistedRecord] is.
+// It is emptied, and deleted only together with its group.
 type sparesRecord struct {
 	Group group.ID      `cbor:"-"` // from its key
 	Rows  shelves.Table `cbor:"1,keyasint"`
@@ -111,6 +111,7 @@ func (c *Catalog) planSpares(t *txn, id group.ID, change func(shelves.Table) she
 type spares struct {
 	records  []versioned[sparesRecord]
 	position map[group.ID]uint32
+	gaps     []uint32
 	ofHost   map[group.HostNum][]uint32
 	standbys map[uint64]int64 // by the Untrash of their records
 }
@@ -141,9 +142,22 @@ func (x *spares) take(id group.ID, ch change) error {
 	v.value.Group = id
 	at, known := x.position[id]
 	if !known {
-		at = uint32(len(x.records))
-		x.position[id], x.records = at, append(x.records, versioned[sparesRecord]{})
+		at = takePosition(&x.records, &x.gaps, versioned[sparesRecord]{})
+		x.position[id] = at
 	}
+	x.replace(at, v)
+	return err
+}
+
+func (x *spares) delete(id group.ID) {
+	if at, known := x.position[id]; known {
+		x.replace(at, versioned[sparesRecord]{})
+		delete(x.position, id)
+		x.gaps = append(x.gaps, at)
+	}
+}
+
+func (x *spares) replace(at uint32, v versioned[sparesRecord]) {
 	old, rows := x.records[at].value.Rows, v.value.Rows
 	x.countStandbys(x.records[at].value, -1)
 	x.countStandbys(v.value, 1)
@@ -161,5 +175,4 @@ func (x *spares) take(id group.ID, ch change) error {
 			x.ofHost[row.Host] = append(x.ofHost[row.Host], at)
 		}
 	}
-	return err
 }

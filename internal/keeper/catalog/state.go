@@ -23,10 +23,11 @@ type state struct {
 	revision int64
 	damaged  map[string]int64 // the keys that fail their checksums, with their revisions
 
-	// Groups are never deleted. A group is known in here by its
+	// Only temporary groups are ever deleted. A group is known in here by its
 	// position in groups: that makes the largest table, shelves, 4 bytes a seat.
 	groups       []versioned[*group.Record]
 	position     map[group.ID]uint32
+	gaps         []uint32 // the positions of groups that have been deleted
 	shelves      map[group.HostNum][]uint32
 	extraSources map[group.HostNum]int // holes that a host might yet fill, should it come back
 	codes        Codes
@@ -55,6 +56,7 @@ type state struct {
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	quotas      map[identity.ID]int64
 	quotaDates  map[identity.ID]versioned[int64]
+	days        map[identity.ID]versioned[allowanceDay]
 	chargedAt   [api.ChargePages]int64                         // the revision at which each page last changed
 	heads       map[identity.ID]map[string]versioned[NameHead] // by owner, then label
 	generation  versioned[generationRecord]
@@ -87,6 +89,7 @@ func newState() *state {
 		posts:        make(map[identity.ID]mirroredPost),
 		starts:       make(map[identity.ID][]int64),
 		heads:        make(map[identity.ID]map[string]versioned[NameHead]),
+		days:         make(map[identity.ID]versioned[allowanceDay]),
 		quotas:       make(map[identity.ID]int64),
 		quotaDates:   make(map[identity.ID]versioned[int64]),
 		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
@@ -149,7 +152,15 @@ func (s *state) applyOne(ch change, n *news) error {
 	} else if kind == kindKeeper && len(name) == nodeID+4 {
 		return s.setPostPart(identity.ID([]byte(name)), binary.BigEndian.Uint32([]byte(name[nodeID:])), ch)
 	}
-	if ch.deleted() {
+	switch {
+	case !ch.deleted():
+	case kind == kindGroup && len(name) == groupID:
+		s.deleteGroup(group.ID([]byte(name)))
+		return nil
+	case kind == kindSpares && len(name) == groupID:
+		s.spares.delete(group.ID([]byte(name)))
+		return nil
+	default:
 		return nil // An entry. It stays in memory until the index has its list.
 	}
 	switch {
@@ -202,7 +213,9 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, s.unlisted.set)
 	case kind == kindSpares && len(name) == groupID:
 		return s.spares.take(group.ID([]byte(name)), ch)
-	case kind == kindOldSpares:
+	case kind == kindDay && len(name) == nodeID:
+		return decode(ch, func(v versioned[allowanceDay]) { s.days[identity.ID([]byte(name))] = v })
+	case kind == kindOldSpares, kind == kindDeleted:
 		return nil
 	case kind == kindUntrash:
 		return decode(ch, func(v versioned[Untrash]) { s.untrash = v })
@@ -271,14 +284,27 @@ func (s *state) setUsage(operator, keeper identity.ID, v versioned[int64]) {
 var noRecord group.Record
 
 func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
-	rec := v.value
-	at, known := s.position[rec.ID]
+	at, known := s.position[v.value.ID]
 	if !known {
-		at = uint32(len(s.groups))
-		s.position[rec.ID] = at
-		s.groups = append(s.groups, versioned[*group.Record]{value: &noRecord})
+		at = takePosition(&s.groups, &s.gaps, versioned[*group.Record]{value: &noRecord})
+		s.position[v.value.ID] = at
 	}
-	old := s.groups[at].value
+	s.replaceGroup(at, v)
+	return v.value
+}
+
+// takePosition returns one of the gaps in a table, or else adds a blank row.
+func takePosition[Row any](table *[]Row, gaps *[]uint32, blank Row) (at uint32) {
+	if last := len(*gaps) - 1; last >= 0 {
+		at, *gaps = (*gaps)[last], (*gaps)[:last]
+		return at
+	}
+	*table = append(*table, blank)
+	return uint32(len(*table) - 1)
+}
+
+func (s *state) replaceGroup(at uint32, v versioned[*group.Record]) {
+	old, rec := s.groups[at].value, v.value
 	s.groups[at] = v
 	s.reseat(at, old, rec)
 	s.countExtraSources(old, -1)
@@ -288,7 +314,6 @@ func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
 	s.codes.count(rec, +1)
 	s.codes.count(old, -1)
 	s.largestShelf = max(s.largestShelf, rec.Contents.Span)
-	return rec
 }
 
 func (s *state) countExtraSources(rec *group.Record, sign int) {

@@ -134,7 +134,7 @@ func (c *Catalog) FindUnlisted(cid slot.ContentID, hosts int) (found []Found) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for f, n := range c.state.unlisted.byFile[cid] {
-		if n >= hosts {
+		if n >= hosts && !(f.Place.IsTemporary() && c.state.hasEnded(c.state.group(f.Group).value)) {
 			found = append(found, f)
 		}
 	}

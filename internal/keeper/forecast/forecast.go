@@ -30,6 +30,14 @@ func (s Stored) Plus(code erasure.Code, slots, bytes int64) Stored {
 	}
 }
 
+// Times returns the sums of some times as many slots, of the same kinds.
+func (s Stored) Times(factor float64) Stored {
+	for _, sum := range []*int64{&s.Bytes, &s.Slots, &s.Shares, &s.Reads, &s.HelperSlots, &s.HelperBytes} {
+		*sum = int64(float64(*sum) * factor)
+	}
+	return s
+}
+
 // Holdings is what a swarm holds, and what its hosts have to heal it with.
 type Holdings struct {
 	Stored

@@ -235,7 +235,7 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 }
 
 // nameSuccessor names a shelf's successor, once that has proved its own shelf and the
-// stray can never take the seat. A seat that owes nothing has no successor.
+// stray can never take the seat. A seat that owes nothing has no successor, and nor has a temporary slot of a group that has ended.
 func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Record) (api.Drop, error) {
 	if s.View().Phase == view.Scanning {
 		return api.Drop{}, node.ErrTooSoon // The catalog may be wrong about who has the seat.
@@ -258,7 +258,7 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	if !ok || rec.Stage == group.Open {
 		return api.Drop{}, catalog.ErrConflict
 	} else if !hasSeat(rec) {
-		return api.Drop{Label: stray.Label}, nil
+		return api.Drop{Label: stray.Label, Expired: s.Catalog.HasEnded(rec)}, nil
 	}
 	seat := rec.Seats[index]
 	successor, ok := s.Catalog.Host(seat.Host)
@@ -267,7 +267,7 @@ func (s *Service) nameSuccessor(ctx context.Context, stray Stray, rec *group.Rec
 	} else if err := s.checkInvited(rec, index); err != nil { // The seat may have changed hands.
 		return api.Drop{}, err
 	}
-	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher}.WithHolders(s.PeersOf(rec)), nil
+	return api.Drop{Label: stray.Label, Successor: &successor.Peer, Voucher: successor.Voucher, Expired: s.Catalog.HasEnded(rec)}.WithHolders(s.PeersOf(rec)), nil
 }
 
 // checkInvited fails if a stand-in holds a seat. The stray's host would refuse it too.

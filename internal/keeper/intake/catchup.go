@@ -79,7 +79,7 @@ func (s *Service) checkKey(from rpc.Caller) error {
 	return nil
 }
 
-// mayGoAhead reports whether an offer is a first try for small files, which this keeper's mirror shows as new and well within their
+// mayGoAhead reports whether an offer is a first try for small permanent files, which this keeper's mirror shows as new and well within their
 // quota. The mirror has this keeper's own commits, so only the files' own keeper can tell that.
 func (s *Service) mayGoAhead(v *view.View, from rpc.Caller, req api.OfferRequest) bool {
 	span, used := int64(0), s.Catalog.Usage(from.ID)
@@ -89,6 +89,6 @@ func (s *Service) mayGoAhead(v *view.View, from rpc.Caller, req api.OfferRequest
 		}
 	}
 	quota := s.Catalog.QuotaOf(from.ID, from.Grant.Quota)
-	return req.SkipProof && !req.BatchFailed && len(req.Avoid) == 0 && span <= maxEarlySpan && (quota <= 0 || req.Following <= quota-quota/10-used) &&
+	return !req.Files[0].Term.IsTemporary() && req.SkipProof && !req.BatchFailed && len(req.Avoid) == 0 && span <= maxEarlySpan && (quota <= 0 || req.Following <= quota-quota/10-used) &&
 		v.KeeperOfFile(req.Files[0].RoutingID()) == s.ID() && s.Catalog.WasCurrentWithin(s.Deadline.Prompt()) && s.catchUps.arePrompt()
 }

@@ -75,7 +75,7 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 		err = s.witnesses.Record(ctx)
 	}
 	contended := err == nil && t.advance.swap != nil && s.names.Contended(t.advance.swap.Name, t.advance.writer)
-	return api.CommitReply{Stored: err == nil, Contended: contended}, err
+	return api.CommitReply{Stored: err == nil, Contended: contended}, t.explain(err)
 }
 
 // enter commits some places together, if their group still has the hosts that proved them. It returns the outcome of each.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -68,12 +69,12 @@ func (tt *ticketTable) key(num int) placement.Key {
 	return tt.keys[num].key
 }
 
-// inUse reports whether a key's last group still gives out places.
-func (tt *ticketTable) inUse(num int) bool {
+// inUse reports whether a key's last group of a term still gives out places.
+func (tt *ticketTable) inUse(num int, term settings.Term) bool {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
 	for _, g := range tt.groups {
-		if g.forAnyone() && g.keyNum == num && !g.closed {
+		if g.forAnyone() && g.keyNum == num && g.term == term && !g.closed {
 			return true
 		}
 	}
@@ -83,13 +84,13 @@ func (tt *ticketTable) inUse(num int) bool {
 // keysByUse returns the numbers of the shared keys: first the idle ones; then those
 // whose groups are full but have stores under way, as a burst should spread over more
 // hosts; and last those in use, the longest unused first.
-func (tt *ticketTable) keysByUse() []int {
+func (tt *ticketTable) keysByUse(term settings.Term) []int {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
 	var tickets [maxShared]int
 	var lastUsed [maxShared]time.Time
 	for _, g := range tt.groups {
-		if !g.forAnyone() {
+		if !g.forAnyone() || g.term != term {
 			continue
 		} else if tickets[g.keyNum] += g.tickets; !g.closed {
 			lastUsed[g.keyNum] = g.lastUsed
@@ -113,6 +114,7 @@ const (
 // constraints are what a store asks of its hosts.
 type constraints struct {
 	code  erasure.Code
+	term  settings.Term
 	room  int64
 	avoid []identity.ID
 	// insist means that the operator would rather have a copy that nobody else
@@ -136,7 +138,9 @@ func (w constraints) avoids(h *view.Host) bool {
 func (w constraints) avoidsNobody() bool { return len(w.avoid) == 0 && !w.noGuests }
 
 // withoutAvoid returns the constraints without what rests on the operator's word.
-func (w constraints) withoutAvoid() constraints { return constraints{code: w.code, room: w.room} }
+func (w constraints) withoutAvoid() constraints {
+	return constraints{code: w.code, term: w.term, room: w.room}
+}
 
 // gradeOf returns how well a host meets some constraints.
 func (s *Service) gradeOf(h *view.Host, w constraints) grade {

@@ -20,11 +20,11 @@ import (
 // CopiesOf returns the copies of a file that an operator may count on. It matches the
 // whole entry, root and all, so a false file under the same content ID is never taken
 // for this one. And it leaves out those whose hosts another operator had a say in,
-// and those that hosts may have added to a group of their choice.
+// those that hosts may have added to a group of their choice, and those that have less than their whole term left.
 func (s *Service) CopiesOf(entry slot.Entry, operator identity.ID) []catalog.Found {
 	return slices.DeleteFunc(s.Catalog.Find(entry.CID), func(f catalog.Found) bool {
 		rec, ok := s.Catalog.Group(f.Group)
-		return f.Place.Entry != entry || ok && (rec.ChosenBy != nil && *rec.ChosenBy != operator || rec.IsPartial(f.Place.Offset))
+		return f.Place.Entry != entry || ok && (rec.ChosenBy != nil && *rec.ChosenBy != operator || rec.IsPartial(f.Place.Offset) || !s.mayCountOn(rec, entry.Term))
 	})
 }
 

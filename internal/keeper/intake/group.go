@@ -16,6 +16,7 @@ import (
 type openGroup struct {
 	id      group.ID
 	session uint64
+	term    settings.Term // of all its files, so that they can end together
 	size    int64         // at which its shelves are full
 	key     placement.Key // that draws its hosts
 	keyNum  int           // which of the shared keys that was, if it is for anyone
@@ -76,6 +77,9 @@ func (g *openGroup) overdue(now time.Time, d settings.Deadline) bool {
 // finished reports whether a group should give out no more places. Only a seal gives shelves their packing list,
 // and frees the slots of an abandoned store, so not even a steady trickle of stores keeps one open for long.
 func (g *openGroup) finished(now time.Time, d settings.Deadline) bool {
+	if g.term.IsTemporary() && !g.alone && now.Sub(g.opened) > group.OpenFor(g.term) {
+		return true
+	}
 	return g.closed || now.Sub(g.opened) > d.Day() || !g.alone && !g.abandoned.IsZero() && now.Sub(g.abandoned) > d.KeepAbandoned()
 }
 

@@ -40,6 +40,9 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 
 // answer answers an offer from the mirror as it is. A ticket's commit waits for the given read.
 func (s *Service) answer(ctx context.Context, v *view.View, from rpc.Caller, req api.OfferRequest, read *catchUp) (api.OfferReply, error) {
+	if err := s.beginDay(ctx, from, req); err != nil {
+		return api.OfferReply{}, err
+	}
 	for _, entry := range req.Files {
 		s.GenuineRoots(s.Catalog.Find(entry.CID)) // A store that is never committed may be listed too.
 		s.noteStored(from.ID, entry)
@@ -138,7 +141,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile, fol
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease()), unreserve: unreserve}
-	t.advance = files[0].advance // A version is offered alone.
+	t.term, t.advance = files[0].entry.Term, files[0].advance // A version is offered alone.
 	for _, f := range files {
 		if f.outcome != api.OfferAgain || f.refused || !s.mayShare(v, t, f.entry) {
 			continue
@@ -181,6 +184,12 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 	d, cost := &s.table, catalog.Cost(e)
 	payer := s.payerOf(t, from)
 	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(payer.ID), payer.Quota
+	sending := *underWay.bytesOf(t.term)
+	if t.term.IsTemporary() {
+		if err := s.checkAllowance(from, cost, following); err != nil {
+			return err
+		}
+	}
 	switch {
 	case t.advance.removes && used+cost > quota:
 		return errRemovalQuota
@@ -188,10 +197,10 @@ func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.E
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
 	case quota > 0 && following > quota-used-cost:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and %d more bytes are to follow these; ask the network's admin for more", used, quota, following)
-	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost+min(max(following, 0), maxSpare) > quota:
+	case quota > 0 && used+int64(len(v.Working))*sending+cost+min(max(following, 0), maxSpare) > quota:
 		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
-	case quota > 0 && used+underWay.bytes+d.unfinished[payer.ID].heldAgainst(e)+cost > quota:
+	case quota > 0 && used+sending+d.unfinished[payer.ID].heldAgainst(e)+cost > quota:
 		d.hastenBills(payer.ID)
 		return s.busy("the stores that this operator did not finish may have used up its quota")
 	case len(t.places) > 0:

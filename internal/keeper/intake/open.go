@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -23,7 +24,7 @@ import (
 const (
 	// ticketsPerGroup is how many stores share a group's hosts before another opens.
 	ticketsPerGroup = 32
-	// maxShared bounds a keeper's open groups, since etcd's size and the odds of loss
+	// maxShared bounds a keeper's open groups of each term, since etcd's size and the odds of loss
 	// both follow the number of groups. It is also the number of shared keys.
 	maxShared = 16
 	// refusalsPerSeat bounds how far down its draw a group goes for hosts that will make a shelf.
@@ -42,7 +43,7 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (_
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())
 	defer cancel()
 	code, v := t.places[0].Entry.Code, s.View()
-	w := constraints{code: code, room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
+	w := constraints{code: code, term: t.term, room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
 	if v.Pool.HasEnough(code, v.Sides) { // else that is the better thing to say
 		if err := s.admitTicket(v, t); err != nil {
 			return nil, err
@@ -69,7 +70,7 @@ func (s *Service) placeAlone(ctx context.Context, v *view.View, t *ticket, w con
 	if err != nil {
 		return nil, err
 	}
-	g := s.newGroup(v, key)
+	g := s.newGroup(v, w.term, key)
 	g.alone, g.file, g.operator = true, t.places[0].Entry, t.operator
 	hosts, _ := s.drawPrompt(ctx, v, g, w.withoutAvoid())
 	if w.avoidsAny(v, hosts) {
@@ -127,14 +128,14 @@ func (s *Service) placeOrOpenShared(ctx context.Context, t *ticket, w constraint
 	s.countRedraw()
 	v := s.View()
 	g, hosts, worst := s.drawShared(ctx, v, w)
-	if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {
+	if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum, w.term) {
 		// A new group would be no better than those that are open.
 		if rec := s.placeInOpenGroup(t, w, max(worst, slowHost)); rec != nil {
 			return rec, nil
 		}
 	}
 	if hosts == nil && w.insist {
-		g = s.newGroup(v, newSharedKey().key)
+		g = s.newGroup(v, w.term, newSharedKey().key)
 		g.chosen, g.operator = true, t.operator
 		hosts, _ = s.drawPrompt(ctx, v, g, w)
 	}
@@ -147,11 +148,11 @@ func (s *Service) placeOrOpenShared(ctx context.Context, t *ticket, w constraint
 // drawShared returns a new shared group and its hosts, which are nil if no key gives
 // any that will do. Only a store that avoids nobody may take a key that is in use.
 func (s *Service) drawShared(ctx context.Context, v *view.View, w constraints) (g *openGroup, hosts []placement.Host, worst grade) {
-	for _, num := range s.table.keysByUse() {
-		if !w.avoidsNobody() && s.table.inUse(num) {
+	for _, num := range s.table.keysByUse(w.term) {
+		if !w.avoidsNobody() && s.table.inUse(num, w.term) {
 			break
 		}
-		g = s.newGroup(v, s.table.key(num))
+		g = s.newGroup(v, w.term, s.table.key(num))
 		g.keyNum = num
 		if hosts, worst = s.draw(v, g.key, w.withoutAvoid()); hosts == nil {
 			break
@@ -167,9 +168,9 @@ func (s *Service) drawShared(ctx context.Context, v *view.View, w constraints) (
 	return nil, nil, goodHost
 }
 
-func (s *Service) newGroup(v *view.View, key placement.Key) *openGroup {
+func (s *Service) newGroup(v *view.View, term settings.Term, key placement.Key) *openGroup {
 	return &openGroup{
-		id: group.NewID(), session: v.Session, key: key, size: s.ShelfSize(v), opened: time.Now(),
+		id: group.NewID(), session: v.Session, term: term, key: key, size: s.ShelfSize(v), opened: time.Now(),
 		uncommitted: uncommitted{operators: map[group.Place]identity.ID{}}, parts: map[identity.ID]int{},
 	}
 }
@@ -213,7 +214,7 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 		return nil, unusableHost
 	}
 	rec, ok := s.Catalog.Group(g.id)
-	if !ok || rec.Stage != group.Open || rec.Code != w.code {
+	if !ok || rec.Stage != group.Open || rec.Code != w.code || rec.Term != w.term {
 		return nil, unusableHost
 	}
 	faulty := groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0
@@ -232,7 +233,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if err := s.checkDraw(v, hosts, w.room); err != nil {
 		return nil, err
 	}
-	rec := &group.Record{ID: g.id, Code: w.code, Owner: g.session, Checked: true}
+	rec := &group.Record{ID: g.id, Code: w.code, Term: w.term, Owner: g.session, Checked: true}
 	for _, h := range hosts {
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
 	}

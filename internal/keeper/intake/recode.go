@@ -38,7 +38,7 @@ func (s *Service) codeOfWholeCopy(set identity.Set, operator identity.ID, e slot
 	}
 	for _, c := range s.Catalog.Find(e.CID) {
 		other := c.Place.Entry
-		alike := other.Kind == e.Kind && other.Param == e.Param && other.Size == e.Size
+		alike := other.Kind == e.Kind && other.Param == e.Param && other.Size == e.Size && other.Term == e.Term
 		if alike && other.Code != set.Code && set.HasHadCode(other.Code) && s.SeemsWhole(c) && slices.Contains(s.CopiesOf(other, operator), c) {
 			return other.Code
 		}

@@ -70,7 +70,7 @@ func (s *Service) genuineAmong(copies []catalog.Found) (entries []slot.Entry) {
 }
 
 // areRivals reports whether two entries under one ID must be the same to be both genuine.
-func areRivals(a, b slot.Entry) bool { return a.Code == b.Code && a.Kind == b.Kind }
+func areRivals(a, b slot.Entry) bool { return a.Code == b.Code && a.Kind == b.Kind && a.Term == b.Term }
 
 // settled reports whether an entry is known to be genuine or false.
 func (s *Service) settled(e slot.Entry, genuine []slot.Entry) bool {

@@ -50,6 +50,7 @@ type Service struct {
 	catchUps    catchUps
 	processor   cpu.Meter
 	rivals      rivals
+	headroom    headroom
 	firstProofs recent.Times[api.TicketID]     // when each lately stored file was proved
 	provers     recent.Times[node.HostInGroup] // and by whom
 	unanswered  recent.Times[identity.ID]      // when each keeper last left a reservation so

@@ -41,8 +41,8 @@ type ticketTable struct {
 
 	reservations map[reservationKey]*ticket // which are among the senders, and in nothing else
 
-	idleSeals  *recent.Limiter[struct{}]
-	earlySeals *recent.Limiter[struct{}]
+	idleSeals  *recent.Limiter[settings.Term]
+	earlySeals *recent.Limiter[settings.Term]
 
 	unbilled   map[group.ID]uncommitted // groups that have left it
 	unfinished map[identity.ID]unfinished
@@ -52,13 +52,23 @@ type ticketTable struct {
 
 // operatorLoad is what one operator has under way.
 type operatorLoad struct {
-	tickets int
-	bytes   int64
+	tickets   int
+	bytes     int64 // that count against its quota
+	temporary int64 // and against its allowance
+}
+
+// bytesOf returns the count that files of a term add to.
+func (l *operatorLoad) bytesOf(term settings.Term) *int64 {
+	if term.IsTemporary() {
+		return &l.temporary
+	}
+	return &l.bytes
 }
 
 // ticket is one store under way.
 type ticket struct {
 	operator  identity.ID
+	term      settings.Term // of all its files
 	places    group.List
 	earlier   []failedTries // of each place's file
 	group     *openGroup    // nil until it has a place
@@ -91,8 +101,8 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.tickets, tt.placed, tt.senders.tickets = map[*ticket]bool{}, map[api.TicketID]*ticket{}, map[slot.Entry][]*ticket{}
 	tt.loads, tt.groups, tt.opening = map[identity.ID]operatorLoad{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	tt.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
-	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
-	tt.earlySeals = recent.NewLimiter[struct{}](earlySeals, deadline.Day())
+	tt.idleSeals = recent.NewLimiter[settings.Term](idleSeals, deadline.Day())
+	tt.earlySeals = recent.NewLimiter[settings.Term](earlySeals, deadline.Day())
 	tt.sending.countFor, tt.sending.started = deadline.Prompt(), map[*ticket]queued{}
 	tt.unbilled, tt.reservations = map[group.ID]uncommitted{}, map[reservationKey]*ticket{}
 	tt.unfinished = map[identity.ID]unfinished{}
@@ -108,7 +118,7 @@ func (tt *ticketTable) addFile(t *ticket, entry slot.Entry) {
 		tt.tickets[t] = true
 		underWay.tickets++
 	}
-	underWay.bytes += catalog.Cost(entry)
+	*underWay.bytesOf(t.term) += catalog.Cost(entry)
 	tt.loads[t.operator], t.places = underWay, append(t.places, group.Place{Entry: entry})
 	t.earlier = append(t.earlier, tt.setTries(t.account(), entry, failedTries{}))
 	tt.senders.add(entry, t)
@@ -165,12 +175,12 @@ func (tt *ticketTable) sparePlace(g *openGroup, entry slot.Entry) group.Place {
 	return p
 }
 
-// add puts a new group in the table, and closes any that had its key.
+// add puts a new group in the table, and closes any of its term that had its key.
 func (tt *ticketTable) add(g *openGroup) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
 	for _, old := range tt.groups {
-		old.closed = old.closed || g.forAnyone() && old.forAnyone() && old.keyNum == g.keyNum
+		old.closed = old.closed || g.forAnyone() && old.forAnyone() && old.keyNum == g.keyNum && old.term == g.term
 	}
 	tt.groups[g.id] = g
 }
@@ -279,7 +289,9 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	if l := tt.loads[t.operator]; l.tickets == 1 {
 		delete(tt.loads, t.operator)
 	} else {
-		tt.loads[t.operator] = operatorLoad{l.tickets - 1, l.bytes - bytes}
+		l.tickets--
+		*l.bytesOf(t.term) -= bytes
+		tt.loads[t.operator] = l
 	}
 	if g := t.group; g != nil {
 		delete(tt.placed, t.id())
@@ -311,11 +323,11 @@ func (tt *ticketTable) mayCloseIdle(g *openGroup, now time.Time, d settings.Dead
 		return true
 	}
 	for _, other := range tt.groups {
-		if other != g && other.forAnyone() && !other.closed {
-			return now.Sub(g.lastUsed) > d.LongIdle() || tt.earlySeals.Take(struct{}{}, now)
+		if other != g && other.term == g.term && other.forAnyone() && !other.closed {
+			return now.Sub(g.lastUsed) > d.LongIdle() || tt.earlySeals.Take(g.term, now)
 		}
 	}
-	return tt.idleSeals.Take(struct{}{}, now)
+	return tt.idleSeals.Take(g.term, now)
 }
 
 // Tick ends lapsed tickets, and seals the groups that are full, idle or old.

@@ -60,6 +60,8 @@ func (u underWay) plus(other underWay) underWay {
 	return underWay{u.Files + other.Files, u.Span + other.Span}
 }
 
+func (u underWay) times(n int) underWay { return underWay{u.Files * int64(n), u.Span * int64(n)} }
+
 // sum adds up the tickets that count. The caller holds the lock.
 func (tt *ticketTable) sum(counts func(*ticket) bool) (u underWay) {
 	for t := range tt.tickets {
@@ -79,6 +81,11 @@ func (s *Service) fits(v *view.View, u underWay, times int) bool {
 	return forecast.Admits(network, after)
 }
 
+// fitsSent is [Service.fits] for the stores that are committing, of which t is one.
+func (s *Service) fitsSent(v *view.View, t *ticket, u underWay) bool {
+	return s.fits(v, u, 1) && (!t.term.IsTemporary() || s.staysWithin(lastShare, v, u, true))
+}
+
 const nearlyFull = "the swarm is nearly full: the stores that are under way may take all that it could heal in time"
 
 // admitTicket is [Service.Admit] for a ticket's files, on top of its operator's other stores. It decides the ticket's kind.
@@ -91,10 +98,13 @@ func (s *Service) admitTicket(v *view.View, t *ticket) error {
 	defer d.mu.Unlock()
 	own := d.sum(func(o *ticket) bool { return o == t || o.operator == t.operator && o.admission.kind != undecided })
 	allFirm := d.sum(func(o *ticket) bool { return o == t || o.admission.kind == firm })
+	temporary, keepers := t.term.IsTemporary(), max(1, len(v.Working))
 	switch {
+	case temporary && !s.staysWithin(temporaryShare, v, own, false):
+		return s.overShare()
 	case !s.fits(v, own, 1):
 		return s.busy(nearlyFull)
-	case s.fits(v, allFirm, firmParts*max(1, len(v.Working))):
+	case s.fits(v, allFirm, firmParts*keepers) && (!temporary || s.staysWithin(lastShare, v, allFirm.times(keepers), false)):
 		t.admission.kind = firm
 	default:
 		t.admission.kind = provisional
@@ -132,7 +142,7 @@ func (s *Service) holdRoom(ctx context.Context, v *view.View, t *ticket) bool {
 	d := &s.table
 	d.mu.Lock()
 	here := d.sum(func(o *ticket) bool { return o == t || o.isCommitting() })
-	fits := s.fits(v, here, 1)
+	fits := s.fitsSent(v, t, here)
 	if fits {
 		t.admission.until = time.Now().Add(s.Deadline.CommitLease() + api.FingerprintTime(t.places.Span()))
 	}
@@ -140,7 +150,7 @@ func (s *Service) holdRoom(ctx context.Context, v *view.View, t *ticket) bool {
 	if !fits || len(v.Others()) == 0 {
 		return fits
 	}
-	if all := here.plus(s.committingElsewhere(ctx, v, here)); s.Catalog.Sync(ctx) == nil && s.fits(v, all, 1) {
+	if all := here.plus(s.committingElsewhere(ctx, v, here)); s.Catalog.Sync(ctx) == nil && s.fitsSent(v, t, all) {
 		return true
 	}
 	d.mu.Lock()

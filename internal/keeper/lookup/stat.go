@@ -67,6 +67,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	}
 	code := c.record.Code
 	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root, Kind: c.place.Entry.Kind, Term: c.place.Entry.Term}
+	report.Left = s.leftOf(v, c.place.Entry)
 	report.Slots, report.State = s.slotsOf(ctx, v, c)
 	sameRoot := func(f catalog.Found) bool { return f.Group != c.record.ID && f.Place.Entry == c.place.Entry }
 	if report.State == api.FileLost && slices.ContainsFunc(s.Catalog.FindUnlisted(cid, code.K), sameRoot) {
@@ -106,6 +107,23 @@ func ofOneTerm(copies []copyOf, req api.RootRequest) []copyOf {
 	}
 	term := slices.MaxFunc(copies, func(a, b copyOf) int { return cmp.Compare(fitness(a), fitness(b)) }).place.Entry.Term
 	return slices.DeleteFunc(copies, func(c copyOf) bool { return c.place.Entry.Term != term })
+}
+
+// leftOf returns the least time for which a temporary file is still kept, in the copy that ends last of those that are not lost.
+func (s *Service) leftOf(v *view.View, e slot.Entry) (left time.Duration) {
+	if !e.Term.IsTemporary() {
+		return 0
+	}
+	for _, f := range s.Catalog.Find(e.CID) {
+		rec, ok := s.Catalog.Group(f.Group)
+		if !ok || f.Place.Entry != e || (copyOf{rec, f.Place}).state(v) == api.FileLost {
+			continue
+		} else if !rec.Term.IsTemporary() { // Hosts have added a permanent file to its group.
+			return e.Term.Duration()
+		}
+		left = max(left, rec.Left(s.Catalog.ClockAtMost()))
+	}
+	return min(left, e.Term.Duration())
 }
 
 func unlistedError(format string, args ...any) error {

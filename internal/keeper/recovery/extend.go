@@ -32,7 +32,7 @@ func (s *Service) mayGrow(shelf extras) bool {
 		return false
 	}
 	for i := range shelves { // The records may be older than the list.
-		shelves[i].Kept = shelves[i].Kept.Without(list)
+		shelves[i].Kept = s.beyond(id, list, shelves[i].Kept)
 	}
 	return len(candidatesFor(rec, list, shelves, rec.Code.K, s.farthestEnd())) > 0 || len(s.dueForRescue(rec, shelves)) > 0
 }

@@ -26,7 +26,7 @@ func (s *Service) rescuable(shelves []extras) map[group.Place]bool {
 		}
 	}
 	for p, support := range supportsOf(shelves) {
-		if forgotten[p] && support.shelves() >= p.Entry.Code.K && isWithin(p, s.farthestEnd()) && !s.isInSafeGroup(p.Entry) {
+		if forgotten[p] && support.shelves() >= p.Entry.Code.K && isWithin(p, s.farthestEnd()) && !s.isInSafeGroup(p.Entry, shelves[0].Shown.Label.Shelf.Group) {
 			files[p] = true
 		}
 	}
@@ -34,11 +34,13 @@ func (s *Service) rescuable(shelves []extras) map[group.Place]bool {
 }
 
 // isInSafeGroup reports whether a file has been rescued, or is listed on hosts that nobody had a say in.
-// Hosts that add a file to their own group must not keep it from being rescued by that.
-func (s *Service) isInSafeGroup(e slot.Entry) bool {
+// Hosts that add a file to their own group must not keep it from being rescued by that. Nor does a
+// temporary copy that is older than the group in which the file was found, and so may end sooner.
+func (s *Service) isInSafeGroup(e slot.Entry, foundIn group.ID) bool {
 	return slices.ContainsFunc(s.Catalog.Find(e.CID), func(f catalog.Found) bool {
 		rec, ok := s.Catalog.Group(f.Group)
-		return ok && f.Place.Entry == e && (rec.Rescue || rec.ChosenBy == nil && !rec.IsPartial(f.Place.Offset))
+		older := e.Term.IsTemporary() && f.Group.Made().Before(foundIn.Made())
+		return ok && f.Place.Entry == e && !older && (rec.Rescue || rec.ChosenBy == nil && !rec.IsPartial(f.Place.Offset))
 	})
 }
 
@@ -50,7 +52,7 @@ func nextRescue(rec *group.Record, shelves []extras, files map[group.Place]bool)
 		}
 		var list group.List
 		for _, p := range shelf.Kept {
-			if at, fits := list.Fit(p); fits && files[p] && (len(list) == 0 || p.Entry.Code == list[0].Entry.Code) {
+			if at, fits := list.Fit(p); fits && files[p] && (len(list) == 0 || p.Entry.Code == list[0].Entry.Code && p.Entry.Term == list[0].Entry.Term) {
 				list = slices.Insert(list, at, p)
 			}
 		}

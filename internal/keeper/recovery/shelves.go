@@ -196,7 +196,9 @@ func (s *Service) recoverGroup(ctx context.Context, shelf seats.Shown) (*group.R
 	rec := &group.Record{ID: shelf.Label.Shelf.Group, Code: shelf.Label.Code, Seats: make([]group.Seat, shelf.Label.Code.N)}
 	rec.RecoveredMS = time.Now().UnixMilli()
 	var list group.List
-	if shelf.ListStands() {
+	if ended := s.deletedRecord(ctx, shelf); ended != nil {
+		return ended, s.Catalog.CreateGroup(ctx, ended, nil)
+	} else if shelf.ListStands() {
 		rec.Stage, rec.Contents, list = group.Indexed, shelf.Places.Contents(), shelf.Places
 	}
 	if err := s.Catalog.CreateGroup(ctx, rec, list); err != nil {
@@ -204,6 +206,20 @@ func (s *Service) recoverGroup(ctx context.Context, shelf seats.Shown) (*group.R
 	}
 	s.Log.Info("group recovered from its shelves", "group", rec.ID, "files", len(list))
 	return rec, nil
+}
+
+// deletedRecord returns an ended record for a group that has none, if it must have ended and been deleted while a shelf's host was away.
+// A record is written before any label. So a catalog that has lost nothing since the label, and lacks the record, has deleted it.
+// The date must agree, since a stolen key can delete any. Otherwise the group is recovered, and ends a term later.
+func (s *Service) deletedRecord(ctx context.Context, shelf seats.Shown) *group.Record {
+	label := shelf.Label
+	rec := &group.Record{
+		ID: label.Shelf.Group, Code: label.Code, Stage: group.Indexed, Contents: group.List{}.Contents(), Term: shelf.Kept().Term(), Ended: s.Catalog.Ending(),
+	}
+	if rec.IsPastTerm(time.Now().Add(-rec.Term.Duration())) && s.IsSettled(ctx) && !s.Catalog.Generation().ForgotSince(label.Mark) {
+		return rec
+	}
+	return nil
 }
 
 // correctCode gives a group that has no files the code of a current keeper's label. A removed key's

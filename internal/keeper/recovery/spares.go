@@ -55,6 +55,8 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	recorded := s.Catalog.SparesIn(id).StateOf(held.Shelf.Index, h.Num).IsSpare()
 	asked := recorded && !s.isUnread(h, held.Shelf) // to come back, if it had to
 	switch {
+	case s.Catalog.HasEnded(rec) && rec.Contents.Files == 0:
+		return false, nil
 	case held.Trashed && asked && known && !s.Catalog.Lacks(id):
 		return true, nil
 	case held.Trashed:

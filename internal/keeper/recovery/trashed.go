@@ -139,7 +139,7 @@ func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.Sh
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 	defer cancel()
-	read := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
+	read := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, s.beyond(id.Group, list, d.Places))
 	if len(read.Unanswered) > 0 {
 		return extras{}, errors.New("the host did not answer a read of its trash")
 	}

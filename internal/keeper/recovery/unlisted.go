@@ -167,7 +167,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	d, err := s.groups.Describe(ctx, h.Peer, id)
 	if errors.Is(err, groups.ErrRevoked) {
 		list, _ := s.Catalog.Places(id.Group)
-		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, Unreadable: d.Unreadable}, Kept: d.Kept().Without(list), Revoked: true}, nil
+		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, Unreadable: d.Unreadable}, Kept: s.beyond(id.Group, list, d.Kept()), Revoked: true}, nil
 	} else if rpc.CodeOf(err) == rpc.NotFound {
 		return s.extrasInTrash(ctx, h, id)
 	} else if err != nil {
@@ -179,17 +179,22 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 		return extras{}, node.ErrNoList
 	}
 	// A host may have thousands of shelves, so nothing here refers to a whole list.
-	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
+	shelf := extras{Host: h.Num, Shown: d, Kept: s.beyond(id.Group, list, d.Kept())}
 	shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
 	// After the word, k hosts could so have honest ones lose their seats. But an empty group has none to lose.
 	if !s.Catalog.Generation().HasWord() || len(list) == 0 {
 		shelf.Recovered = s.mayHaveForgotten(d.Label)
 	}
 	if d.ListStands() && !s.isStruck(id.Group) {
-		shelf.Signed = d.Places.Without(list)
+		shelf.Signed = s.beyond(id.Group, list, d.Places)
 	}
 	shelf.Shown.Places, shelf.Shown.Unlisted = nil, nil
 	return shelf, nil
+}
+
+// beyond returns those of a shelf's places that its group neither lists nor has ended. The list must have been read first, since an end empties it.
+func (s *Service) beyond(id group.ID, list, places group.List) group.List {
+	return s.Catalog.WithoutEnded(id, places.Without(list))
 }
 
 // mayHaveForgotten reports whether the catalog may once have listed more of a shelf's files than it does.
@@ -217,7 +222,7 @@ func (s *Service) recordExtras(ctx context.Context, h catalog.Host, c *compariso
 	for _, shelf := range c.extras {
 		label := shelf.Shown.Label
 		list, _ := s.Catalog.Places(label.Shelf.Group)
-		places := shelf.Kept.Without(list)
+		places := s.beyond(label.Shelf.Group, list, shelf.Kept)
 		unlisted = append(unlisted, catalog.Unlisted{Shelf: label.Shelf, Host: h.Num, Places: places, Forgotten: s.isForgotten(label, places)})
 	}
 	// What may have been acknowledged goes first, in case not all of it fits.

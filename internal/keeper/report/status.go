@@ -61,6 +61,7 @@ func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
 	}
 	totals := s.Catalog.Totals()
 	r.Complete, r.Files, r.Bytes, r.Groups = complete && s.IsSure(v), totals.Files, totals.Bytes, totals.Groups
+	r.TemporaryBytes = totals.TemporaryBytes
 	return r, nil
 }
 
@@ -119,6 +120,9 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 
 	r.Storing = r.Storing && s.CanWrite(v)
 	r.Full = !r.Storing && s.CanWrite(v) && refusal == nil && s.intake.EnoughHostsButForRoom(v)
+	if err := s.intake.CheckShare(v); err != nil && r.Storing {
+		r.Warnings = append(r.Warnings, err.Error())
+	}
 	s.reportGrowth(v, &r)
 	warnOfIndex(v.Holdings.Files, &r)
 	s.reportAges(v, &r)

@@ -84,7 +84,7 @@ func Stall(rec *group.Record, index int, unixMS int64) {
 // that whatever repairs came between changed nothing.
 func HolesUnchanged(before, after *group.Record, index int) bool {
 	was, is := FaultOf(before, index), FaultOf(after, index)
-	return before.Seats[index].Host == after.Seats[index].Host &&
+	return index < min(len(before.Seats), len(after.Seats)) && before.Seats[index].Host == after.Seats[index].Host &&
 		is.Kind == group.Holed && len(is.Holes) > 0 && slices.Equal(was.Holes, is.Holes)
 }
 

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
+)
+
+// noteList gives a record the term of its new list, which begins again now. A group that is
+// sealed empty keeps the term that it was opened for. It must be called while a write is planned: see [Catalog.ClockAtMost].
+func (c *Catalog) noteList(rec *group.Record, list group.List) {
+	if len(list) > 0 {
+		rec.Term = list.Term()
+	}
+	if rec.Listed = 0; rec.Term.IsTemporary() {
+		rec.Listed = c.ClockAtMost()
+	}
+}
+
+// Ending returns the ending that a group would get now.
+func (c *Catalog) Ending() *group.Ending { return &group.Ending{Untrash: c.Untrash().Name()} }
+
+// HasEnded reports whether a group's temporary files are gone, and no order to untrash has come since. It may still list permanent ones.
+func (c *Catalog) HasEnded(rec *group.Record) bool {
+	return rec != nil && rec.Ended != nil && read(c, func(s *state) bool { return s.hasEnded(rec) })
+}
+
+func (s *state) hasEnded(rec *group.Record) bool {
+	return rec != nil && rec.Ended != nil && rec.Ended.Untrash == s.untrash.value.Name()
+}
+
+// WithoutEnded returns those of some places on a group's shelves that its end, if it has had one, does not hide.
+func (c *Catalog) WithoutEnded(id group.ID, places group.List) group.List {
+	if rec, _ := c.Group(id); c.HasEnded(rec) {
+		return places.Permanent()
+	}
+	return places
+}
+
+// End empties the record of a group whose term is over, and forgets its spares. It is an [ErrConflict] unless
+// the group is due, and this keeper has its list, and every file there has a term that the record's covers.
+func (c *Catalog) End(ctx context.Context, id group.ID) error {
+	_, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+		list, _ := c.Places(id)
+		outlasts := func(p group.Place) bool { return !p.IsTemporary() || !old.Term.Covers(p.Entry.Term) }
+		if !old.IsDue(c.Clock(), time.Now()) || !matches(list, old) || slices.ContainsFunc(list, outlasts) {
+			return fmt.Errorf("the term of group %v is not over: %w", id, ErrConflict)
+		}
+		*rec = group.Record{
+			ID: id, Code: old.Code, Version: rec.Version, Stage: group.Indexed, Contents: group.List{}.Contents(),
+			ChosenBy: old.ChosenBy, Struck: old.Struck, Term: old.Term, Ended: c.Ending(),
+		}
+		c.noteList(rec, nil)
+		c.planSpares(t, id, func(shelves.Table) shelves.Table { return nil })
+		return nil
+	})
+	return err
+}
+
+// IsSpent reports whether the record of an ended group has been kept for long enough. Its shelves have left the
+// trash by then, unless their hosts were away: see [group.Record.IsPastTerm] for how those are known.
+func (c *Catalog) IsSpent(rec *group.Record) bool {
+	return c.HasEnded(rec) && rec.Contents.Files == 0 && rec.Term.IsTemporary() &&
+		c.Clock().Sub(rec.Listed) >= max(rec.Term.Duration(), 4*time.Duration(c.opts.Deadline))
+}
+
+// Delete takes a group that is spent out of the catalog, or is an [ErrConflict].
+func (c *Catalog) Delete(ctx context.Context, id group.ID) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.group(id)
+		if old.value == nil {
+			return nil
+		} else if !c.IsSpent(old.value) {
+			return fmt.Errorf("the record of group %v is still needed: %w", id, ErrConflict)
+		}
+		t.require(stillAt(groupKey(id), old.revision))
+		t.do(clientv3.OpDelete(groupKey(id)), clientv3.OpDelete(sparesKey(id)), put(kindDeleted, id))
+		return nil
+	})
+}
+
+// Reopen removes an ending that an order to untrash has voided. The group then has a whole term for its files to come back.
+func (c *Catalog) Reopen(ctx context.Context, id group.ID) error {
+	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
+		if old.Ended == nil || c.HasEnded(old) {
+			return errDone
+		}
+		rec.Ended = nil
+		c.noteList(rec, nil)
+		return nil
+	})
+	return err
+}
+
+// deleteGroup leaves a gap among the groups, which the next new one fills.
+func (s *state) deleteGroup(id group.ID) {
+	at, known := s.position[id]
+	if !known {
+		return
+	}
+	s.replaceGroup(at, versioned[*group.Record]{value: &noRecord})
+	s.entries.drop(id)
+	delete(s.position, id)
+	s.gaps = append(s.gaps, at)
+}

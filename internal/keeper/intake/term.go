@@ -1,0 +1,96 @@
+package intake
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Temporary files must not crowd out permanent ones, so they are refused sooner.
+const (
+	// temporaryShare is how much of all that the swarm could admit it may hold, once it has a new temporary file.
+	temporaryShare = 0.8
+	// lastShare is the same if every store that is under way ends well. A ticket keeps no room from other operators.
+	lastShare = 0.9
+)
+
+// mayCountOn reports whether a copy in a group will be kept for as long as a new one would. A temporary one
+// must have come by a commit. A recovery gives its group a new term, but an earlier catalog may yet come back, and end it sooner.
+func (s *Service) mayCountOn(rec *group.Record, term settings.Term) bool {
+	return !term.IsTemporary() || rec.Checked && rec.HasTermLeft(term, s.Catalog.ClockAtMost(), time.Now())
+}
+
+// beginDay renews an operator's allowance, if that is due and the offer is of temporary files.
+func (s *Service) beginDay(ctx context.Context, from rpc.Caller, req api.OfferRequest) error {
+	if req.Files[0].Term.IsTemporary() && s.Catalog.BeginDay(ctx, from.ID) != nil {
+		return s.Unavailable()
+	}
+	return nil
+}
+
+// checkAllowance refuses temporary files that would take their operator past its allowance.
+func (s *Service) checkAllowance(from rpc.Caller, cost, following int64) error {
+	if a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota); a.PerDay > 0 && max(following, 0) > a.PerDay-a.Today-cost {
+		return rpc.Errorf(rpc.Denied, "over the allowance for temporary files: %d of the day's %d bytes are used, and this store needs %d more; "+
+			"wait for a day at most, or ask the network's admin for more", a.Today, a.PerDay, cost+max(following, 0))
+	}
+	return nil
+}
+
+// errAllowance takes the place of [catalog.ErrOverQuota] for temporary files.
+var errAllowance = rpc.Errorf(rpc.Denied, "over the allowance for temporary files; wait for a day at most, or ask the network's admin for more")
+
+func (t *ticket) explain(err error) error {
+	if err == catalog.ErrOverQuota && t.term.IsTemporary() {
+		return errAllowance
+	}
+	return err
+}
+
+// headroom keeps a [view.Headroom] for each count of the hosts, since to make one sorts them all.
+type headroom struct {
+	mu      sync.Mutex
+	counted time.Duration
+	last    view.Headroom
+}
+
+func (h *headroom) of(v *view.View, network settings.Network) view.Headroom {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.counted != v.Counted {
+		h.counted, h.last = v.Counted, v.Headroom(network)
+	}
+	return h.last
+}
+
+// staysWithin reports whether the swarm, with some more files, would hold no more than a share of what it could admit.
+// Files that have been sent have taken their room on the hosts already.
+func (s *Service) staysWithin(share float64, v *view.View, more underWay, sent bool) bool {
+	network := s.CurrentSettings()
+	n := int64(network.Code.N)
+	after := s.Catalog.Totals().Stored.Plus(network.Code, n*more.Files, n*more.Span).Times(1 / share)
+	if sent {
+		after.Bytes -= n * more.Span
+	}
+	return s.headroom.of(v, network).Limit(after) == ""
+}
+
+// CheckShare fails if the network allows terms, and has no room left for a temporary file.
+func (s *Service) CheckShare(v *view.View) error {
+	if len(s.Self.Trust().Set().Terms) > 0 && !s.staysWithin(temporaryShare, v, underWay{}, false) {
+		return s.overShare()
+	}
+	return nil
+}
+
+func (s *Service) overShare() error {
+	return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(),
+		Message: "the swarm is full for temporary files, as the last fifth of its room is for permanent ones; it needs more hosts, space or faster links, or some terms to end"}
+}
