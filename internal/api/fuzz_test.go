@@ -37,6 +37,7 @@ var calls = []any{
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
 	ListOperators, ShowUsage, SetQuota, ListFailedJoins,
+	ProveBySum, PutTags, FetchTags, ShowTags, GiveSecrets,
 }
 
 func TestNoCallIsLeftOut(t *testing.T) {

@@ -91,6 +91,13 @@ type SwarmReport struct {
 	// ShelvesUntimed already lacked slots when the keepers started, so their loss may be older than OldestLoss.
 	ShelvesUntimed int `json:"shelves_lost_untimed" cbor:"485,keyasint,omitempty"`
 
+	// TaggedShare is nil under Merkle proofs. Under sums it is the share of the files whose groups need no more reading in this epoch.
+	TaggedShare   *float64 `json:"tagged_share,omitempty" cbor:"760,keyasint,omitempty"`
+	ProofsSummed  int64    `json:"proofs_summed,omitempty" cbor:"761,keyasint,omitempty"`       // those of ProofsChecked that passed in a sum
+	WrongSums     int64    `json:"wrong_sums,omitempty" cbor:"762,keyasint,omitempty"`          // likewise a running total; an honest host sends none
+	FalseFiles    int      `json:"false_files,omitempty" cbor:"763,keyasint,omitempty"`         // whose bytes were found not to have their IDs when they were read for tags
+	KeepersNeeded int      `json:"more_keepers_needed,omitempty" cbor:"764,keyasint,omitempty"` // under sums, to catch up with the proofs
+
 	SlotsWrittenOff int64 `json:"slots_written_off" cbor:"37,keyasint"` // wrongly encoded, and so not rebuilt
 	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere now; no other count has them
 }

@@ -51,6 +51,8 @@ type Job struct {
 	Grace time.Duration
 	// Extra makes its reads yield to those of other repairs.
 	Extra bool
+	// Background makes them yield to all else.
+	Background bool
 }
 
 // Gaps lists the slots that could not be made, by offset.
@@ -81,6 +83,8 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 	}
 	if ctx = rpc.WithClass(ctx, rpc.Repair); job.Extra {
 		ctx = rpc.WithClass(ctx, rpc.ExtraRepair)
+	} else if job.Background {
+		ctx = rpc.WithClass(ctx, rpc.Background)
 	}
 	m := &rebuild{run: r, Job: job}
 	files := r.files(ctx, job.Places)

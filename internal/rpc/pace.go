@@ -16,6 +16,7 @@ const (
 	Repair
 	ExtraRepair // by a second host, beside the first
 	Store
+	Background // tags, and the reading that makes them
 )
 
 // Pacer shares out a link. Send is called before each piece of a call is sent,
@@ -60,7 +61,7 @@ const (
 type classKey struct{}
 
 // WithClass makes the calls under ctx count as class here. The peer follows
-// suit only for a [Read] that is lowered to [Repair].
+// suit only for a [Read] that is lowered to [Repair], [ExtraRepair] or [Background].
 func WithClass(ctx context.Context, class Class) context.Context {
 	return context.WithValue(ctx, classKey{}, class)
 }

@@ -20,8 +20,9 @@ const (
 	// headerMessage gives the bytes of the body that are the message. [FirstProtocol] has another
 	// name for it. That makes its servers, which check no version, refuse a call before they act on it.
 	headerMessage = "Message-Size"
-	headerRepair  = "Repair" // present on a Read that is made for a repair
-	extraRepair   = "extra"  // its value for an [ExtraRepair]
+	headerRepair  = "Repair"     // present on a Read that is made for a repair
+	extraRepair   = "extra"      // its value for an [ExtraRepair]
+	background    = "background" // and for a Read that is no repair's, and may wait for all else
 	statusRefused = http.StatusUnprocessableEntity
 )
 

@@ -56,6 +56,8 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 		head = append(head, headerRepair+": 1\r\n"...)
 	} else if r.meter.class == ExtraRepair {
 		head = append(head, headerRepair+": "+extraRepair+"\r\n"...)
+	} else if r.meter.class == Background {
+		head = append(head, headerRepair+": "+background+"\r\n"...)
 	}
 	if length > maxOpening {
 		r.opening = append(head, "Expect: 100-continue\r\n\r\n"...)

@@ -182,6 +182,8 @@ func (s *Server) dispatch(x *exchange) error {
 	caller.Class = h.class
 	if repair := x.request.Header.Get(headerRepair); h.class == Read && repair == extraRepair {
 		caller.Class = ExtraRepair
+	} else if h.class == Read && repair == background {
+		caller.Class = Background
 	} else if h.class == Read && repair != "" {
 		caller.Class = Repair
 	}

@@ -44,6 +44,8 @@ type Set struct {
 	Scope Scope `cbor:"16,keyasint,omitempty"`
 	// PartSize is the bytes in a part of a large file, or zero for the usual. It is the same in all of a network's sets.
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
+	// Epoch, unless it is zero, lets sums stand for most routine proofs.
+	Epoch Epoch `cbor:"76,keyasint,omitzero"`
 }
 
 // FormerMembers are the members that a network had before some change.

@@ -25,10 +25,15 @@ const HeadEvery = 8
 
 // RoutineProofSize returns a little more than the mean length of a valid entry's routine proofs.
 func RoutineProofSize(e Entry) float64 {
+	body, head := AbridgedSizes(e)
+	return float64(body) + float64(head)/HeadEvery
+}
+
+// AbridgedSizes returns about the length of a valid entry's [BodyOnly] proof, and what [WithHead] adds to that.
+func AbridgedSizes(e Entry) (body, head int64) {
 	l := e.Layout()
 	cells := cellsAsked(l.Body())
-	body := cells * int64(merkle.MaxProofSize(l.Body()/max(cells, 1)))
-	return float64(body) + float64(l.roots()+int64(merkle.MaxProofSize(l.tree())))/HeadEvery
+	return cells * int64(merkle.MaxProofSize(l.Body()/max(cells, 1))), l.roots() + int64(merkle.MaxProofSize(l.tree()))
 }
 
 // Abridge puts a good full proof of slot number index into some form.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
@@ -124,5 +125,43 @@ func TestWhatAProofCostsAtTheTarget(t *testing.T) {
 	// `holdfast plan` knows only the mean file, which has a longer proof than most, but no parts.
 	if planned := files * slot.RoutineProofSize(slot.Entry{Code: code, Size: 33_333_333}) / float64(wire.Load()); planned < 1 || planned > 1.05 {
 		t.Errorf("a plan has %.3f of the bytes on the wire", planned)
+	}
+}
+
+// This is counted as in [TestWhatAProofCostsAtTheTarget], with the Merkle proofs of the other keepers' spot checks.
+func TestWhatASumCostsAtTheTarget(t *testing.T) {
+	const files, spotChecks = 60 * 100, 0.01 * 2736
+	code, _ := erasure.NewCode(erasure.Lanes, 8, 24)
+	shelves := targetShelves(code, files)
+
+	var wire atomic.Int64
+	network := rpctest.NewNetwork()
+	host := rpctest.Start(t, network.Anyone())
+	api.ProveBySum.Handle(host.Server, func(_ context.Context, _ rpc.Caller, asked api.SumChallenge) (api.SumAnswer, error) {
+		c := asked.Challenge
+		shelf := shelves[c.Seed[0]]
+		answer := api.SumAnswer{Rest: api.Answer{List: c.ProveList(shelf.Encode())}, Summed: make([]byte, (len(shelf)+7)/8), Sum: make([]byte, sums.AnswerSize(code))}
+		for _, p := range shelf {
+			if p.Offset == asked.Except || !sums.Covers(p.Entry) {
+				proof := slot.BlankProof(p.Entry, c.Seed, p.Offset, &seekCounter{read: map[int64]bool{}})
+				answer.Rest.Proofs = append(answer.Rest.Proofs, slot.Abridge(slot.WithHead, p.Entry, 0, c.Seed, p.Offset, proof))
+			}
+		}
+		return answer, nil
+	})
+	keeper := rpc.NewClient(network.Keeper(), rpc.ClientOptions{Watch: func(c net.Conn) net.Conn { return countingConn{c, &wire} }})
+	defer keeper.Close()
+
+	slots, random := 0, rand.New(rand.NewPCG(3, 4))
+	for i, shelf := range shelves {
+		c := api.Challenge{Shelf: group.ShelfID{Group: group.NewID()}, Seed: slot.Seed{byte(i)}, Offsets: shelf.Offsets(), List: true, ListDigest: true, Form: slot.BodyOnly}
+		if _, err := api.ProveBySum.Do(t.Context(), keeper, host.Peer, api.SumChallenge{Challenge: c, Epoch: math.MaxUint64, Except: c.Offsets[random.IntN(len(shelf))]}); err != nil {
+			t.Fatal(err)
+		}
+		slots += len(shelf)
+	}
+	each := float64(wire.Load())/float64(slots) + spotChecks
+	if t.Logf("%.0f bytes on the wire for each slot", each); each > 170 {
+		t.Error("want at most 170")
 	}
 }

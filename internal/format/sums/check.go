@@ -18,22 +18,31 @@ var ErrBadSum = errors.New("sum does not match its tag")
 // list it has summed: it cannot pass for a file that was never tagged. So a keeper needs no record of what was.
 // The rows must come from the keeper's own list, since a mask depends on no field of an entry but its root.
 func (k *Key) Check(rows group.List, index int, seed slot.Seed, answer []byte) error {
-	if index < 0 || index >= k.code.N {
-		return fmt.Errorf("a file of %d slots has no slot %d", k.code.N, index)
-	} else if err := validateRows(k.code, rows); err != nil {
-		return err
-	} else if len(answer) != AnswerSize(k.code) {
+	if len(answer) != AnswerSize(k.code) {
 		return ErrBadSum
-	}
-	want, err := k.maskOfSum(rows, challenge{index, seed})
-	if err != nil {
-		return err
 	}
 	sum, tag := split(answer)
-	if k.hasher.Add(want, sum); subtle.ConstantTimeCompare(want, tag) == 0 {
+	want, err := k.TagOf(rows, index, seed, sum)
+	if err == nil && subtle.ConstantTimeCompare(want, tag) == 0 {
 		return ErrBadSum
 	}
-	return nil
+	return err
+}
+
+// TagOf returns the tag that must follow a sum in an answer. It needs no slot, so whoever has the key can pass with any sum.
+func (k *Key) TagOf(rows group.List, index int, seed slot.Seed, sum []byte) ([]byte, error) {
+	if index < 0 || index >= k.code.N {
+		return nil, fmt.Errorf("a file of %d slots has no slot %d", k.code.N, index)
+	} else if err := validateRows(k.code, rows); err != nil {
+		return nil, err
+	} else if len(sum) != k.code.Symbol {
+		return nil, ErrBadSum
+	}
+	tag, err := k.maskOfSum(rows, challenge{index, seed})
+	if err == nil {
+		k.hasher.Add(tag, sum)
+	}
+	return tag, err
 }
 
 // maskOfSum returns the sum of the challenged symbols' masks. A stored symbol's mask is the encoding of its stripe's masks. Since

@@ -1,6 +1,6 @@
 // Package sums lets a host answer a routine challenge of a whole shelf with one sum, in place of a Merkle proof for each slot.
 // It is the private scheme of Shacham and Waters (https://eprint.iacr.org/2008/073), with the erasure code carrying the tags.
-// No node uses it yet. journal/sums.md has the design, its costs, and what a node must add to it.
+// Packages keeper/tagging and host/tags put it to use. journal/sums.md has the design and its costs.
 //
 // A keeper reads a file once, and makes a tag for each data symbol of each stripe: a secret linear hash of the symbol, plus a
 // secret mask. A group's tags are the content of a tag file, each within the data symbol whose number it bears. The code treats

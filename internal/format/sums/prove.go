@@ -32,8 +32,8 @@ func NewProver(tags *slot.Stored, rows group.List, seed slot.Seed) (*Prover, err
 		p.first[row] = stripes
 		stripes += row.Entry.Layout().Stripes()
 	}
-	if want := (tagFile{code}).size(stripes); tags.Entry.Size != want {
-		return nil, fmt.Errorf("the tags of %d stripes have %d bytes, not %d", stripes, want, tags.Entry.Size)
+	if err := checkTagFile(tags.Entry, stripes); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
