@@ -8,15 +8,16 @@ import (
 
 // diskTurns shares out the disk, as package link does the link. In a storm 80 rebuilders' reads may be under way,
 // and a proof that waited behind them all for each of its own would miss the grace. See journal/hard-disks.md.
-type diskTurns struct{ proofs, reads, repairs, sweeps, scrubs disk.Turns }
+type diskTurns struct{ proofs, reads, repairs, sweeps, scrubs, background disk.Turns }
 
 func newDiskTurns() diskTurns {
 	return diskTurns{
-		proofs:  make(disk.Turns, 16),
-		reads:   make(disk.Turns, 6),
-		repairs: make(disk.Turns, 3), // enough to keep a disk at work
-		sweeps:  make(disk.Turns, 1), // of those, so a reader or a proof waits behind at most one tile
-		scrubs:  make(disk.Turns, 2), // the routine one, and one that a keeper has ordered
+		proofs:     make(disk.Turns, 16),
+		reads:      make(disk.Turns, 6),
+		repairs:    make(disk.Turns, 3), // enough to keep a disk at work
+		sweeps:     make(disk.Turns, 1), // of those, so a reader or a proof waits behind at most one tile
+		scrubs:     make(disk.Turns, 2), // the routine one, and one that a keeper has ordered
+		background: make(disk.Turns, 1), // tags, and the reading that makes them
 	}
 }
 

@@ -6,7 +6,7 @@
 // and traffic counts its bytes.
 //
 //	store     upload.go, relaying.go, confirm.go, fingerprint.go, orders.go
-//	prove     prove.go, prooflimit.go, verify.go, check.go, scrub.go
+//	prove     prove.go, prooflimit.go, sums.go, verify.go, check.go, scrub.go
 //	read      read.go, and for readers who reach no keeper locate.go, roster.go
 //	repair    rebuild.go
 //	names     commitnotes.go, notefiles.go
@@ -37,6 +37,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/nat"
 	"github.com/ferrowood/holdfast/internal/host/rebuild"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/host/tags"
 	"github.com/ferrowood/holdfast/internal/host/traffic"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
@@ -88,6 +89,7 @@ type Host struct {
 	state   *savedState
 	roster  *savedRoster
 	notes   *noteFiles
+	tags    *tags.Store
 	link    *link.Link
 	disk    diskTurns
 	traffic traffic.Meter
@@ -196,6 +198,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain, Lender: h.uploads})
 	h.rebuilder = rebuild.New(rebuild.Config{Spend: h.spend, Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log, Sealed: h.wantCommitNotes})
+	h.tags = tags.New(store, h.client)
 	h.checker = newChecker(h.diskInUse)
 	h.route()
 	return h, nil
@@ -210,6 +213,7 @@ func (h *Host) route() {
 	api.PingProbe.Handle(h.server, h.pingProbe)
 	api.Echo.Handle(h.server, echo)
 	api.Prove.Handle(h.server, h.proveToKeeper)
+	h.routeSums()
 	api.Verify.Handle(h.server, h.verify)
 	api.Confirm.Handle(h.server, h.confirm)
 	api.SaveCommitNote.Handle(h.server, h.saveCommitNote)
@@ -270,7 +274,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-// housekeep saves the host's state, at once when that is urgent, and clears away the commit notes of shelves that have gone.
+// housekeep saves the host's state, at once when that is urgent, and clears away the commit notes and tags of shelves that have gone.
 func (h *Host) housekeep(ctx context.Context) {
 	for {
 		select {
@@ -280,6 +284,7 @@ func (h *Host) housekeep(ctx context.Context) {
 		case <-time.After(h.deadline().Grace()):
 			h.notes.prune(h.store)
 		}
+		h.store.PruneSidecars(!h.usesSums())
 		h.save()
 	}
 }

@@ -41,4 +41,5 @@ var readTurns = map[rpc.Queue]int{
 	{Class: rpc.Read}:              48,
 	{Class: rpc.Repair}:            48,
 	{Class: rpc.ExtraRepair}:       16,
+	{Class: rpc.Background}:        4,
 }

@@ -20,20 +20,28 @@ func newProofLimiter() proofLimiter {
 	return proofLimiter{semaphore.NewWeighted(maxProving), semaphore.NewWeighted(maxProving)}
 }
 
-// proveToKeeper is [Host.prove], once there is room for the answer. The room is freed when the answer has been
-// sent, or else after a beat, so that a dead connection or a stuck read makes no other answer late.
+// proveToKeeper is [Host.prove], once there is room for the answer.
 func (h *Host) proveToKeeper(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+	if err := h.awaitRoomToProve(ctx, c); err != nil {
+		return api.Answer{}, err
+	}
+	return h.prove(ctx, from, c)
+}
+
+// awaitRoomToProve takes room for the answer to a call. The room is freed when the answer has been
+// sent, or else after a beat, so that a dead connection or a stuck read makes no other answer late.
+func (h *Host) awaitRoomToProve(ctx context.Context, c api.Challenge) error {
 	room, slots := h.proving.short, int64(min(len(c.Offsets), api.MaxChallenge))
 	if slots > api.MaxBatch {
 		room = h.proving.long
 	}
 	if err := room.Acquire(ctx, slots); err != nil {
-		return api.Answer{}, err
+		return err
 	}
 	held, stop := context.WithTimeout(ctx, h.deadline().Beat()) // A call's context ends once its reply has been sent.
 	context.AfterFunc(held, func() {
 		stop()
 		room.Release(slots)
 	})
-	return h.prove(ctx, from, c)
+	return nil
 }

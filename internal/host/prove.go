@@ -41,13 +41,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		return api.Answer{}, refusal(err)
 	}
 	defer sh.Close()
-	sh.Schedule(h.disk.forChallenge(from))
-	if h.isHelping() && c.List {
-		// Repair needs the seeks that this spares. At other times its longer reads would only wear the disk.
-		sh.PlanProofs(c.Offsets, c.Seed)
-	} else {
-		sh.PlanSlots(c.Offsets, func(int) []merkle.Range { return nil })
-	}
+	h.planChallenge(sh, from, c)
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {
@@ -91,6 +85,16 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 		answer.ShortOfProcessor = h.processor.Short()
 	}
 	return answer, nil
+}
+
+func (h *Host) planChallenge(sh *shelf.Shelf, from rpc.Caller, c api.Challenge) {
+	sh.Schedule(h.disk.forChallenge(from))
+	if h.isHelping() && c.List {
+		// Repair needs the seeks that this spares. At other times its longer reads would only wear the disk.
+		sh.PlanProofs(c.Offsets, c.Seed)
+	} else {
+		sh.PlanSlots(c.Offsets, func(int) []merkle.Range { return nil })
+	}
 }
 
 var errMayHaveSlot = rpc.Errorf(rpc.Unavailable, "the disk has failed to read a slot, which may yet be whole")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -27,6 +28,11 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	serving, meter, turns := &h.reads, &h.readers, h.disk.reads
 	if isRepair(from.Class) {
 		serving, meter, turns = &h.helps, &h.rebuilders, h.disk.repairs
+	} else if from.Class == rpc.Background { // It yields to every other read, so none need be steered away.
+		serving, turns = new(atomic.Int32), h.disk.background
+	}
+	if isForTags(req) {
+		return h.readTags(reply, req, w)
 	}
 	open := h.store.Get
 	if req.Data { // If such a read fails, its reader blames nobody, and asks for whole blocks.

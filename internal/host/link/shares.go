@@ -17,6 +17,7 @@ const (
 	repair
 	extraRepair
 	store
+	background
 	lanes
 )
 
@@ -43,13 +44,16 @@ func laneOf(class rpc.Class, moved, n int) lane {
 		return repair
 	case class == rpc.ExtraRepair:
 		return extraRepair
+	case class == rpc.Background:
+		return background
 	}
 	return store
 }
 
 // weights divide the link among the lanes that want it. With all but control and proofs
 // at their busiest, reads get 34%, repair 59% and stores 7%. Extra repairs get a ninth against first ones.
-var weights = [lanes]float64{control: 260, proofs: 260, shortRead: 20, longRead: 17, repair: 65, extraRepair: 8, store: 8}
+// Background work gets a seventeenth against stores alone, and far less against any other lane.
+var weights = [lanes]float64{control: 260, proofs: 260, shortRead: 20, longRead: 17, repair: 65, extraRepair: 8, store: 8, background: 0.5}
 
 // A person waits for a read, while a repair loses nothing by a delay that is made up later. So reads may
 // borrow: their weight is multiplied by readBoost while they have credit, which they earn at readFloor of

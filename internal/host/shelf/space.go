@@ -141,7 +141,7 @@ func (s *space) noteExcess(lastLimit int64) {
 }
 
 // total returns what the whole folder takes.
-func (s *space) total() int64 { return s.used + s.trash.totals().bytes + s.others }
+func (s *space) total() int64 { return s.used + s.inSidecars + s.trash.totals().bytes + s.others }
 
 // yieldToLoweredLimit removes the oldest file of the trash, whatever its age, if a
 // lowered limit still wants room.
@@ -190,6 +190,8 @@ type space struct {
 	sizes        map[group.ShelfID]int64
 	used         int64 // the sum of sizes
 	others       int64 // the host's own files, as they were at the start
+	sidecars     map[group.ShelfID]int64
+	inSidecars   int64 // the sum of those
 	reserved     int64 // for writes under way
 	kept         int64 // for repairs; see [Store.KeepForRepairs]
 	keptByOthers int64
@@ -216,7 +218,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, noLimit), untested: opts.Space > 0, trash: t, hasReserve: opts.Reserve, sizes: map[group.ShelfID]int64{}, sidecars: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and
@@ -283,7 +285,7 @@ func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 	if need != forUpkeep && s.noHoles {
 		return -trash.reclaimable // Emptying it would not help.
 	}
-	underLimit := s.limit - s.used - trash.bytes
+	underLimit := s.limit - s.used - s.inSidecars - trash.bytes
 	if need != forUpkeep {
 		underLimit -= s.slack()
 		onDisk -= maxSlack

@@ -122,6 +122,8 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	for name, size := range files {
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
+		} else if id, ok := parseSuffixed(name, sidecarSuffix); ok {
+			s.space.setSidecar(id, max(size, 1))
 		} else if isTrashName(name) {
 			s.space.trash.found(name, size)
 		} else if strings.HasSuffix(name, disk.TempSuffix) {
