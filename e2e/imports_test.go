@@ -10,7 +10,7 @@ import (
 // order lists the product's packages from the bottom up, as docs/design.md
 // draws them. A package may import only those before it.
 var order = strings.Fields(`
-	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/listing format/unit
+	format/codec format/merkle format/erasure format/settings format/identity format/slot format/group format/sums format/listing format/unit
 	secrets
 	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns system/recent system/buffers
 	rpc/latency rpc api config gather
@@ -18,13 +18,13 @@ var order = strings.Fields(`
 	client/errs client/streams client/core client/locate client/fetch client/scatter client/upload client/verify client/names client/wiring
 	client
 
-	host/link host/traffic host/nat host/shelf host/rebuild host/relay host
+	host/link host/traffic host/nat host/shelf host/rebuild host/relay host/tags host
 
 	keeper/placement keeper/judge keeper/seats keeper/shelves keeper/forecast keeper/repair/planner keeper/belief
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
 	keeper/task keeper/audit/challenge keeper/node
 	keeper/load keeper/probe keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
-	keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
+	keeper/tagging keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
 	app/plan/outages app/plan app/conditional app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli

@@ -11,6 +11,7 @@
 //	names      which version of a name is the latest, and which may follow it
 //	roster     tells hosts of each other, for readers who reach no keeper
 //	audit      challenges, complaints and bans
+//	tagging    reads each group once an epoch, if the admin has signed for sums
 //	repair     replaces lost shelves
 //	stopgap    has them copied while there is no quorum
 //	handover   gets rid of strays, which are shelves that have no seat

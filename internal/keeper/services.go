@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/report"
 	"github.com/ferrowood/holdfast/internal/keeper/roster"
 	"github.com/ferrowood/holdfast/internal/keeper/stopgap"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/trash"
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
@@ -46,6 +47,7 @@ type services struct {
 	members    *members.Service
 	fitness    *fitness.Service
 	relay      *relay.Service
+	tagging    *tagging.Service
 	audit      *audit.Service
 	names      *names.Service
 	intake     *intake.Service
@@ -68,7 +70,8 @@ func newServices(n *node.Node, sets *trust.Sets, restored bool, member *quorum.N
 	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups, Above: above{k}})
 	k.fitness = fitness.New(n, k.load, k.members, member)
 	k.relay = relay.New(n, k.fitness)
-	k.audit = audit.New(n, k.load, k.groups, k.members)
+	k.tagging = tagging.New(n, k.load, k.groups)
+	k.audit = audit.New(n, k.load, k.groups, k.members, k.tagging)
 	k.names = names.New(n, k.groups, k.witness)
 	k.intake = intake.New(n, intake.Deps{Witness: k.witness, Names: k.names, Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
 	k.handover = handover.New(n, k.groups, k.audit, k.intake, above{k})
@@ -81,8 +84,8 @@ func newServices(n *node.Node, sets *trust.Sets, restored bool, member *quorum.N
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.roster = roster.New(n)
 	k.report = report.New(n, report.Deps{
-		Witness: k.witness,
-		Names:   k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
+		Witness: k.witness, Tagging: k.tagging,
+		Names: k.names, Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair, Recovery: k.recovery,
 	})
 	return k
 }
@@ -90,7 +93,7 @@ func newServices(n *node.Node, sets *trust.Sets, restored bool, member *quorum.N
 func (k *services) register(server *rpc.Server) {
 	api.Clock.Handle(server, func(context.Context, rpc.Caller, rpc.None) (int64, error) { return time.Now().UnixNano(), nil })
 	for _, service := range []interface{ Register(*rpc.Server) }{
-		k.witness, k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.roster, k.report,
+		k.witness, k.relay, k.trust, k.groups, k.members, k.fitness, k.tagging, k.audit, k.names, k.intake, k.recovery, k.trash, k.lookup, k.roster, k.report,
 	} {
 		service.Register(server)
 	}
@@ -125,6 +128,7 @@ func (k *services) tick() *view.View {
 	guard.Run(func() { k.recovery.Tick(v) })
 	guard.Run(func() { k.expiry.Tick(v) })
 	guard.Run(func() { k.names.Tick(v) })
+	guard.Run(func() { k.tagging.Tick(v) })
 	guard.Run(func() { k.audit.Tick(v) })
 	guard.Run(func() { k.repair.Tick(v) })
 	guard.Run(func() { k.roster.Tick(v) })

@@ -91,7 +91,7 @@ type Record struct {
 	// Ended is set once the term is over. It stays if permanent files turn up on the shelves, and are listed.
 	Ended *Ending `cbor:"77,keyasint,omitempty"`
 	// Tagging is nil unless the network has used sums. Clones share it, so it is replaced and never changed.
-	Tagging *Tagging `cbor:"76,keyasint,omitempty"`
+	Tagging *Tagging `cbor:"176,keyasint,omitempty"`
 }
 
 // Loss is the history of one seat's loss, where that must outlive a keeper or a change of holder.

@@ -16,6 +16,8 @@ type hostAudit struct {
 	lastProbe  time.Duration                // when its last routine probe began
 	lastReturn time.Duration                // when it was last read from because it had come back
 	lastSource time.Duration                // see [Service.wasLastSource]
+	lastHints  time.Duration                // see [Service.startHints]
+	unsummed   float64                      // the share of its tagged slots that it has lately left out of its sums
 	probeSoon  bool                         // it is to have an extra one
 	unanswered map[groups.Holding]slot.Seed // the seed that each shelf has yet to answer, if any
 	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their steady times in milliseconds
@@ -36,6 +38,7 @@ func (s *Service) Tick(v *view.View) {
 				return
 			}
 			due = append(due, s.dueChallenges(h, a))
+			s.startHints(h, a)
 			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
 			if present {
 				s.startChecks(h.Record)

@@ -35,10 +35,11 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Cha
 	}
 	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
 	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag())}
+	last := s.goesLast(h, a)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		history.SetLink(link)
 		for _, id := range history.Due(now, held) {
-			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
+			due = append(due, load.Challenge{Due: history.DueSince(id), Last: last, Bytes: s.answerBytes(id, last), Run: func(ctx context.Context, permit *load.Permit) {
 				outcome, covered := judge.Void, s.filesSoFar(id)
 				guard.Run(func() { outcome = s.challenge(ctx, permit, record, w, id) })
 				w.WithHistory(func(history *judge.Host, now judge.Time) {
@@ -85,9 +86,16 @@ func (s *Service) enqueueInTurn(byHost [][]load.Challenge) {
 // QuestionFor returns a challenge of every slot that a seat's holder should have. It reports
 // false if this keeper lacks the group's packing list.
 func (s *Service) QuestionFor(rec *group.Record, index int, holder rpc.Peer) (challenge.Question, bool) {
+	q, _, ok := s.question(rec, index, holder)
+	return q, ok
+}
+
+// question is [Service.QuestionFor], and also reports whether the seed has never been sent.
+func (s *Service) question(rec *group.Record, index int, holder rpc.Peer) (_ challenge.Question, fresh, ok bool) {
 	list, ok := s.Catalog.ListOf(rec)
 	q := challenge.NewQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, seats.Owed(rec, index, list))
 	q.Routine = true
+	drawn := q.Seed
 	if rec.Stage == group.Indexed {
 		q.List = &rec.Contents
 	}
@@ -100,7 +108,7 @@ func (s *Service) QuestionFor(rec *group.Record, index int, holder rpc.Peer) (ch
 		q.Seed = cmp.Or(written, a.unanswered[held], q.Seed)
 		set(&a.unanswered, held, q.Seed)
 	})
-	return q, ok
+	return q, q.Seed == drawn, ok
 }
 
 // challenge runs one challenge of one shelf to its outcome, and records any loss.
@@ -117,13 +125,15 @@ func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catal
 	if !ok {
 		return judge.Excused
 	}
-	q, ok := s.QuestionFor(rec, held.Shelf.Index, host.Peer)
+	q, fresh, ok := s.question(rec, held.Shelf.Index, host.Peer)
 	if !ok {
 		s.Health.NoteWork(node.ErrNoList)
 		return judge.Void
 	} else if len(q.Places) == 0 {
 		s.groups.NoteProved(rec, held) // It owes nothing.
 		return judge.Excused
+	} else if fresh && !rec.Unproved.Has(held.Shelf.Index) {
+		q.Sums = s.tagging.SumsFor(rec)
 	}
 	outcome := s.awaitAnswer(ctx, permit, w, held, q)
 	if outcome == judge.Passed {
@@ -176,10 +186,11 @@ func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *membe
 	outcomes, open, began := make(chan judge.Outcome), 0, time.Duration(0)
 	attempt := func() {
 		open, began = open+1, s.SteadyTime()
-		q := q
+		asked := q
+		q.Sums = nil // A sum gets no second try.
 		s.Tasks.Go(func(context.Context) {
 			outcome := judge.Void
-			guard.Run(func() { outcome = s.Attempt(ctx, held, q).Slots })
+			guard.Run(func() { outcome = s.Attempt(ctx, held, asked).Slots })
 			select {
 			case outcomes <- outcome:
 			case <-ctx.Done():
@@ -270,6 +281,9 @@ func (s *Service) Attempt(ctx context.Context, held groups.Holding, q challenge.
 		return challenge.Answer{Slots: judge.Void}
 	}
 	s.withAudit(held.Seat.Host, func(audit *hostAudit) { delete(audit.unanswered, held) })
+	if a.Slots == judge.Passed && q.Sums != nil {
+		s.noteSum(held, q, a)
+	}
 	if a.Slots == judge.Passed && a.List.Loss() {
 		// This is a task of its own, or a slow host would have one grace for three calls.
 		s.Tasks.Start(groups.ListTask, held, func(ctx context.Context) error { return s.restoreList(ctx, held, q.Host) })

@@ -42,7 +42,7 @@ func TestOnlyASlowHostIsExcusedAndOnlyByAStorm(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := &node.Node{Deadline: settings.DefaultDeadline, Started: time.Now(), Origin: time.Duration(time.Now().UnixNano())}
-			k, v := New(n, load.New(n), nil, nil), new(view.View)
+			k, v := New(n, load.New(n), nil, nil, nil), new(view.View)
 			v.Add(view.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Standing: api.Good}, SlowLink: c.slowLink, Status: view.Status{Standing: c.standing}})
 			k.SetView(v)
 			k.load.NoteStorm()

@@ -32,7 +32,8 @@
 // [Service.RecordLoss] marks a lost shelf in the catalog, where package repair finds it. A
 // host that is silent, or slow under the load of repairs, is not blamed for a stall.
 //
-// Keepers also challenge a few of each other's shelves (spotcheck.go).
+// Keepers also challenge a few of each other's shelves (spotcheck.go). Where the admin has signed for it, one
+// sum stands for most of a shelf's routine proofs (sums.go, and package tagging).
 //
 // # Reads
 //

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 )
 
 // rig is this service, on a swarm whose hosts answer as a test has them do.
@@ -14,7 +15,7 @@ type rig struct {
 }
 
 func serviceOn(s *keepertest.Swarm) *Service {
-	return New(s.Base, s.Load, s.Groups, s.Members)
+	return New(s.Base, s.Load, s.Groups, s.Members, tagging.New(s.Base, s.Load, s.Groups))
 }
 
 func newRig(t *testing.T) rig {

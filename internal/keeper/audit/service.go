@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/recent"
 )
@@ -19,6 +20,7 @@ type Service struct {
 	load    *load.Service
 	groups  *groups.Service
 	members *members.Service
+	tagging *tagging.Service
 
 	hosts      members.PerHost[hostAudit]
 	limit      complaintLimit
@@ -31,8 +33,8 @@ type Service struct {
 }
 
 // New returns the service. It starts nothing.
-func New(n *node.Node, load *load.Service, groups *groups.Service, members *members.Service) *Service {
-	return &Service{Node: n, load: load, groups: groups, members: members, limit: newComplaintLimit(n.Deadline)}
+func New(n *node.Node, load *load.Service, groups *groups.Service, members *members.Service, tagging *tagging.Service) *Service {
+	return &Service{Node: n, load: load, groups: groups, members: members, tagging: tagging, limit: newComplaintLimit(n.Deadline)}
 }
 
 // Register has a server answer this service's calls.

@@ -19,6 +19,9 @@ const (
 	maxPermits   = 2048
 )
 
+// lastEvery keeps a host from putting its challenges off for ever. Those that go last are twenty times as long, so they get over half of the link.
+const lastEvery = 16
+
 // queue holds the challenges that are due, and starts no more than the keeper can finish. A
 // host's timer starts only with its challenge's permit, so the wait here counts against no host:
 // it is the keeper's own lag.
@@ -28,6 +31,8 @@ type queue struct {
 	mu            sync.Mutex
 	room, running int // permits in all, and those that are taken
 	waiting       []Challenge
+	last          []Challenge   // see [Challenge.Last]
+	sinceLast     int           // how many others have begun since one of those
 	backedUp      time.Duration // when the queue was last empty
 	left          time.Duration // when a permit was last returned
 	answered      time.Duration // when the latest challenge that has had an answer began
@@ -36,7 +41,11 @@ type queue struct {
 // Challenge is a challenge that is due.
 type Challenge struct {
 	Due time.Duration
-	Run func(context.Context, *Permit)
+	// Last has it wait for the others, but for one turn in [lastEvery], and its wait is no part of the keeper's lag.
+	// It is for a host that makes its answers longer than they need be, and must not delay others' by that.
+	Last  bool
+	Bytes int64 // of its answer, to charge to the link; zero under Merkle proofs
+	Run   func(context.Context, *Permit)
 }
 
 // A Permit is the right to run one challenge.
@@ -48,7 +57,10 @@ type Permit struct {
 func (q *queue) add(now time.Duration, s Challenge) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
+	if s.Last {
+		q.last = append(q.last, s)
+		return
+	} else if len(q.waiting) == 0 {
 		q.backedUp = now
 	}
 	q.waiting = append(q.waiting, s)
@@ -58,11 +70,15 @@ func (q *queue) add(now time.Duration, s Challenge) {
 func (q *queue) next() (s Challenge, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 || q.running >= q.room {
+	if len(q.waiting)+len(q.last) == 0 || q.running >= q.room {
 		return Challenge{}, false
 	}
-	s, q.waiting[0] = q.waiting[0], Challenge{}
-	q.waiting, q.running = q.waiting[1:], q.running+1
+	from := &q.waiting
+	if q.sinceLast++; len(q.last) > 0 && (len(q.waiting) == 0 || q.sinceLast >= lastEvery) {
+		from, q.sinceLast = &q.last, 0
+	}
+	s, (*from)[0] = (*from)[0], Challenge{}
+	*from, q.running = (*from)[1:], q.running+1
 	return s, true
 }
 
@@ -98,7 +114,7 @@ func (q *queue) resize(p pressure) {
 		q.room = MinPermits
 	case p.busy && !p.stuck:
 		q.room = max(min(q.room, usualPermits), q.room*3/4)
-	case len(q.waiting) > 0 || q.room < usualPermits:
+	case len(q.waiting)+len(q.last) > 0 || q.room < usualPermits:
 		q.room = min(maxPermits, q.room+q.room/8)
 	}
 }
@@ -154,11 +170,12 @@ func (s *Service) Tick() {
 
 // startNext starts a challenge for each free permit.
 func (s *Service) startNext() {
-	for s.Tasks.Context().Err() == nil {
+	for s.Tasks.Context().Err() == nil && !s.linkIsFull() {
 		c, ok := s.queue.next()
 		if !ok {
 			return
 		}
+		s.charge(c.Bytes)
 		s.Tasks.Go(func(ctx context.Context) {
 			t := &Permit{began: s.SteadyTime(), Leave: sync.OnceFunc(func() { s.queue.leave(s.SteadyTime()); s.startNext() })}
 			defer t.Leave()

@@ -32,3 +32,27 @@ func TestOnlyALaterAnswerShowsThatAWaitIsTheHosts(t *testing.T) {
 		t.Error("not overtaken by one that began a beat later")
 	}
 }
+
+func TestChallengesThatGoLastGetOneTurnInSixteenAndAreNoLag(t *testing.T) {
+	q := queue{room: 1000}
+	for range 10 {
+		q.add(0, Challenge{Last: true})
+	}
+	if lag := q.lag(time.Hour); lag != 0 {
+		t.Errorf("the keeper lags by %v", lag)
+	}
+	for range 2 * (lastEvery - 1) {
+		q.add(0, Challenge{})
+	}
+	var turns []int
+	for turn := 1; ; turn++ {
+		if c, ok := q.next(); !ok {
+			break
+		} else if c.Last {
+			turns = append(turns, turn)
+		}
+	}
+	if len(turns) != 10 || turns[0] != lastEvery || turns[1] != 2*lastEvery {
+		t.Errorf("they had the turns %v", turns)
+	}
+}

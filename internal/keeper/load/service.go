@@ -20,6 +20,7 @@ type Service struct {
 	*node.Node
 
 	queue        queue
+	link         linkPace
 	overloadedAt atomic.Int64 // steady time
 	stormAt      atomic.Int64 // likewise
 }

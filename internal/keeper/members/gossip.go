@@ -40,6 +40,7 @@ type gossip struct {
 	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
 	Ages        node.Ages                             `cbor:"28,keyasint,omitempty"` // for a listener that has just started
+	Sums        node.SumsNews                         `cbor:"76,keyasint,omitzero"`
 
 	heard time.Duration // when it came, by the receiver's clock; if it came in a post, when it was asked for
 }
@@ -53,7 +54,7 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 func (s *Service) gossipSince(since time.Duration) gossip {
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
-	g.Moves, g.Strays, g.FailedMove = s.above.Moves(), s.above.Strays(), s.Health.FailedMove()
+	g.Moves, g.Strays, g.FailedMove, g.Sums = s.above.Moves(), s.above.Strays(), s.Health.FailedMove(), s.SumsNews()
 	g.Set, g.Overruled, g.WithoutVote = s.Self.Trust().SignedSet(), s.Self.Trust().Overruled(), s.Health.WithoutVote()
 	if since == 0 {
 		g.Ages = s.SavedAges()

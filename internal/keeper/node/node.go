@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
@@ -39,6 +40,11 @@ type Config struct {
 	HasRun bool
 	// NoteRun, which is optional, saves HasRun for later starts. It is called once there is a catalog to lose.
 	NoteRun func() error
+	// Secrets are those of the latest epochs of sums, the latest first. SaveSecrets, which is optional, keeps them outside DataDir.
+	Secrets     []sums.Secret
+	SaveSecrets func([]sums.Secret) error
+	// Link is its download in bytes a second, which it keeps within under sums. Zero is a gigabit.
+	Link int64
 	// OpenFiles is the process's limit on descriptors. Zero means that there are enough.
 	OpenFiles int
 	// Restored is the admin's word that DataDir is from a backup.
@@ -72,6 +78,7 @@ type Node struct {
 	view      atomic.Pointer[view.View]
 	toldAt    atomic.Pointer[time.Time]
 	confirmed atomic.Pointer[confirmation]
+	sums      atomic.Pointer[SumsNews]
 	budget    callBudget
 	dates     knownDates
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 )
 
 // rig is this service, on a swarm whose hosts answer as a test has them do.
@@ -20,7 +21,7 @@ type rig struct {
 }
 
 func serviceOn(s *keepertest.Swarm) *Service {
-	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
+	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members, tagging.New(s.Base, s.Load, s.Groups))
 	storing := intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing})
 	handing := handover.New(s.Base, s.Groups, auditing, storing, &s.Above)
 	service := New(s.Base, Deps{Load: s.Load, Groups: s.Groups, Members: s.Members, Audit: auditing, Handover: handing})

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 )
 
 // rig is this service, on a swarm whose hosts answer as a test has them do.
@@ -17,7 +18,7 @@ type rig struct {
 }
 
 func serviceOn(s *keepertest.Swarm) *Service {
-	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
+	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members, tagging.New(s.Base, s.Load, s.Groups))
 	return New(s.Base, Deps{Load: s.Load, Groups: s.Groups, Members: s.Members, Audit: auditing, Fitness: fitness.New(s.Base, s.Load, s.Members, nil),
 		Intake: intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing}),
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/names"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 	"github.com/ferrowood/holdfast/internal/keeper/witness"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -35,6 +36,7 @@ type Service struct {
 	recovery Recovery
 	names    *names.Service
 	witness  *witness.Service
+	tagging  *tagging.Service
 
 	overviews overviewCache
 	report    reportCache
@@ -59,6 +61,7 @@ type Deps struct {
 	Recovery Recovery
 	Names    *names.Service
 	Witness  *witness.Service
+	Tagging  *tagging.Service
 }
 
 // New returns the service. It starts nothing.
@@ -66,7 +69,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
 		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair, recovery: deps.Recovery,
-		names: deps.Names, witness: deps.Witness,
+		names: deps.Names, witness: deps.Witness, tagging: deps.Tagging,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
@@ -62,6 +63,7 @@ func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
 	totals := s.Catalog.Totals()
 	r.Complete, r.Files, r.Bytes, r.Groups = complete && s.IsSure(v), totals.Files, totals.Bytes, totals.Groups
 	r.TemporaryBytes = totals.TemporaryBytes
+	r.TaggedShare = s.tagging.TaggedShare(totals.Files)
 	return r, nil
 }
 
@@ -126,6 +128,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportGrowth(v, &r)
 	warnOfIndex(v.Holdings.Files, &r)
 	s.reportAges(v, &r)
+	s.tagging.Report(v, &r, s.sumsNewsOf)
 	s.reportWait(v, &r)
 	s.reportLostLists(v, &r)
 	s.ReportUnprotected(&r)
@@ -154,4 +157,9 @@ func fittingAReply(hosts []api.HostReport) []api.HostReport {
 		})
 	}
 	return hosts
+}
+
+func (s *Service) sumsNewsOf(keeper identity.ID) node.SumsNews {
+	g, _ := s.members.LastGossip(keeper)
+	return g.Sums
 }

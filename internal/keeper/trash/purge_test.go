@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/tagging"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -29,7 +30,7 @@ type claim struct {
 
 func newStray(t *testing.T) claim {
 	c := keepertest.NewStray(t)
-	auditing := audit.New(c.Base, c.Load, c.Groups, c.Members)
+	auditing := audit.New(c.Base, c.Load, c.Groups, c.Members, tagging.New(c.Base, c.Load, c.Groups))
 	return claim{New(c.Base, Deps{
 		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil, &c.Above),
 	}), c}

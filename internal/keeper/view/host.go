@@ -51,6 +51,7 @@ type Status struct {
 	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
 	Version      api.Version     `cbor:"50,keyasint,omitzero"`
 	Age          time.Duration   `cbor:"20,keyasint"`           // of the reply; in gossip only
+	Unsummed     bool            `cbor:"76,keyasint,omitempty"` // it keeps leaving tagged slots out of its sums, so its challenges go last
 	NoReply      bool            `cbor:"93,keyasint,omitempty"` // the host has never answered, so there is no age; likewise
 
 	// Proved is the steady time through which its shelves have been proved; see

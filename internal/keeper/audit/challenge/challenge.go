@@ -29,7 +29,8 @@ type Question struct {
 	List   *group.Contents // if the packing list must be proved too
 	// Routine challenges are repeated every period, so their proofs may be abridged.
 	Routine bool
-	Strict  bool // see [api.Challenge]
+	Sums    *Sums // if not nil, a routine challenge may be answered with a sum
+	Strict  bool  // see [api.Challenge]
 	// Fingerprint is as in [api.Challenge], for a question of at most [api.MaxChallenge] places.
 	Fingerprint slot.Seed
 
@@ -50,6 +51,9 @@ type Answer struct {
 	roots       rootDigest // of one part of a routine question, if its slots passed
 	passed      group.List // of one part that was proved in full
 
+	Summed   int  // the slots that passed in a sum
+	WrongSum bool // one was sent, and Slots is the outcome of the Merkle proofs that followed
+
 	ShortOfProcessor bool // as in [api.Answer]
 }
 
@@ -61,6 +65,8 @@ type Challenger struct {
 	period  time.Duration // between two routine questions of a shelf
 	roots   rootDigests
 	checked atomic.Int64
+
+	summed, wrongSums atomic.Int64
 }
 
 // New returns a challenger that expects each routine challenge once a period.
@@ -88,7 +94,7 @@ func (c *Challenger) Ask(ctx context.Context, client *rpc.Client, q Question) (A
 	calls.Wait()
 	var worst Answer
 	for _, a := range answers {
-		worst = Answer{Slots: max(worst.Slots, a.Slots), List: max(worst.List, a.List)}
+		worst = Answer{Slots: max(worst.Slots, a.Slots), List: max(worst.List, a.List), Summed: worst.Summed + a.Summed, WrongSum: worst.WrongSum || a.WrongSum}
 	}
 	for _, err := range errs {
 		if err != nil && !worst.Slots.Loss() {
@@ -104,7 +110,7 @@ func (c *Challenger) Ask(ctx context.Context, client *rpc.Client, q Question) (A
 const answerSlack = 16 << 10
 
 // askPart makes the calls for at most [api.MaxChallenge] slots. Only a full proof can count
-// against a host: if an abridged one does not pass, the same seed is sent again for a full one.
+// against a host: if an abridged one or a sum does not pass, the same seed is sent again for a full one.
 func (c *Challenger) askPart(ctx context.Context, client *rpc.Client, q Question) (Answer, error) {
 	if !q.Routine {
 		return c.call(ctx, client, q, slot.Full)
@@ -114,9 +120,12 @@ func (c *Challenger) askPart(ctx context.Context, client *rpc.Client, q Question
 	if ok && !q.coversHeads() {
 		form = slot.BodyOnly
 	}
-	a, err := c.call(ctx, client, q, form)
-	if err == nil && (a.Slots != judge.Passed || form == slot.BodyOnly && a.roots != known) {
+	a, err := c.callAbridged(ctx, client, q, form)
+	if a.Summed > 0 {
+		return a, err
+	} else if wrongSum := a.WrongSum; err == nil && (a.Slots != judge.Passed || form == slot.BodyOnly && a.roots != known) {
 		a, err = c.call(ctx, client, q, slot.Full)
+		a.WrongSum = wrongSum
 	}
 	if err == nil && a.Slots == judge.Passed {
 		c.roots.set(subject, a.roots, 2*c.period)
@@ -137,22 +146,28 @@ type borrowedAnswer struct {
 // call makes one call, and checks its answer. The roots of [slot.BodyOnly] are left for the
 // caller to compare.
 func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, form slot.Form) (a Answer, _ error) {
-	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Form: form, Strict: q.Strict, Fingerprint: q.Fingerprint, Offsets: make([]int64, len(q.Places))}
-	challenge.ListDigest = form != slot.Full && q.hasWholeList()
+	challenge, limit := q.challenge(form)
 	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
-	call.Limit, call.ToRevoked = answerSlack, q.toRevoked
-	for i, p := range q.Places {
-		challenge.Offsets[i] = p.Offset
-		call.Limit += int64(slot.ProofSize(p.Entry))
-	}
+	call.Limit, call.ToRevoked = limit, q.toRevoked
 	var malformed error
 	err := call.Borrow(ctx, client, q.Host, challenge, func(reply borrowedAnswer) { a, malformed = q.check(challenge, reply) })
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return Answer{Slots: judge.Admitted}, nil
 	} else if err = cmp.Or(err, malformed); err == nil {
-		c.checked.Add(int64(len(q.Places)))
+		c.count(q)
 	}
 	return a, err
+}
+
+// challenge returns the message that asks q, and the most bytes in its answer.
+func (q Question) challenge(form slot.Form) (_ api.Challenge, limit int64) {
+	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Form: form, Strict: q.Strict, Fingerprint: q.Fingerprint, Offsets: make([]int64, len(q.Places))}
+	challenge.ListDigest, limit = form != slot.Full && q.hasWholeList(), answerSlack
+	for i, p := range q.Places {
+		challenge.Offsets[i] = p.Offset
+		limit += int64(slot.ProofSize(p.Entry))
+	}
+	return challenge, limit
 }
 
 func (q Question) check(asked api.Challenge, reply borrowedAnswer) (Answer, error) {
@@ -166,12 +181,17 @@ func (q Question) check(asked api.Challenge, reply borrowedAnswer) (Answer, erro
 		a = q.checkAbridged(reply.Proofs, asked.Form)
 	}
 	a.Fingerprint, a.ShortOfProcessor = slices.Clone(reply.Fingerprint), reply.ShortOfProcessor
-	if asked.ListDigest {
-		a.List = outcomeOf(reply.List, q.checkListDigest(reply.List))
-	} else if asked.List {
-		a.List = outcomeOf(reply.List, group.CheckList(*q.List, q.Seed, reply.List))
-	}
+	a.List = q.checkList(asked, reply.List)
 	return a, nil
+}
+
+func (q Question) checkList(asked api.Challenge, proof []byte) (outcome judge.Outcome) {
+	if asked.ListDigest {
+		return outcomeOf(proof, q.checkListDigest(proof))
+	} else if asked.List {
+		return outcomeOf(proof, group.CheckList(*q.List, q.Seed, proof))
+	}
+	return outcome
 }
 
 func (q Question) checkFull(proofs []codec.Borrowed) Answer {
