@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -41,6 +42,7 @@ type Settings struct {
 	Period    unit.Duration `toml:"period,omitzero"`
 	ShelfSize unit.Size     `toml:"shelf_size,omitzero"`
 	PartSize  unit.Size     `toml:"part_size,omitzero"`
+	Proofs    Proofs        `toml:"proofs,omitzero"` // keepers go by the set
 
 	ProbePeriod unit.Duration `toml:"probe_period,omitzero"`
 }
@@ -70,6 +72,9 @@ func (s Settings) Network() (settings.Network, error) {
 	}
 	if err := slot.CheckPartSize(int64(s.PartSize)); err != nil && s.PartSize != 0 {
 		return settings.Network{}, err
+	}
+	if s.Proofs == Sums && !sums.Supports(code) {
+		return settings.Network{}, fmt.Errorf("sums cannot prove files under the code %v: choose Merkle proofs, or a code such as the default", code)
 	}
 	if s.Deadline < minDeadline {
 		return settings.Network{}, fmt.Errorf("a deadline of %v cannot be kept: choose %v or more", s.Deadline, minDeadline)

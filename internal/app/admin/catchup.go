@@ -151,6 +151,7 @@ func (n *Network) take(newest *identity.Trust, addrOf func(identity.ID) string) 
 		return err
 	}
 	r.Settings = r.Settings.WithCode(theirs.Code).Pinned()
+	r.Settings.Proofs = proofsOf(theirs)
 	r.Closed, r.RevokedInvitations, r.Sides, r.NoSides = theirs.Closed, theirs.RevokedInvitations, theirs.Sides, theirs.NoSides
 	r.Terms = theirs.Terms
 	if theirs.Scope != identity.Unsigned && theirs.Scope != r.scope() {
@@ -167,17 +168,18 @@ func (n *Network) take(newest *identity.Trust, addrOf func(identity.ID) string) 
 	return nil
 }
 
-// isUndoneBy reports whether a set has a keeper that this folder has removed, honours an invitation that it has revoked, or lacks one of its codes.
+// isUndoneBy reports whether a set has a keeper that this folder has removed, honours an invitation that it has revoked, has an epoch that it has ended, or lacks one of its codes.
 func (n *Network) isUndoneBy(theirs identity.Set) bool {
 	ours := n.describeSet()
 	removed := func(id identity.ID) bool { return n.wasKeeper(id) && !slices.Contains(ours.Keepers, id) }
 	return slices.ContainsFunc(theirs.Keepers, removed) || slices.ContainsFunc(ours.RevokedInvitations, theirs.Honours) ||
-		lacksCodes(theirs, ours) || !theirs.HasHadCode(ours.Code)
+		lacksCodes(theirs, ours) || !theirs.HasHadCode(ours.Code) || n.hasEnded(theirs.Epoch)
 }
 
 // sameChoices reports whether two sets differ only in what follows from their history, or from the keepers' addresses.
 func sameChoices(a, b identity.Set) bool {
 	a.Number, a.EarlierCodes, a.Addrs, a.Former, a.SameMembers, a.Scope = b.Number, b.EarlierCodes, b.Addrs, b.Former, b.SameMembers, b.Scope
+	a.Epoch = b.Epoch
 	return bytes.Equal(codec.MustMarshal(a), codec.MustMarshal(b))
 }
 

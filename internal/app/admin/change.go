@@ -103,6 +103,8 @@ func (n *Network) publish(keepers ...int) error {
 		}
 		if err := n.keeperConfig(i).Save(n.KeeperDir(i)); err != nil {
 			return err
+		} else if err := n.writeSecrets(i); err != nil {
+			return err
 		}
 	}
 	if err := n.writeInvitations(); err != nil {

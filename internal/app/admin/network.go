@@ -31,6 +31,10 @@ type Network struct {
 	// resumed means that [Network.FinishWrites] has found a command cut off.
 	resumed bool
 	foreign *foreignSet // nil unless [Network.CatchUp] has had to leave one
+
+	// These bear on the next set: see [Network.changesEpoch].
+	endsEpoch bool
+	destroyed identity.ID
 }
 
 // record is the folder's own account of the network.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
 	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline ||
 		next.Closed != last.Closed || lacksCodes(last, next) || !slices.Equal(next.RevokedInvitations, last.RevokedInvitations) ||
-		!slices.Equal(next.Terms, last.Terms) || !next.Sides.Equal(last.Sides) || next.NoSides != last.NoSides || n.lacksChosenScope() {
+		!slices.Equal(next.Terms, last.Terms) || !next.Sides.Equal(last.Sides) || next.NoSides != last.NoSides || n.lacksChosenScope() ||
+		n.changesEpoch(last, next) {
 		n.signAfter(last.Number)
 	}
 }
@@ -71,7 +73,7 @@ func (n *Network) RecallCodes(ctx context.Context) error {
 
 func (n *Network) signAfter(number uint64) {
 	set := n.describeSet()
-	set.Number = number + 1
+	set.Number, set.Epoch = number+1, n.nextEpoch(n.currentSet(), set)
 	n.record.noteFormer(n.currentSet(), set)
 	set.Addrs, set.Former = n.record.describeFormer()
 	set.SameMembers = number > 0 && len(set.Former) == 0 && !n.currentSet().MayHaveHadOtherMembers()
@@ -232,7 +234,7 @@ func (n *Network) AnnounceOnce(ctx context.Context) error {
 func (n *Network) announceTo(ctx context.Context, timeout time.Duration, keepers []rpc.Peer) []error {
 	return n.callEach(ctx, timeout, keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		_, err := api.AnnounceSet.Do(ctx, c, keeper, n.signedSet())
-		return err
+		return cmp.Or(err, n.giveSecrets(ctx, c, keeper)) // A keeper with no quorum takes the set all the same.
 	})
 }
 

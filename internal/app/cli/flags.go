@@ -22,6 +22,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *config.Settings) {
 	flags.IntVar(&s.Helpers, "helpers", s.Helpers, "slots that msr or lanes rebuilds one from: more cost fewer bytes, while that many survive (default 16 for 8-of-24; for msr at least 2k-1, for lanes n less a divisor of n)")
 	flags.Var(&s.Deadline, "deadline", "how soon a lost slot is rebuilt; most timers are a fraction of it")
 	flags.Var(&s.Period, "period", "time between two challenges of a slot (default 2/3 of the deadline)")
+	flags.Var(&s.Proofs, "proofs", "how hosts answer routine challenges: merkle or sums; see holdfast proofs --help")
 	flags.Var(&s.ShelfSize, "shelf-size", "size at which a group is full (default: the keepers choose)")
 	// --part-size lets a test network have files of many parts with few bytes. It is hidden because small parts multiply the
 	// catalog's entries, and the odds of losing a large file. Give it only in tests. See journal/files-in-parts.md.

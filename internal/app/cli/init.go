@@ -40,6 +40,7 @@ ports after their own, which only other keepers need to reach.`, config.KeeperPo
 		if *open {
 			initNetwork = admin.InitOpen
 		}
+		warnOfSums(cmd, settings.Proofs)
 		network, err := initNetwork(*dir, settings, addrs, *members)
 		if err != nil {
 			return err

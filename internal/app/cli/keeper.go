@@ -16,6 +16,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/metrics"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/sums"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -36,6 +38,8 @@ func newKeeper() *cobra.Command {
 	// unavailable for good, where a plain restart needs five minutes. Turn it on for the first start from a backup.
 	// The gain was not measured. See journal/bugs/b20-not-found-after-a-lost-catalog.md.
 	restored := cmd.Flags().Bool("restored", false, "its folder is from a backup: the catalog counts as lost, and never says not_found again")
+	link := 1000 * unit.Mbit
+	cmd.Flags().Var(&link, "link", "its download; under sums it keeps its proofs within that")
 	var metricsAddr string
 	addMetricsFlag(cmd, &metricsAddr)
 	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers(), newKeeperAnnounce())
@@ -49,7 +53,7 @@ func newKeeper() *cobra.Command {
 		}
 		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
 		log := newLog(cmd)
-		err = runKeeper(cmd.Context(), *dir, settings, *restored, metricsAddr, log)
+		err = runKeeper(cmd.Context(), *dir, settings, *restored, link, metricsAddr, log)
 		for changed := new(keeper.MembersChangedError); errors.As(err, changed); {
 			if cmd.Context().Err() != nil {
 				return nil
@@ -58,7 +62,7 @@ func newKeeper() *cobra.Command {
 			if saved, err := saveMembers(cmd.Context(), *dir, changed.Set, log); !saved {
 				return err
 			}
-			err = runKeeper(cmd.Context(), *dir, settings, false, metricsAddr, log)
+			err = runKeeper(cmd.Context(), *dir, settings, false, link, metricsAddr, log)
 		}
 		if errors.Is(err, keeper.ErrRestart) && cmd.Context().Err() == nil {
 			log.Error("starting again", "err", err)
@@ -99,12 +103,12 @@ func restartKeeper(restored bool) error {
 	return syscall.Exec(program, args, os.Environ())
 }
 
-func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, metricsAddr string, log *slog.Logger) (err error) {
+func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, link unit.Rate, metricsAddr string, log *slog.Logger) (err error) {
 	// etcd would call the other members through a proxy, and has no setting against that.
 	if err := errors.Join(os.Unsetenv("HTTPS_PROXY"), os.Unsetenv("https_proxy")); err != nil {
 		return err
 	}
-	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Log: log}
+	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Link: link.BytesPerSecond(), Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)
 	} else if cfg.Self.Role() != identity.Keeper {
@@ -138,6 +142,10 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 	defer listener.Close()
 	cfg.Source = source
 	cfg.HasRun, cfg.NoteRun = config.HasRun(dir), func() error { return config.NoteRun(dir) }
+	cfg.SaveSecrets = func(secrets []sums.Secret) error { return config.SaveSecrets(dir, secrets) }
+	if cfg.Secrets, err = config.LoadSecrets(dir); err != nil {
+		log.Warn("starting without the secret for sums; other keepers and the admin have it too", "error", err)
+	}
 	was := cfg.Self.Trust().Set()
 	k, err := keeper.New(cfg)
 	if is := cfg.Self.Trust().Set(); err == nil && !slices.Equal(is.Keepers[:is.Members], was.Keepers[:was.Members]) {

@@ -19,12 +19,21 @@ func newKeeperRemove() *cobra.Command {
 
 This signs a set of keepers without it, and tells the swarm, which then refuses its
 key. If it is a member, the first plain keeper takes its place by itself.
-If its key may have been stolen, see the runbook.`,
+If its key may have been stolen, see the runbook.
+
+Under sums this begins a new epoch, in which the keepers read every file again.`,
 		Example: "  holdfast keeper remove --dir network k2.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
+	// --destroyed spares the network weeks of Merkle proofs and a reading of every file. It is off because whoever has that folder
+	// could go on hiding losses. Turn it on only if the folder and all its copies are known to be erased. See journal/sums.md.
+	destroyed := cmd.Flags().Bool("destroyed", false, "under sums: its folder and every copy are erased, and were never stolen, so the epoch goes on")
 	withTimeout, checkCurrent := addAnnounceTimeout(cmd), addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
+		remove, epoch := network.RemoveKeeper, network.Epoch()
+		if *destroyed {
+			remove = network.RemoveDestroyedKeeper
+		}
 		if i, err := network.FindKeeper(args[0]); err != nil {
 			if _, cutOff := network.PendingRemoval(args[0]); !cutOff {
 				return err
@@ -33,7 +42,7 @@ If its key may have been stolen, see the runbook.`,
 			return err
 		} else if err := network.CheckHandedOver(cmd.Context(), i); err != nil {
 			return err
-		} else if err := network.RemoveKeeper(i); err != nil {
+		} else if err := remove(i); err != nil {
 			return err
 		}
 		k, _ := network.PendingRemoval(args[0])
@@ -41,6 +50,9 @@ If its key may have been stolen, see the runbook.`,
 		next := "The others share out its work within seconds, and need no change.\n"
 		if network.MembersChanged() {
 			next = describeChange(network)
+		}
+		if network.Epoch() != epoch {
+			next += newEpochSteps
 		}
 		ctx, cancel := withTimeout()
 		defer cancel()

@@ -57,6 +57,7 @@ replaced. A young one admits more, and may then heal late once it has aged.`,
 			return usagef("%v", err)
 		}
 		n.Link, n.Disk, n.Bytes, n.FileSize = link.BytesPerSecond(), int64(disk), int64(bytes), int64(fileSize)
+		n.Sums = settings.Proofs == config.Sums
 		figures, err := n.Figures()
 		if err != nil {
 			return usagef("%v; see `holdfast plan --help`", err)
@@ -80,6 +81,9 @@ func describePlan(n plan.Network, f plan.Figures) string {
 	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
 		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))
+	if n.Sums {
+		row("in a new epoch\t%d keepers, until they have read every file, which takes %.1f days", f.KeepersUntagged, f.TaggingTime/(24*time.Hour).Seconds())
+	}
 	row("their index\t%s of each one's disk", size(float64(f.IndexBytes)))
 	row("links\t%.0f%% can help in a storm, once the first hosts have been replaced", 100*f.Usable)
 	row("heal time\t%v, when 5%% of the hosts leave at once", unit.Duration(time.Duration(f.StormHeal)*time.Second))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -76,6 +77,9 @@ func describeSwarm(r client.SwarmReport) string {
 	}
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
+	if r.TaggedShare != nil {
+		fmt.Fprintf(table, "Sums\t%.0f%% of the files are tagged; %d of those proofs were in sums, and %d sums were wrong\n", math.Floor(*r.TaggedShare*100), r.ProofsSummed, r.WrongSums)
+	}
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
 	fmt.Fprintf(table, "Hosts\t%s\n", describeHostCount(r.Hosts))
 	if name := largestInvitation(r.Hosts); r.Sides > 0 {

@@ -45,6 +45,7 @@ func LoadOptions(dir string) (o Options, err error) {
 		if saved, _ := o.Settings.Network(); saved.Code != code {
 			o.Settings = o.Settings.WithCode(code)
 		}
+		o.Settings.Proofs = network.Proofs() // and `holdfast proofs` that
 	}
 	return o, err
 }

@@ -23,10 +23,6 @@ const (
 	month = 30 * day
 	year  = 365 * day
 
-	// proofBytesPerKeeper, a second, is most of a gigabit. Checking them takes about one core.
-	proofBytesPerKeeper = 0.95e9 / 8
-	// leastKeepers is the smallest quorum that survives the loss of one.
-	leastKeepers = 3
 	// most keeps every product of the inputs inside an int64.
 	most = 1 << 62
 )
@@ -42,6 +38,7 @@ type Network struct {
 	FileSize int64       // on average
 	Churn    float64     // the share of hosts that leaves each day
 	Outages  outages.Mix // from which hosts come back; Churn stands for its departures
+	Sums     bool        // stand for most routine proofs
 	Storms   float64     // a year, each taking a twentieth of the hosts
 }
 
@@ -69,6 +66,9 @@ type Figures struct {
 	Proofs     float64 `json:"proofs_per_second"`
 	Keepers    int     `json:"keepers"`
 	KeeperLink float64 `json:"keeper_bytes_per_second"`
+	// Under sums, an epoch begins with the keepers of Merkle proofs, who take TaggingTime to read every file.
+	KeepersUntagged int     `json:"keepers_until_tagged,omitempty"`
+	TaggingTime     float64 `json:"tagging_seconds,omitempty"`
 
 	YearlyLoss float64 `json:"yearly_loss"` // the odds of losing any file
 	AtOnce     []Loss  `json:"at_once"`
@@ -111,11 +111,7 @@ func (n Network) Figures() (Figures, error) {
 	heal := forecast.HealTime(n.Network, held)
 	f.StormHeal, f.Admitted = heal.Seconds(), forecast.Admits(n.Network, held)
 
-	f.Proofs = float64(held.Slots) / n.ProofPeriod().Seconds()
-	proofTraffic := f.Proofs * slot.RoutineProofSize(n.entry())
-	f.Keepers = max(leastKeepers, 1+int(math.Ceil(proofTraffic/proofBytesPerKeeper))) // and one to lose
-	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
-	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
+	n.addProofs(&f, held.Slots)
 	f.RepairBytes = float64(f.HostBytes) * n.rebuilds() * month / day * n.Code.RepairCost()
 
 	for _, share := range []float64{0.05, 0.10, 0.15, 0.20, 0.30, 0.40} {
