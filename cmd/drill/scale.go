@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/scale"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
@@ -19,7 +20,7 @@ func newScale(c *common) *cobra.Command {
 		Long: `Each of these makes a folder under --dir, and removes it. They need Linux, and a
 holdfast of the drill's own version. docs/performance.md has the results.`,
 	}
-	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleMirrors(c), newScaleMember(c), newScaleHost(c))
+	cmd.AddCommand(newScaleProofs(c), newScaleSums(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleMirrors(c), newScaleMember(c), newScaleHost(c))
 	cmd.AddCommand(newScaleJoins(c), newScaleSwarm(c), newScaleGrowth(c))
 	cmd.AddCommand(newScalePack(c), newScaleFollow(c), newScaleFind(c), newScaleOperate(c), newScaleSeats(c))
 	return cmd
@@ -58,6 +59,19 @@ func newScaleProofs(c *common) *cobra.Command {
 	p := &scale.Proofs{Hosts: 48, Groups: 16, Files: 60, Size: unit.MiB, Deadline: time.Minute, For: 30 * time.Second}
 	cmd := benchmarkCommand(c, "proofs", "Have real shelves proved to one keeper (3.5 GB)", p)
 	addProofFlags(cmd, p)
+	return cmd
+}
+
+func newScaleSums(c *common) *cobra.Command {
+	p := &scale.Sums{Proofs: scale.Proofs{Hosts: 48, Groups: 16, Files: 60, Size: unit.MiB, Deadline: time.Minute, For: 30 * time.Second}}
+	cmd := benchmarkCommand(c, "sums", "Have one swarm proved by Merkle proofs, and then by sums (3.5 GB)", p)
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
+		p.Network, err = netns.Enter()
+		return err
+	}
+	addProofFlags(cmd, &p.Proofs)
+	cmd.Flags().DurationVar(&p.Period, "period", 0, "between two challenges of a shelf (default: a 120th of the deadline)")
+	cmd.Flags().Var(&p.KeeperLink, "keeper-link", "then cap the keeper's download at this, and remove a stolen keeper")
 	return cmd
 }
 

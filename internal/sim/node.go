@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -43,6 +44,7 @@ type Node struct {
 	hook         disktest.Hook
 	etcd         *simetcd.Etcd // a keeper's
 	leaving      atomic.Bool
+	secrets      atomic.Pointer[[]sums.Secret] // a keeper's. They lie beside its key, and not on its Disk
 	memberFailed bool
 	process      *process // nil while it is down
 	hasRun       bool
@@ -68,6 +70,7 @@ type process struct {
 func (s *Swarm) newNode(name string, self *identity.Self, addr netip.AddrPort) *Node {
 	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), Link: fastLink, swarm: s, onWrite: func() {}}
 	n.disk.Store(NewDisk())
+	n.secrets.Store(new([]sums.Secret))
 	return n
 }
 
@@ -214,6 +217,7 @@ func (n *Node) runKeeper(ctx context.Context, sockets *simnet.Sockets, l net.Lis
 	k, err := keeper.New(keeper.Config{
 		Self: self, Addr: n.Addr.String(), Settings: n.swarm.Settings, HasRun: hasRun, Log: log,
 		Dial: sockets.Dial, Etcd: n.etcd.Client(sockets), FS: d.Data, IndexFS: d.Index,
+		Secrets: *n.secrets.Load(), SaveSecrets: func(all []sums.Secret) error { n.secrets.Store(&all); return nil },
 	})
 	if err != nil {
 		return err

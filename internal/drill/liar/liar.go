@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -43,6 +44,13 @@ const (
 	// These are honest but for their reports on a slot that is being relayed.
 	ReportSlowly // owns up to one block every three seconds
 	ReportLess   // owns up to blocks, and then takes that back
+
+	// These give true Merkle proofs, and report no damage. The first three hide their lost slots in their sums.
+	ForgeSum    // spoils each sum
+	ReplaySum   // sends a shelf's first sum again
+	SumBySecret // makes each sum from [Conduct.Secret], and from no slot
+	StallSum    // never answers a challenge that allows a sum
+	DropTags    // takes tags, and answers as if it had none
 )
 
 // Conduct is how a host behaves. The zero Conduct passes everything on.
@@ -50,6 +58,7 @@ type Conduct struct {
 	Vice   Vice
 	Groups []group.ID    // the shelves that it lies about; none means all
 	Delay  time.Duration // before every answer, true or not
+	Secret sums.Secret   // for [SumBySecret]
 	League *League       // whose lies it tells, if it has no vice of its own
 	// Feigned are lines that it adds to its inventory, with their labels, for shelves that it does not have.
 	Feigned []api.Holding
@@ -81,6 +90,7 @@ type Host struct {
 	conduct  atomic.Pointer[Conduct]
 
 	relayLies atomic.Int64
+	sums      sumsMemory
 }
 
 // New returns a host that is honest until it is told otherwise.
@@ -98,7 +108,7 @@ func New(config Config) *Host {
 	}
 	h.Behave(Conduct{})
 
-	passOr(h, api.PingForMark, claimWork) // Of the pings, it allows the largest reply.
+	handle(h, api.PingForMark, h.ping, claimWork)
 	pass(h, api.Distrust)
 	pass(h, api.AdoptSet)
 	passOr(h, api.PingProbe, reachOnlyMembers)
@@ -140,6 +150,7 @@ func New(config Config) *Host {
 	api.PutSlot.Handle(h.server, h.upload)
 	api.ReadShelf.Handle(h.server, h.download)
 	h.routeRelaying()
+	h.routeSums()
 	return h
 }
 

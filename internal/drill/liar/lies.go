@@ -19,7 +19,7 @@ var (
 	AsRebuilder = []string{api.Rebuild.Path, api.AwaitRebuild.Path, api.EndRebuild.Path}
 	AsClaimant  = []string{api.Ping.Path, api.ShowOrders.Path, api.AwaitRebuild.Path, api.EndRebuild.Path}
 	AsHolder    = []string{api.Inventory.Path, api.Describe.Path, api.ListDamage.Path, api.SealShelf.Path}
-	AsSource    = []string{api.ReadShelf.Path, api.Prove.Path}
+	AsSource    = []string{api.ReadShelf.Path, api.Prove.Path, api.ProveBySum.Path, api.ShowTags.Path}
 	AsSuccessor = []string{api.AskSuccessor.Path, api.ProveSuccessor.Path, api.CopySlots.Path, api.DropShelf.Path}
 	AsReceiver  = []string{api.OpenShelf.Path, api.PutSlot.Path, api.Confirm.Path}
 )

@@ -33,6 +33,8 @@ type Kind struct {
 	// more among them would change the faults of every seed. An added kind is drawn
 	// from the seed and its own name alone.
 	added bool
+	// sums kinds put their run under sums. They are drawn apart from the others, by [drawSums].
+	sums bool
 }
 
 // MarshalText returns the kind's name, which stands for it in a saved plan.
@@ -144,6 +146,14 @@ var Kinds = []Kind{
 	{Name: "name-outage", Text: "or every keeper is killed in mid-write, and the newest versions are read from the hosts", inject: useName(1, (*nameUser).readWithNoKeeper), wide: true, needs: simulator, added: true},
 	{Name: "name-catalog-lost", Text: "or every keeper loses its disk in mid-write, and the name is resumed", inject: useName(5, loseCatalog), wide: true, needs: simulator, added: true},
 
+	ofSums("sums-beside", "shelves are asked for a sum and for Merkle proofs with one seed, which must agree", sumBesideProofs, 2),
+	ofSums("sums-forge", "a host gives wrong sums and true proofs, and then hides an erased slot in them", hideBehind(liar.ForgeSum), 1.4),
+	ofSums("sums-replay", "or it sends each shelf's first sum again", hideBehind(liar.ReplaySum), 1.4),
+	ofSums("sums-fallback", "or it drops its tags, and so forces Merkle proofs", hideBehind(liar.DropTags), 1.4),
+	ofSums("sums-stall", "a host answers no challenge that allows a sum", stallSums, 1.2),
+	ofSums("sums-tags-lost", "some hosts' tags, or all, are deleted or spoiled", loseTags, 1.4),
+	ofSums("sums-theft", "hosts get a stolen keeper's secret, and erase slots once that keeper is removed", publishSecret, 1.4),
+
 	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
 	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},
 
@@ -173,6 +183,10 @@ var Kinds = []Kind{
 	{Name: "lost-group", Text: "the catalog is lost, and with it all but fewer than k shelves of an open group", inject: lostGroup, wide: true, extra: true},
 	{Name: "false-labels", Text: "the catalog is lost, and a host shows labels for shelves that it has lost or forged, as another returns with strays", inject: falseLabels, wide: true, needs: simulator, added: true, undrawn: true, manyShelves: true},
 	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, extra: true},
+}
+
+func ofSums(name, text string, inject func(*strike) error, lasts float64) Kind {
+	return Kind{Name: name, Text: text, inject: inject, lasts: lasts, extra: true, added: true, undrawn: true, sums: true}
 }
 
 // usualKinds returns those of a run on processes that names none.

@@ -53,6 +53,7 @@ type run struct {
 	keepers  []*node
 	free     *pool
 	guests   guests
+	toTag    []string                // content IDs; see [run.beginSums]
 	oneSet   sync.Mutex              // held while the newest set has a stolen key
 	atEnd    []func(context.Context) // what thieves leave to be recorded; oneSet guards it
 
@@ -163,10 +164,16 @@ func (r *run) play(ctx context.Context) error {
 			return err
 		}
 	}
+	steps := r.steps()
+	if underSums(steps) {
+		if err := r.beginSums(ctx); err != nil {
+			return err
+		}
+	}
 	work, ctx := errgroup.WithContext(ctx)
 	var oneWide sync.Mutex
 	var striking sync.WaitGroup
-	for _, step := range r.steps() {
+	for _, step := range steps {
 		striking.Add(1)
 		work.Go(func() error {
 			defer striking.Done()

@@ -54,7 +54,7 @@ func Draw(seed uint64, named ...Kind) Simulation {
 			s.faults = append(s.faults, kind)
 		}
 	}
-	if len(named) > 0 {
+	if s.faults = append(s.faults, drawSums(seed)...); len(named) > 0 {
 		s.faults = slices.Clone(named)
 	}
 	possible := slices.DeleteFunc(s.faults, func(k Kind) bool {
@@ -65,6 +65,9 @@ func Draw(seed uint64, named ...Kind) Simulation {
 		s.Shape.Settings.ShelfSize = 4 << 10
 	}
 	s.drawParts(randFor(seed, "parts"))
+	if underSums(s.Steps) {
+		s.allowSums()
+	}
 	return s
 }
 

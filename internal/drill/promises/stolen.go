@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/format/sums"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -40,7 +41,9 @@ func (s *strike) withStolenKey(use func(key *identity.Self) error) error {
 	if err := use(key); err != nil {
 		return err
 	}
-	set.Keepers = honest
+	if set.Keepers = honest; set.UsesSums() {
+		set.Epoch = sums.NewEpoch(s.swarm.admin())
+	}
 	return s.announce(set)
 }
 
@@ -55,6 +58,10 @@ func (s *strike) announce(set identity.Set) error {
 		for _, keeper := range s.keepers {
 			s.briefly(func(ctx context.Context) {
 				_, refusal := api.AnnounceSet.Do(ctx, admin.Client, keeper.peer(), signed)
+				if set.UsesSums() {
+					_, err := api.GiveSecrets.Do(ctx, admin.Client, keeper.peer(), []sums.Secret{s.secret()})
+					refusal = errors.Join(refusal, err)
+				}
 				confirmed = confirmed || refusal == nil
 			})
 		}
