@@ -1,6 +1,6 @@
-# One sum for a shelf: the format
+# One sum for a shelf
 
-Package `format/sums` has the arithmetic and the bytes. No node uses it yet, so no promise has changed.
+Package `format/sums` has the arithmetic and the bytes. [The second half](#in-the-nodes) of this entry is about the nodes that use it.
 
 ## The problem
 A routine proof takes 2,736 bytes a slot. At the target that is 32 keepers that each take in 944 Mbit/s, day and night, and 237 GB a month from each volunteer.
@@ -51,8 +51,48 @@ Taking the root out of the masks makes the first two tests fail.
 
 The first design checked 292,000 slots a second, with no hash for each mask or factor. The keeper adds up the masks of each lane's terms first, and encodes once for the shelf, so it needs no table of the code's weights.
 
-## What nodes must add
-- The secret of an epoch comes from the network's key, and never passes through etcd.
-- A tag file's slot and its rows lie beside the shelf, and may be deleted at any time.
-- Only keepers may ask for sums. A failed sum gets no second try, and blames nobody: the same seed is then asked for Merkle proofs, within a budget.
-- One slot of each shelf, and every first proof, handover and `verify`, stay on Merkle proofs.
+## In the nodes
+Sums are a setting in the signed set, and off by default. With it off, eight seeds of the simulator gave the same checksums before and after the change, two of them with lying hosts and a thief.
+
+| question | what was chosen | what lost, and why |
+|---|---|---|
+| What names an epoch | A random salt, and a hash of the secret | A number. Two copies of the network's folder could sign the same one, and an old copy would bring a stolen secret back. The hash lets a keeper take the secret from any other |
+| When it ends | With any set that leaves out a keeper of the set before, so an overruling ends it too | A rule in `keeper remove` alone |
+| One call or two | One. The host sums what it can, and proves the rest in the same answer | A sum first, and then proofs for the rest. That was the narrower change, but a host that takes most of a grace for each answer would have lost its shelves |
+| A new call, or new fields | A new call | Fields. The simulator's liars change messages by reflection, so every seed with a league would have changed |
+| A second try | Only the first attempt with a fresh seed allows a sum | Repeats. A host that lacks one byte could guess it in 256 tries |
+| Who knows what is tagged | 45 bytes in the group's record, on which no verdict rests | Nothing. Each restart would then ask a million groups. After a lost catalog the hosts' manifests are believed if over n−k agree, so the archive is not read again |
+| A new holder's tags | It rebuilds them from the others', by the code that rebuilds slots | Through the keeper: by arithmetic 2 Gbit/s at the target, which is more than the sums |
+| A host that forces Merkle proofs | Its challenges get one turn in 16 while others wait, and status names it if they are late | Taking its seats, as the review advised. A host with a full disk looks the same, and then a sum would blame |
+| A recovered seat's first proof | A Merkle proof | A sum. That would spare eight keepers 80 minutes after a lost catalog, by arithmetic |
+| Admission | Still counts Merkle proofs on hosts' links | Counting sums. A new epoch would then leave the swarm overfull |
+
+### Too few keepers
+The first version left the pace to the queue of challenges, which goes by the processor. I expected it to fall behind gracefully, and it did not.
+`drill scale sums --keeper-link 20mbit` caps the keeper's download at a fraction of what Merkle proofs need, and removes a keeper. The proofs and the reading filled the link,
+and the keeper had no session from 41 s after the removal until three minutes after it. So a keeper under sums now paces both to nine tenths of its `--link`.
+It then kept its session, and asked for four more keepers.
+
+If proofs fit the link, reading gets what they leave. If they do not, it gets four tenths, since only tags can end that. With 32 keepers little is left at first, so `plan` gives 31 days for an epoch, where reading at full speed would take 15.
+
+### Both ways on one swarm
+`drill scale sums`, medians of six runs on an idle EPYC machine. The bytes are the kernel's count both ways, with pings and packets' headers, and without spot checks, as there is one keeper.
+
+| | Merkle proofs | sums |
+|---|---|---|
+| bytes a slot, 48 hosts and files of 1 MiB | 2,660 | 132 |
+| slots a keeper's CPU-second, on four cores | 74,000 | 76,000 |
+| the same with 192 hosts, at 107,000 slots a second | 85,000 | 72,000 |
+
+### Sums beside proofs
+The fault `sums-beside` asks hosts for Merkle proofs, a sum and Merkle proofs again, all with one seed, and erases slots meanwhile. A slot that is summed and cannot be proved, or a sum that fails, fails the run.
+It is in every seed that runs under sums. They never disagreed in 78 such seeds, of which 75 had the usual faults as well; three of them compared 5,390 slots. The judge is unchanged, and knows nothing of sums.
+
+### The promises that changed
+P4, P13 and P55 keep their words, and gain "**Scope under sums:** see P385". That says what a stolen secret can hide, and what a removal needs.
+P107 was "Files go straight between clients and hosts. No store, fetch or repair sends a file through a keeper.", and gains "Under sums, a keeper reads each file once in an epoch, behind all other traffic on the hosts' links."
+
+### Not done
+- No swarm of the target's size has run on eight keepers. That figure is `plan`'s, from links and from 6,000 hosts for each keeper.
+- No hard disk was timed. A sum reads a shelf's tags as well, which is two seeks and a 250th of the shelf.
+- A sum covers no head, and the one Merkle proof covers a given slot's once in as many periods as the shelf has files. The scrub finds an honest host's.
