@@ -1,10 +1,14 @@
 package links
 
 import (
+	"context"
+	"encoding/binary"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/format/unit"
@@ -30,6 +34,10 @@ func (s *stage) withTimeline(operator netip.Addr, do func() error) func() error 
 		if err != nil {
 			return err
 		}
+		probe, err := startProbe()
+		if err != nil {
+			return err
+		}
 		ended, samples := make(chan error, 1), []sample{first}
 		go func() { ended <- do() }()
 		tick := time.NewTicker(s.Timeline)
@@ -44,6 +52,8 @@ func (s *stage) withTimeline(operator netip.Addr, do func() error) func() error 
 				samples = append(samples, next)
 			}
 		}
+		trips := probe.stop()
+		s.report("  idle links", "round trip p50 %d ms, p99 %d; any more than %v is the test bed's", trips.Percentile(50).Milliseconds(), trips.Percentile(99).Milliseconds(), s.RoundTrip)
 		s.printSteps(operator, samples)
 		s.printShares(operator, samples)
 		return err
@@ -136,4 +146,45 @@ func (s *stage) printShares(operator netip.Addr, samples []sample) {
 	hostsUp, hostsDown, computing := s.hostShares(p, hosts)
 	s.report("  until 90%", "operator %.0f%% up, %.0f%% down; the median host (and the busiest) %.0f%% (%.0f%%) up, %.0f%% (%.0f%%) down, %.0f%% (%.0f%%) of a core",
 		up, down, hostsUp.at(50), hostsUp.at(100), hostsDown.at(50), hostsDown.at(100), computing.at(50), computing.at(100))
+}
+
+// probe times packets between two links that carry nothing else. That shows whether the machine keeps up with the delay line.
+type probe struct {
+	from, to *net.UDPConn
+	cancel   func()
+	trips    load.Latencies
+}
+
+func startProbe() (_ *probe, err error) {
+	p := new(probe)
+	if p.from, err = net.ListenUDP("udp", &net.UDPAddr{IP: swarm.OperatorIP(maxOperators - 1).AsSlice()}); err != nil {
+		return nil, err
+	} else if p.to, err = net.ListenUDP("udp", &net.UDPAddr{IP: swarm.OperatorIP(maxOperators - 2).AsSlice()}); err != nil {
+		p.from.Close()
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancel = cancel
+	began := time.Now()
+	go func() {
+		for load.Sleep(ctx, 20*time.Millisecond) == nil {
+			_, _ = p.from.WriteTo(binary.BigEndian.AppendUint64(nil, uint64(time.Since(began))), p.to.LocalAddr()) // A lost one is no sample.
+		}
+	}()
+	go func() {
+		for sent := make([]byte, 8); ; p.trips.Add(2 * (time.Since(began) - time.Duration(binary.BigEndian.Uint64(sent)))) {
+			if _, err := p.to.Read(sent); err != nil {
+				return
+			}
+		}
+	}()
+	return p, nil
+}
+
+// stop returns twice the time that each packet took.
+func (p *probe) stop() *load.Latencies {
+	p.cancel()
+	p.from.Close()
+	p.to.Close()
+	return &p.trips
 }
