@@ -15,12 +15,12 @@ const (
 	// windowTrips is how many round trips of the link's bytes all fetches together keep under way. A batch on new connections
 	// takes about six, and one that loses its last packet five, so with fewer the measured rate and the window hold each other down.
 	windowTrips = 16
-	// maxBorrowedBatches is the most for one fetch. Under the default code each of its hosts then owes 1.5 MiB,
-	// which is two round trips of 60 ms at 100 Mbit/s.
-	maxBorrowedBatches = 16
-	// readBudget is the most batches that all fetches together borrow. Each costs about 5 MiB with its garbage and its connections,
+	// maxBorrowedBatches is the most for one fetch. Under the default code each of its hosts then owes 1.8 MiB,
+	// which is over two round trips of 60 ms at 100 Mbit/s.
+	maxBorrowedBatches = 20
+	// readBudget is the most batches that all fetches together borrow. Each costs about 4 MiB with its garbage and its connections,
 	// and a command must stay under 291 MiB. A gatherer that has an [Options.MaxReadAhead] serves many callers, and lends only maxBorrowedBatches.
-	readBudget = 24
+	readBudget = 48
 
 	// nearby is the round trip under which hosts count as being on our own network.
 	nearby = 5 * time.Millisecond

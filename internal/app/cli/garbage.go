@@ -9,20 +9,26 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// The most garbage, as a percentage of what is live. Go's own is 100.
-const keeperGarbage, clientGarbage = 400, 100
-
 // limitGarbage has a large heap collected sooner than Go would, until ctx ends. A keeper's is mostly the catalog, and
 // that of a command is mostly its paths and its windows of bytes, which are never garbage.
-func limitGarbage(ctx context.Context, mostPercent int) {
+func limitGarbage(ctx context.Context, percentFor func(live uint64) int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent, going := 0, true; going; going = pause.For(ctx, time.Second) {
+	for percent, going := 0, true; going; going = pause.For(ctx, time.Second/4) {
 		metrics.Read(live)
-		if next := min(garbagePercent(live[0].Value.Uint64()), mostPercent); next != percent {
+		if next := percentFor(live[0].Value.Uint64()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// clientGarbage keeps a command whose windows are full, at about 180 MiB, under the 291 of docs/performance.md. Those are
+// reused, so collections are few. A larger heap is a name's paths, and is treated as a keeper's.
+func clientGarbage(live uint64) int {
+	if live > 256<<20 {
+		return garbagePercent(live)
+	}
+	return int(max(25, min(100, 100*(48<<20)/max(1, live))))
 }
 
 // garbagePercent allows half as much again as is live, but only 600 MiB once that is over a gigabyte. That keeps a member under

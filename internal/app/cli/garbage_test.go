@@ -9,3 +9,11 @@ func TestAKeepersGarbageFollowsItsHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandsGarbageIsBoundedWhileItsWindowsFill(t *testing.T) {
+	for liveMiB, want := range map[uint64]int{0: 100, 48: 100, 96: 50, 200: 25, 600: 50} {
+		if got := clientGarbage(liveMiB << 20); got != want {
+			t.Errorf("a heap of %d MiB may have %d%% of garbage, want %d%%", liveMiB, got, want)
+		}
+	}
+}

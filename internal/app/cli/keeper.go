@@ -158,7 +158,7 @@ func serveKeeper(ctx context.Context, dir string, cfg keeper.Config, settings co
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		go limitGarbage(ctx, keeperGarbage)
+		go limitGarbage(ctx, garbagePercent)
 	}
 	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
 	return monitored(ctx, metricsAddr, metrics.OfKeeper(k), func(ctx context.Context) error { return k.Run(ctx, listener) })
