@@ -33,6 +33,8 @@ const (
 	remembered = 30 * time.Minute
 	// rateSpan is the time over which the uplink's rate is taken.
 	rateSpan = time.Second
+	// storeTime is about how long a relayed store of a few MB takes on an idle link.
+	storeTime = 2500 * time.Millisecond
 )
 
 // isWorthRelaying reports whether a stripe is clearly smaller than so many of its blocks.
@@ -69,6 +71,7 @@ type choice struct {
 	direct   measure[float64]
 	tryNext  bool  // the next large ticket is to go directly, as a trial
 	underWay int64 // bytes of the files that have tickets, or are being offered
+	reserved int64 // see [Sender.Reserve]
 
 	counted      int // bytes that have reached relays
 	countedSince time.Time
@@ -144,6 +147,23 @@ func (s *Sender) Join(bytes int64) (leave func()) {
 	}
 	add(bytes)
 	return func() { add(-bytes) }
+}
+
+// Reserve counts a file among those that are stored beyond the client's memory budget, until done is called. It returns nil unless
+// the file is likely to be relayed, and the uplink has lately carried all such files' bytes in [storeTime].
+func (s *Sender) Reserve(file slot.Entry) (done func()) {
+	c, wanted := &s.choice, s.Wants([]slot.Entry{file})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !wanted || time.Since(c.countedSince) > storeTime || float64(c.reserved+file.Size) > c.lately*storeTime.Seconds() {
+		return nil
+	}
+	c.reserved += file.Size
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.reserved -= file.Size
+	}
 }
 
 // Wants reports whether an offer of some files, which have joined, should ask for a ticket that may be relayed.

@@ -55,6 +55,7 @@ type host struct {
 	cutOffUntil time.Time
 
 	calls     int // that relay stripes, under way
+	tickets   int // of this client's that it is taking now
 	relayed   int
 	stuck     bool // one has been late on its way there
 	restUntil time.Time
@@ -82,6 +83,10 @@ func newPlan(stripes api.Stripes, firstRelay int) *plan {
 }
 
 func (h *host) needs(stripe int) bool { return h.state != ended && !h.at.Has(stripe) }
+
+// load is a relay's calls, and two for each ticket. A host that is in several of the client's groups at once sets the pace of all, by its
+// download, and it takes a fifth less if it relays nothing.
+func (h *host) load() int { return h.calls + 2*h.tickets }
 
 func (p *plan) count(is func(*host) bool) (n int) {
 	for i := range p.hosts {
@@ -244,7 +249,7 @@ func (p *plan) chooseRelay(now time.Time, not int) (best int, enough bool) {
 		if h.state != open || now.Before(h.restUntil) || h.relayed >= p.stripes.Allowance() || int(h.at.Next) == p.stripes.Count() {
 			continue
 		}
-		if usable++; i != not && h.calls < api.MaxRelaying && (best < 0 || h.calls < p.hosts[best].calls) {
+		if usable++; i != not && h.calls < api.MaxRelaying && (best < 0 || h.load() < p.hosts[best].load()) {
 			best = i
 		}
 	}

@@ -29,6 +29,7 @@ type room struct {
 	mu      sync.Mutex
 	conns   int
 	held    map[identity.ID]int // blocks
+	tickets map[identity.ID]int
 	waiting []*claim
 }
 
@@ -85,8 +86,17 @@ func (r *room) fits(c *claim) bool {
 func (r *room) count(c *claim, times int) {
 	r.conns += times * connsPerHost * len(c.hosts)
 	for _, host := range c.hosts {
+		r.tickets[host.ID] += times
 		if r.held[host.ID] += times * c.blocks; r.held[host.ID] == 0 {
 			delete(r.held, host.ID)
+			delete(r.tickets, host.ID)
 		}
 	}
+}
+
+// ticketsOn returns how many of the tickets that have entered name a host.
+func (r *room) ticketsOn(host identity.ID) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tickets[host]
 }

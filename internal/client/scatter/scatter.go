@@ -64,7 +64,7 @@ type Sender struct {
 
 // New returns a sender. It starts nothing.
 func New(c *core.Core) *Sender {
-	return &Sender{core: c, uplink: newUplink(c.Throttle.Up), room: &room{maxConns: c.MaxConns, held: map[identity.ID]int{}}}
+	return &Sender{core: c, uplink: newUplink(c.Throttle.Up), room: &room{maxConns: c.MaxConns, held: map[identity.ID]int{}, tickets: map[identity.ID]int{}}}
 }
 
 // maxEncoders keep up with one ticket's hosts. Each holds a codeword of 1 MiB, and a window's stripes may all begin at once.
@@ -158,6 +158,9 @@ func (r *run) loop() {
 			}
 		case <-granted:
 		case <-ticker.C:
+			for i, host := range r.ticket.Relays.Hosts {
+				r.plan.hosts[i].tickets = r.room.ticketsOn(host.ID)
+			}
 		case <-r.ctx.Done():
 			r.err = r.ctx.Err()
 			return

@@ -17,6 +17,8 @@ const (
 	// memoryBudget bounds what all stores together hold, in bytes. The garbage
 	// collector may double it.
 	memoryBudget = 80 << 20
+	// maxUnbudgetedSends is how many stores may send directly after they have given back their shares.
+	maxUnbudgetedSends = 2
 	// smallSlots is the most that a file's n slots may take to be encoded once
 	// and kept in memory: a 2 MiB file with the default code.
 	smallSlots = 6 << 20

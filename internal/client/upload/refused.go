@@ -12,7 +12,7 @@ import (
 )
 
 // refusedQueue has the stores of large files that wait for a swarm which is short of processor, oldest first. Only the first offers,
-// so a client's later files cannot take its turns until its half minute is over. The memory budget admits six such stores,
+// so a client's later files cannot take its turns until its half minute is over. The memory budget admits six such stores to a swarm that takes few,
 // and a keeper counts each as at work for four seconds at most, so all have their turns in time.
 type refusedQueue struct {
 	mu     sync.Mutex

@@ -41,6 +41,19 @@ func (d *delivery) sendQuickest(ctx context.Context, indexes []int, first bool) 
 	return failed, err
 }
 
+// freeIfRelayed gives back a large file's share of the memory budget once it has been encoded, if the uplink has room for more files. Relays need none
+// of the share, and the budget admits only six such files, which spend most of their time on round trips. The caller must call done.
+func (s *store) freeIfRelayed(freeMemory func()) (done func()) {
+	if s.files[0].bodies == nil {
+		done = s.uploader.relays.Reserve(s.files[0].entry)
+	}
+	if s.unbudgeted = done != nil; !s.unbudgeted {
+		return func() {}
+	}
+	freeMemory()
+	return done
+}
+
 // ticketNamesItsHosts reports whether the ticket lets relays call the very hosts that this client is to challenge.
 func (d *delivery) ticketNamesItsHosts() bool {
 	ticket, err := d.offer.Ticket.Peek()

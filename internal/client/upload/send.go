@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -35,6 +36,12 @@ type outcome struct {
 // send sends the given slots, and returns the errors of those that failed, by
 // index. Its own error is for what no other host would cure.
 func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, error) {
+	if d.unbudgeted { // It must not wait for the budget, whose holders may be waiting for this ticket.
+		if err := core.Enter(ctx, d.uploader.unbudgetedSends); err != nil {
+			return nil, err
+		}
+		defer func() { <-d.uploader.unbudgetedSends }()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.uploader.uplink.noteSend()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -44,6 +45,7 @@ type store struct {
 	doubted        []identity.ID // keepers whose word did not hold, the latest last
 	readBackFailed bool          // a copy that had passed its challenge could not be read
 	quickGiveUps   int           // see [maxQuickGiveUps]
+	unbudgeted     bool          // see [store.freeIfRelayed]
 	admitted       bool          // by the limiter
 	queued         bool          // it was still waiting for the limiter when its time ran out
 	lastErr        error         // the latest reason why the file is not stored yet
@@ -87,7 +89,8 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 	if err := s.uploader.memory.Acquire(ctx, memory); err != nil {
 		return slot.ContentID{}, errs.Interrupted(ctx, errQueued)
 	}
-	defer s.uploader.memory.Release(memory)
+	freeMemory := sync.OnceFunc(func() { s.uploader.memory.Release(memory) })
+	defer freeMemory()
 
 	file, err := s.encode(ctx, entry, r)
 	if err == nil {
@@ -99,6 +102,7 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 		}
 	}
 	if err == nil {
+		defer s.freeIfRelayed(freeMemory)()
 		wasCrowded, leave := s.uploader.uplink.join()
 		defer leave()
 		s.mayTakeTurn = wasCrowded

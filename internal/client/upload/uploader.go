@@ -52,15 +52,16 @@ type Uploader struct {
 	roots        Roots
 	allowSecrets bool
 
-	memory       *semaphore.Weighted // bytes that stores may hold; see memoryBudget
-	spareStripes spareStripes
-	spareSpools  *semaphore.Weighted // see [spools]
-	batcher      batcher
-	inParts      partsQueue
-	limiter      *ticketLimiter
-	refused      refusedQueue
-	uplink       *uplink
-	relays       *scatter.Sender
+	memory          *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	spareStripes    spareStripes
+	spareSpools     *semaphore.Weighted // see [spools]
+	unbudgetedSends chan struct{}       // has an element for each store that sends directly without a share of memory
+	batcher         batcher
+	inParts         partsQueue
+	limiter         *ticketLimiter
+	refused         refusedQueue
+	uplink          *uplink
+	relays          *scatter.Sender
 
 	bad         badHosts // the rows that stores share
 	keeperWatch keeperWatch
@@ -75,7 +76,7 @@ func New(c *core.Core, finder Finder, roots Roots, spareSpools *semaphore.Weight
 	return &Uploader{
 		core: c, finder: finder, roots: roots, allowSecrets: allowSecrets,
 		memory: semaphore.NewWeighted(memoryBudget), spareSpools: spareSpools, limiter: newTicketLimiter(cpu.Overloaded), uplink: newUplink(),
-		keeperWatch: keeperWatch{core: c}, relays: scatter.New(c),
+		keeperWatch: keeperWatch{core: c}, relays: scatter.New(c), unbudgetedSends: make(chan struct{}, maxUnbudgetedSends),
 	}
 }
 
