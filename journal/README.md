@@ -190,6 +190,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Costs that show only at the target's counts](costs-at-the-target.md) | Six faults that small swarms hid. |
 | [The target's counts on many machines](the-target-on-many-machines.md) | What 40,000 real hosts, a million groups and 32 keepers showed that one machine could not. |
 | [Inventories carry labels](inventories-carry-labels.md) | A lost catalog gives seats by label, and counts on none until it is proved. Moves are polled by their pace. |
+| [What grows with a network](what-grows-with-a-network.md) | Shelves of 45 seconds, and bounds on the index, on bans and on small groups. |
 | [Members stay in reserve](members-in-reserve.md) | Plain keepers do the hosts' work where they can, so that a storm does not starve etcd. |
 | [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Status, stores and pings at the target](status-stores-and-pings-at-the-target.md) | In a storm `status` waited for etcd, and not for its 40,000 lines. A burst of pings ended those of slow hosts. |

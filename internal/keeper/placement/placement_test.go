@@ -186,8 +186,11 @@ func TestOnlyAKnownLinkFarBelowTheMedianIsSlow(t *testing.T) {
 
 func TestShelfSize(t *testing.T) {
 	const link, move = 100e6 / 8, 90 * time.Second
-	if got := ShelfSize(150e9, link, 1.875, move); got != 256<<20 {
-		t.Errorf("at the target: %d", got)
+	if got := ShelfSize(150e9, link*0.8, 1, move); got != link*0.8*45 {
+		t.Errorf("on 80 Mbit/s: %d", got)
+	}
+	if slow, fast := ShelfSize(150e9, link/4, 1, move), ShelfSize(150e9, 10*link, 1, move); slow != 256<<20 || fast != 512<<20 {
+		t.Errorf("on a quarter of the target's links: %d; on ten times them: %d", slow, fast)
 	}
 	if got := ShelfSize(150e9, link, 8, move); got != link*90/8 {
 		t.Errorf("at the target, with Reed-Solomon: %d", got)

@@ -130,22 +130,26 @@ func (m Means) link(typical Means) float64 {
 }
 
 const (
-	// MaxShelf makes a group of 2 GiB at 8 of 24, and a million groups at the target.
-	MaxShelf = 256 << 20
+	// MaxShelf is what the target's links move in 43 s, and gives it 600,000 groups. Quicker links do not make hard disks quicker,
+	// and k liars can make a shelf twice as long as this, so a network that wants larger ones must say so.
+	MaxShelf = 512 << 20
+	// plainShelf is the size for links that are unknown, and the most for those that need a whole move for it.
+	plainShelf = 256 << 20
 	// youngShelf keeps an empty swarm from spending a group on every few files.
 	youngShelf = 2 << 20
 	// leastShelf still holds a few of the smallest slots on the slowest link.
 	leastShelf = 128 << 10
 )
 
-// ShelfSize returns the size at which a group is full. A shelf should rebuild
-// within move, over a link of rate bytes a second (zero if unknown) that reads
+// ShelfSize returns the size at which a group is full. A shelf should rebuild in half
+// of a move, or if it is small within one, over a link of rate bytes a second (zero if unknown) that reads
 // cost bytes for each one made. And a host that holds held bytes should have
 // them on dozens of shelves, so that its loss is repaired by many hosts at once.
 func ShelfSize(held, rate int64, cost float64, move time.Duration) int64 {
-	size := min(MaxShelf, max(youngShelf, held/48))
+	byLink := float64(plainShelf)
 	if rate > 0 {
-		size = min(size, max(leastShelf, int64(float64(rate)*move.Seconds()/cost)))
+		inAMove := float64(rate) * move.Seconds() / cost
+		byLink = min(MaxShelf, max(leastShelf, min(plainShelf, inAMove), inAMove/2))
 	}
-	return size
+	return min(int64(byLink), max(youngShelf, held/48))
 }
