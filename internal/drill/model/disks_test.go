@@ -1,7 +1,10 @@
 package model
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // tinyStorm has the target's weight for each host, in fewer shelves.
@@ -39,4 +42,18 @@ func TestChurnAgesASwarmBeforeItsStorm(t *testing.T) {
 	if young := r.holdings[len(r.holdings)/20]; len(r.Storms) != 1 || r.Storms[0].Day < p.Age || r.Calm.Shelves < p.Groups*p.Code.N/2 || young > r.Held.Mean {
 		t.Errorf("storms %+v came after %d shelves had moved, and a young host holds %.0f of a mean of %.0f", r.Storms, r.Calm.Shelves, young, r.Held.Mean)
 	}
+}
+
+func TestChurnHealsAsSoonUnderEightKeepersAsUnderOne(t *testing.T) {
+	p := TargetsStorm()
+	p.Seed, p.Hosts, p.Groups, p.ShelfSize, p.Cheats, p.Disks.Hard = 1, 100, 1434, 562e6, 0, true
+	p.Days, p.FirstStorm, p.Keepers = 4, -1, 1
+	one, _ := run(t, p)
+	p.Keepers = 8
+	eight, _ := run(t, p)
+	var broken error
+	if eight.Calm.Longest > one.Calm.Longest*5/4 {
+		broken = fmt.Errorf("it took %v, and under one %v", eight.Calm.Longest, one.Calm.Longest)
+	}
+	knownbug.Shows(t, "B3430", broken)
 }
