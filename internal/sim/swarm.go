@@ -42,6 +42,8 @@ type Config struct {
 	GuestEvery int
 	// PartSize is that of a large file's parts. Zero is the default.
 	PartSize int64 `json:",omitzero"`
+	// Space is what each host offers, in bytes. Zero is its whole disk.
+	Space int64 `json:",omitzero"`
 	// Terms are those that the set allows.
 	Terms settings.Terms `json:",omitzero"`
 }
@@ -144,7 +146,7 @@ func (s *Swarm) Log() *slog.Logger { return s.log }
 func (s *Swarm) AddHost() *Node {
 	i := len(s.Hosts)
 	n := s.newNode(fmt.Sprint("host-", i+1), identity.NewAnyone(s.Admin.Network()), address(2, i))
-	n.Link, n.Limit = s.Link, s.Link
+	n.Link, n.Limit, n.Space = s.Link, s.Link, s.Space
 	if s.Regions > 0 {
 		n.Region = fmt.Sprint("region-", 1+i%s.Regions)
 	}

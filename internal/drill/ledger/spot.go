@@ -74,7 +74,7 @@ func (s *Spot) read(file disk.File, at int64, trusted []Spot) error {
 	if err != nil {
 		return err
 	}
-	s.Slot = record.Slot{Root: record.Name(stored.Entry.Root[:]), Group: record.Name(s.GroupID[:]), Offset: at, Index: stored.Index}
+	s.Slot = record.Slot{Root: record.Name(stored.Entry.Root[:]), Group: record.Name(s.GroupID[:]), Offset: at, Index: stored.Index, Term: stored.Entry.Term.Duration()}
 	s.Entry, s.bodyAt = stored.Entry, stored.BodyAt()
 	i, known := slices.BinarySearchFunc(trusted, at, func(s Spot, at int64) int { return cmp.Compare(s.Offset, at) })
 	if known && trusted[i] == *s {

@@ -106,8 +106,10 @@ func (o *Operators) WithTimeout(ctx context.Context) (context.Context, context.C
 }
 
 // Root returns the record's name for a file's slots under the network's code.
-func (o *Operators) Root(file load.File) string {
-	head := o.encode(slot.Entry{}, file.Reader())
+func (o *Operators) Root(file load.File) string { return o.rootFor(settings.Permanent, file) }
+
+func (o *Operators) rootFor(term settings.Term, file load.File) string {
+	head := o.encode(slot.Entry{}, term, file.Reader())
 	return record.Name(head.Root[:])
 }
 
@@ -119,7 +121,10 @@ func (o *Operators) Store(ctx context.Context, endpoint Endpoint, manner record.
 	if inParts {
 		ok = o.storeInParts(ctx, endpoint, manner, file)
 	} else {
-		ok = store(ctx, o.config.Record, endpoint, file, record.Store{Manner: manner, Root: o.Root(file)})
+		ok = store(ctx, o.config.Record, endpoint, file, record.Store{Manner: manner, Root: o.rootFor(termOf(endpoint), file)})
+	}
+	if termOf(endpoint).IsTemporary() {
+		return ok
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -57,15 +58,17 @@ func (o *Operators) useFileInParts(ctx context.Context, rng *rand.Rand, end time
 // storeInParts makes one request, and records it as a store of each part and one of their list.
 // A part may be acknowledged though the file is not. The endpoint must be a client, as a gateway does not tell of parts.
 func (o *Operators) storeInParts(ctx context.Context, endpoint Endpoint, manner record.Manner, file load.File) (ok bool) {
+	term := termOf(endpoint)
 	list := record.Store{Manner: manner, PartSize: o.partSize}
 	var parts []record.Store
 	var ids []byte
 	for start := int64(0); start < file.Size; start += o.partSize {
-		head := o.encode(slot.PartAt(start), io.NewSectionReader(file.Reader(), start, min(o.partSize, file.Size-start)))
-		parts = append(parts, record.Store{Manner: record.Part, CID: head.CID.String(), Root: record.Name(head.Root[:]), Size: head.Size})
-		list.Parts, ids = append(list.Parts, head.CID.String()), append(ids, head.CID[:]...)
+		head := o.encode(slot.PartAt(start), term, io.NewSectionReader(file.Reader(), start, min(o.partSize, file.Size-start)))
+		cid := record.CID(head.CID.String(), term.Duration())
+		parts = append(parts, record.Store{Manner: record.Part, Term: term.Duration(), CID: cid, Root: record.Name(head.Root[:]), Size: head.Size})
+		list.Parts, ids = append(list.Parts, cid), append(ids, head.CID[:]...)
 	}
-	root := o.encode(slot.ListOfParts(o.partSize), io.NewSectionReader(bytes.NewReader(ids), 0, int64(len(ids)))).Root
+	root := o.encode(slot.ListOfParts(o.partSize), term, io.NewSectionReader(bytes.NewReader(ids), 0, int64(len(ids)))).Root
 	list.Root = record.Name(root[:])
 
 	began := record.Now()
@@ -85,8 +88,8 @@ func (o *Operators) storeInParts(ctx context.Context, endpoint Endpoint, manner 
 }
 
 // encode returns the head that some bytes have under the network's code, as an entry of some kind.
-func (o *Operators) encode(entry slot.Entry, r *io.SectionReader) slot.Head {
-	entry.Code, entry.Size = o.settings.Code, r.Size()
+func (o *Operators) encode(entry slot.Entry, term settings.Term, r *io.SectionReader) slot.Head {
+	entry.Code, entry.Size, entry.Term = o.settings.Code, r.Size(), term
 	head, err := slot.EncodeAs(entry, r, nil)
 	if err != nil {
 		panic(fmt.Sprintf("encode %v: %v", entry, err)) // It reads no disk, and the code is a keeper's.

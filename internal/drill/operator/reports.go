@@ -96,7 +96,7 @@ func (o *Operators) askSeats(ctx context.Context, cid slot.ContentID) error {
 
 // holders returns who has each of n slots, by what stat said.
 func holders(report api.FileReport, when record.Span, n int) record.Seats {
-	seats := record.Seats{Span: when, CID: report.CID.String(), Hosts: make([]string, n)}
+	seats := record.Seats{Span: when, CID: record.CID(report.CID.String(), report.Term.Duration()), Hosts: make([]string, n)}
 	for _, s := range report.Slots {
 		if s.Index < 0 || s.Index >= n {
 			continue

@@ -17,8 +17,9 @@ import (
 // store makes one request, and records it as s with the rest filled in.
 func store(ctx context.Context, out *record.Writer, endpoint Endpoint, file load.File, s record.Store, options ...client.PutOption) (ok bool) {
 	began := record.Now()
+	s.Term = termOf(endpoint).Duration()
 	ack, err := endpoint.Put(ctx, file, options...)
-	s.Span, s.Outcome, s.CID, s.Size, s.Acked = record.Since(began), Outcome(ctx, err), file.CID, file.Size, ack.CID
+	s.Span, s.Outcome, s.CID, s.Size, s.Acked = record.Since(began), Outcome(ctx, err), record.CID(file.CID, s.Term), file.Size, record.CID(ack.CID, s.Term)
 	if err == nil {
 		s.Copy = CopyOf(ack.Copy)
 	}
@@ -40,7 +41,7 @@ func fetch(ctx context.Context, out *record.Writer, endpoint Endpoint, file load
 	got, want := newDigest(), newDigest()
 	began := record.Now()
 	err := endpoint.Get(ctx, file, f.Offset, f.Offset+f.Length, got)
-	f.Span, f.Outcome, f.Via, f.CID = record.Since(began), Outcome(ctx, err), endpoint.String(), file.CID
+	f.Span, f.Outcome, f.Via, f.CID = record.Since(began), Outcome(ctx, err), endpoint.String(), record.CID(file.CID, termOf(endpoint).Duration())
 	if err != nil && f.Restore && ctx.Err() == context.Canceled {
 		f.Code = record.Stopped
 	}

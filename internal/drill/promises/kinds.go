@@ -154,7 +154,12 @@ var Kinds = []Kind{
 	ofSums("sums-tags-lost", "some hosts' tags, or all, are deleted or spoiled", loseTags, 1.4),
 	ofSums("sums-theft", "hosts get a stolen keeper's secret, and erase slots once that keeper is removed", publishSecret, 1.4),
 
+	{Name: "snapshots", Text: "files are stored with a term, some of them twice, and some for good too", inject: snapshots, lasts: 3, needs: simulator, added: true, undrawn: true},
+	{Name: "host-outlasts-terms", Text: "k hosts are off for three deadlines, which is over three of the shorter terms", inject: hostsOutlastTerms, lasts: 3, needs: simulator, added: true, undrawn: true},
+	{Name: "publisher", Text: "snapshots are stored for five terms, in a small swarm that has room for two", inject: publisher, lasts: 3, needs: simulator, added: true, undrawn: true},
+
 	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
+	{Name: "thief-expires", Text: "among them are orders to end shelves: permanent ones, mixed ones, and those that it has listed as temporary", inject: stolenKeyOrders, lasts: 0.6, needs: simulator, added: true, undrawn: true},
 	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},
 
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},

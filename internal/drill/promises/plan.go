@@ -38,12 +38,16 @@ type Step struct {
 // plan draws the steps of a run of some deadlines. No added kind changes the
 // step of any other kind.
 func plan(seed uint64, kinds []Kind, deadlines int) []Step {
-	room := float64(deadlines) - lastCalm - firstFault
-	steps := planOriginal(seed, slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.added }), room)
+	steps := planOriginal(seed, slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.added }), roomIn(deadlines))
+	return append(steps, planAdded(seed, slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return !k.added }), deadlines)...)
+}
+
+func roomIn(deadlines int) float64 { return float64(deadlines) - lastCalm - firstFault }
+
+// planAdded draws one step for each kind, from the seed and the kind's name alone.
+func planAdded(seed uint64, kinds []Kind, deadlines int) (steps []Step) {
+	room := roomIn(deadlines)
 	for _, kind := range kinds {
-		if !kind.added {
-			continue
-		}
 		lasts := kind.lasts
 		if kind.wide {
 			lasts = wideRoom

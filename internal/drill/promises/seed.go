@@ -61,6 +61,10 @@ func Draw(seed uint64, named ...Kind) Simulation {
 		return k.needs&kernel != 0 || k.needs&threeKeepers != 0 && s.Shape.Keepers < 3
 	})
 	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
+	if len(named) == 0 {
+		s.Steps = append(s.Steps, planAdded(seed, drawTerms(seed), s.Least.Deadlines)...)
+	}
+	s.allowTerms()
 	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Kind.manyShelves }) {
 		s.Shape.Settings.ShelfSize = 4 << 10
 	}

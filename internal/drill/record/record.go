@@ -121,6 +121,9 @@ const (
 	Insisting Manner = "insisting" // stores a file that was lost, or whose content ID a forgery took first
 	InParts   Manner = "in parts"  // stores one of a run's few large files, more than once
 	Part      Manner = "part"      // is one part of a larger store
+	Snapshot  Manner = "snapshot"  // has a term
+	Twin      Manner = "twin"      // stores for good a file that is being stored with a term
+	Published Manner = "published" // is one of a publisher's, who stays within the room that the swarm has
 )
 
 // Store is one attempt to store a file.
@@ -131,13 +134,22 @@ type Store struct {
 	CID    string // worked out by the drill
 	Root   string // likewise, under the network's code
 	Size   int64
-	Acked  string `json:",omitempty"` // the content ID that came back
-	Copy   Copy   `json:",omitzero"`  // that the acknowledgement was for
+	Term   time.Duration `json:",omitempty"` // zero for a permanent file
+	Acked  string        `json:",omitempty"` // the content ID that came back
+	Copy   Copy          `json:",omitzero"`  // that the acknowledgement was for
 	// Miscoded means that the slots of a forged store are the encoding of no file.
 	Miscoded bool `json:",omitempty"`
 	// Parts are the IDs of a large file's parts, each of which is a Store of its own. Root and Copy are then their list's.
 	Parts    []string `json:",omitempty"`
 	PartSize int64    `json:",omitempty"`
+}
+
+// CID returns the record's name for a file. A temporary one has its term added, since nothing that is owed of it may be met by, or asked of, a permanent twin.
+func CID(cid string, term time.Duration) string {
+	if term == 0 || cid == "" {
+		return cid
+	}
+	return cid + " for " + term.String()
 }
 
 // Copy is where a client was told that its file lies. It is a claim, which the sweeps must bear out.
@@ -187,6 +199,7 @@ type Slot struct {
 	Group  string
 	Offset int64
 	Index  int
+	Term   time.Duration `json:",omitempty"` // of the entry that the root commits to
 }
 
 // Shelf is a shelf's file, by its name. It need not have a good slot.

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/mutate"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -96,7 +97,11 @@ func (t *Thief) Plot() []Deed {
 		return pick(t.rng, t.given...)
 	}
 	s := pick(t.rng, t.shelves[len(t.shelves)-1], pick(t.rng, t.shelves...))
-	deeds := pick(t.rng, t.seal, t.relabel, t.rebuildOver, t.drop, t.copyAndDrop, t.upload, t.copyOver, t.usurp)(s)
+	plots := []func(target) []Deed{t.seal, t.relabel, t.rebuildOver, t.drop, t.copyAndDrop, t.upload, t.copyOver, t.usurp}
+	if len(t.terms()) > 0 {
+		plots = append(plots, t.expire, t.expire, t.listAndExpire, t.listAndExpire, t.mixAndExpire, t.mixAndExpire)
+	}
+	deeds := pick(t.rng, plots...)(s)
 	t.given = append(t.given, deeds)
 	return deeds
 }
@@ -130,6 +135,41 @@ func (t *Thief) drop(s target) []Deed {
 	return []Deed{deed(t, s, s.host, "drop a shelf", api.DropShelf, sign(t, api.Drop{Label: s.label, Successor: successor}))}
 }
 
+func (t *Thief) terms() settings.Terms { return t.Self().Trust().Set().Terms }
+
+// expire says that a shelf's group has ended, whatever its files' terms.
+func (t *Thief) expire(s target) []Deed {
+	drop := api.Drop{Label: s.label, Successor: pick(t.rng, nil, nil, &t.own), Expired: true}
+	return []Deed{deed(t, s, s.host, "end a shelf", api.DropShelf, sign(t, drop))}
+}
+
+// listAndExpire first gives the shelf a list in which each of its files has a term.
+func (t *Thief) listAndExpire(s target) []Deed {
+	list := slices.Clone(s.Places)
+	for i := range list {
+		list[i].Entry.Term = t.terms()[0]
+	}
+	seal := api.SealOrder{Index: s.label.Shelf.Index, Seal: t.sealOf(s, list), List: list.Encode()}
+	return append([]Deed{deed(t, s, s.host, "take a list with terms", api.SealShelf, seal)}, t.expire(s)...)
+}
+
+// mixAndExpire first puts a temporary slot beside the shelf's own.
+func (t *Thief) mixAndExpire(s target) []Deed {
+	file := load.NewFile(t.rng.Uint64(), 32<<10)
+	p, err := PackAs(slot.Entry{Code: s.label.Code, Size: file.Size, Term: t.terms()[0]}, file.Reader())
+	if err != nil {
+		return nil
+	}
+	place := group.Place{Offset: s.Places[len(s.Places)-1].End(), Entry: p.Entry}
+	list := append(slices.Clone(s.Places), place)
+	seal := api.SealOrder{Index: s.label.Shelf.Index, Seal: t.sealOf(s, list), List: list.Encode()}
+	return slices.Concat(
+		t.send(s, "take a temporary slot", t.ticketFor(s, place), p.upload(s.label.Shelf.Index)),
+		[]Deed{deed(t, s, s.host, "list a temporary slot", api.SealShelf, seal)},
+		t.expire(s),
+	)
+}
+
 // copyAndDrop has another host copy all or part of a shelf, and then has each of
 // the two drop it in favour of the other.
 func (t *Thief) copyAndDrop(s target) []Deed {
@@ -151,11 +191,17 @@ func (t *Thief) upload(s target) []Deed {
 		return nil
 	}
 	place := group.Place{Offset: max(taken.Offset+slot.Align*pick[int64](t.rng, -1, 0, 0, 1), 0), Entry: p.Entry}
-	ticket, index := sign(t, api.Ticket{Group: s.label.Shelf.Group, Places: group.List{place}, Operator: t.Self().ID()}), s.label.Shelf.Index
-	data := p.upload(index)
-	data = data[:pick(t.rng, 0, len(data)/2, len(data))]
-	give := func(ctx context.Context) error { return t.put(ctx, ticket, s.host, index, data) }
-	return []Deed{{Order: Order{"take a slot over another", give}, Host: s.host, Group: s.label.Shelf.Group}}
+	ticket, data := t.ticketFor(s, place), p.upload(s.label.Shelf.Index)
+	return t.send(s, "take a slot over another", ticket, data[:pick(t.rng, 0, len(data)/2, len(data))])
+}
+
+func (t *Thief) ticketFor(s target, place group.Place) identity.Signed[api.Ticket] {
+	return sign(t, api.Ticket{Group: s.label.Shelf.Group, Places: group.List{place}, Operator: t.Self().ID()})
+}
+
+func (t *Thief) send(s target, name string, ticket identity.Signed[api.Ticket], data []byte) []Deed {
+	give := func(ctx context.Context) error { return t.put(ctx, ticket, s.host, s.label.Shelf.Index, data) }
+	return []Deed{{Order: Order{name, give}, Host: s.host, Group: s.label.Shelf.Group}}
 }
 
 func (t *Thief) copyOver(s target) []Deed {

@@ -185,6 +185,15 @@
 //     file has been made whole.
 //   - It must also count what is left of a hostile operator's store that never reached k indexes.
 //
+// # Rule: expired
+//
+//   - A temporary file is held to every other rule until its term ends, in true time from the start of its store. A copy that two stores share is
+//     held to the later end. Its permanent twin is another file, and so is the same content under another term.
+//   - "kept" and "trash" let a slot go with no successor only if its own entry has a term, and that is over, or its host has just taken a stolen key's order.
+//   - Another five quarters of its term, a grace and a deadline later, no honest host has it on a shelf. That holds if the keepers were calm and sure,
+//     n hosts were fit, and no stolen key touched its group.
+//   - With no fault, a publisher who fills half of the swarm's room in each term is never refused, and nor are permanent files.
+//
 // # Rule: bounded
 //
 //   - No host has over 256 MiB resident, no gateway 512 MiB and no keeper 1 GiB.

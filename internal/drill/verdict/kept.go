@@ -26,7 +26,7 @@ func (h *history) drops() (drops []drop) {
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
-				if c.went == never || c.destroyed || p.replacedBeforeAck(c) || h.liarPassedOver(p, c) {
+				if c.went == never || c.destroyed || p.replacedBeforeAck(c) || h.liarPassedOver(p, c) || h.mayHaveExpired(p, c) {
 					continue
 				}
 				if h.settled(p, c, c.went.From) || !h.under(c.host, record.Down, record.Full).Touches(c.perhaps()) {

@@ -39,9 +39,11 @@ type placing struct {
 	holdings [][]*holding // by index, oldest first
 
 	cid      string
-	acked    record.Time // when it first bore out an acknowledgement; zero if never
-	ackedOn  []string    // the hosts that that named, by index
-	unlisted bool        // by a keeper that lies, so the others may not know of it
+	acked    record.Time   // when it first bore out an acknowledgement; zero if never
+	ackedOn  []string      // the hosts that that named, by index
+	term     time.Duration // of its slots
+	ends     record.Time   // of the last term that it has been acknowledged for
+	unlisted bool          // by a keeper that lies, so the others may not know of it
 }
 
 func (p *placing) String() string {
@@ -152,7 +154,7 @@ func (h *history) placingOf(s record.Slot) *placing {
 	if p := h.placingAt(s.Root, s.Group, s.Offset); p != nil {
 		return p
 	}
-	p := &placing{root: s.Root, group: s.Group, offset: s.Offset, holdings: make([][]*holding, h.run.N)}
+	p := &placing{root: s.Root, group: s.Group, offset: s.Offset, term: s.Term, holdings: make([][]*holding, h.run.N)}
 	h.placings[s.Root] = append(h.placings[s.Root], p)
 	return p
 }
@@ -169,7 +171,7 @@ func (h *history) matchAcks() {
 		a := ack{Store: s, placing: h.placingAt(s.Root, s.Copy.Group, s.Copy.Offset)}
 		if p := a.placing; p != nil {
 			a.missing = unmatched(onlyNamed(h.withUnseen(h.provers(p, s.Span), s.Span), s.Copy.Hosts))
-			if p.acked == 0 {
+			if p.ends = max(p.ends, a.ends()); p.acked == 0 {
 				p.cid, p.acked, p.ackedOn, p.unlisted = s.CID, s.To, s.Copy.Hosts, s.Manner == record.Deceived
 			}
 		}

@@ -36,6 +36,7 @@ var Promises = []Promise{
 	{"one-copy", "A file that many store at once is kept once.", checkOneCopy},
 	{"not-blocked", "Neither a false file under its content ID nor its own loss keeps a file from being stored.", checkNotBlocked},
 	{"space-back", "The space of a store whose client vanished comes back.", checkSpaceBack},
+	{"expired", "The space of a temporary file comes back after its term.", checkExpired},
 	{"bounded", "Memory stays bounded and proofs go on, even in a flood.", checkBounded},
 	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},
 	{"counted", "Status counts every lost slot that there has been time to notice, or warns that it is behind.", checkCounted},

@@ -103,13 +103,17 @@ func (h *history) wantRead(f *Finding, applies func([]ack, record.Fetch) bool) {
 	}
 }
 
-// acksBefore returns the acknowledgements of a file that came before a fetch.
+// acksBefore returns the acknowledgements of a file that came before a fetch, and whose terms outlast it.
 // None binds a keeper that lies: its client is owed true bytes or an error, and no more.
 func (h *history) acksBefore(r record.Fetch) []ack {
 	if r.Via == record.ViaLiar {
 		return nil
 	}
-	return h.acksBy(r.CID, r.From)
+	acks := h.acksBy(r.CID, r.From)
+	if over := func(a ack) bool { return a.ends() < r.To }; slices.ContainsFunc(acks, over) {
+		return slices.DeleteFunc(slices.Clone(acks), over)
+	}
+	return acks
 }
 
 // acksBy returns the acknowledgements of a file or part that had come by t.

@@ -27,7 +27,7 @@ func checkRepaired(h *history, f *Finding) {
 	for _, p := range h.ackedPlacings() {
 		hosts := h.provers(p, end)
 		for _, i := range unmatched(hosts) {
-			if len(hosts[i]) > 0 && !h.mayLieBeside(p, i, end) {
+			if len(hosts[i]) > 0 && p.ends > h.run.To && !h.mayLieBeside(p, i, end) {
 				f.violate(end, "slot %d of %v is only on %v, which must keep another of its slots", i, p, hosts[i])
 			}
 		}
@@ -50,7 +50,7 @@ func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
 func (h *history) wantClosed(f *Finding, gaps []gap) {
 	late := map[seat][]gap{}
 	for _, g := range gaps {
-		if g.To == h.end && g.took <= h.run.Deadline {
+		if g.To == h.owedUntil(g.placing) && g.took <= h.run.Deadline {
 			continue // the run ended before its time was up
 		}
 		f.Checked++
@@ -74,7 +74,7 @@ func (h *history) gaps() (gaps []gap) {
 			for _, c := range holdings {
 				had = had.Plus(h.useful(p, i, c))
 			}
-			for _, s := range (record.Span{From: p.acked, To: h.end}).Minus(had) {
+			for _, s := range (record.Span{From: p.acked, To: h.owedUntil(p)}).Minus(had) {
 				if p.unlisted { // The loss has its group sealed, and the next inventories list the file.
 					s.From = s.From.Add(h.run.Deadline * 2 / 3)
 				}
@@ -118,7 +118,7 @@ func (h *history) noHostFor(p *placing, index int, hosts []string) record.Spans 
 func (h *history) wantSurvival(f *Finding, gaps []gap) {
 	for _, p := range h.ackedPlacings() {
 		tooFew := h.tooFewSlots(p)
-		if len(tooFew) == 0 || tooFew[len(tooFew)-1].To < h.end {
+		if len(tooFew) == 0 || tooFew[len(tooFew)-1].To < h.owedUntil(p) {
 			continue
 		}
 		fell := tooFew[len(tooFew)-1].From
@@ -126,7 +126,7 @@ func (h *history) wantSurvival(f *Finding, gaps []gap) {
 			return g.placing != p || g.From > fell || g.To < fell || !h.noticeable(g, fell) ||
 				record.Span{From: g.From, To: fell}.Minus(h.stoppedFor(p, g.index)).Length() <= 2*h.grace
 		})
-		if left := h.readableSlots(p, record.Span{From: fell, To: h.end}); len(neglected) > 0 && left+len(neglected) >= h.run.K {
+		if left := h.readableSlots(p, record.Span{From: fell, To: h.owedUntil(p)}); len(neglected) > 0 && left+len(neglected) >= h.run.K {
 			f.violate(record.Span{From: fell, To: h.end}, "%v ended with %d slots, and there had been time to rebuild %d more, such as %s", p, left, len(neglected), h.tell(neglected[0]))
 		}
 	}
@@ -139,7 +139,7 @@ func (h *history) tooFewSlots(p *placing) record.Spans {
 			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.outagesOf(c.shelf).unread))
 		}
 	}
-	return record.Span{From: p.acked, To: h.end}.Minus(record.AtLeast(h.run.K, readable...))
+	return record.Span{From: p.acked, To: h.owedUntil(p)}.Minus(record.AtLeast(h.run.K, readable...))
 }
 
 // useful returns when a holding spared the swarm a repair. A rebuilt slot
@@ -269,7 +269,7 @@ func (h *history) seatsOf() map[*placing][]record.Seats {
 	}
 	seats := map[*placing][]record.Seats{}
 	for _, s := range h.Seats {
-		if acks := h.acksOf[s.CID]; len(acks) > 0 && acks[0].placing != nil && !ambiguous[s.CID] && len(s.Hosts) == h.run.N {
+		if acks := h.acksOf[s.CID]; len(acks) > 0 && acks[0].placing != nil && !ambiguous[s.CID] && len(s.Hosts) == h.run.N && s.To <= acks[0].placing.ends {
 			seats[acks[0].placing] = append(seats[acks[0].placing], s)
 		}
 	}

@@ -85,7 +85,7 @@ func (h *history) slotsInDoubt(s record.Span) (slots int64) {
 // listable returns the placings that the catalog may have at some time.
 func (h *history) listable(at record.Time) []*placing {
 	return slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(h.placings))...), func(p *placing) bool {
-		return p.began > at || p.acked == 0 && !p.unfreed(at)
+		return p.began > at || p.acked == 0 && !p.unfreed(at) || h.surelyEnded(p, at)
 	})
 }
 
@@ -157,7 +157,7 @@ func (h *history) strays(s record.Span) (surplus []seat) {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
 				at := seat{p.group, i}
-				if c.came.To > s.From || c.went.From <= s.To || slices.Contains(hosts[at], c.host) || h.under(c.host, record.Down, record.Full, record.Dishonest).Touches(s) {
+				if p.ends <= s.To || c.came.To > s.From || c.went.From <= s.To || slices.Contains(hosts[at], c.host) || h.under(c.host, record.Down, record.Full, record.Dishonest).Touches(s) {
 					continue
 				}
 				if hosts[at] = append(hosts[at], c.host); len(hosts[at]) > 1 {

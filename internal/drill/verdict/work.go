@@ -65,7 +65,7 @@ func (h *history) served() (stores, fetches int) {
 		}
 	}
 	for _, r := range h.Fetches {
-		if r.OK() && !h.isInParts(r.CID) {
+		if r.OK() && !h.isInParts(r.CID) && !h.isTemporary(r.CID) {
 			fetches++
 		}
 	}

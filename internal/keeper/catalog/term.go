@@ -67,7 +67,7 @@ func (c *Catalog) End(ctx context.Context, id group.ID) error {
 // trash by then, unless their hosts were away: see [group.Record.IsPastTerm] for how those are known.
 func (c *Catalog) IsSpent(rec *group.Record) bool {
 	return c.HasEnded(rec) && rec.Contents.Files == 0 && rec.Term.IsTemporary() &&
-		c.Clock().Sub(rec.Listed) >= max(rec.Term.Duration(), 4*time.Duration(c.opts.Deadline))
+		c.Clock().Sub(rec.Listed) >= max(rec.Term.Duration(), 2*time.Duration(c.opts.Deadline))
 }
 
 // Delete takes a group that is spent out of the catalog, or is an [ErrConflict].
