@@ -165,7 +165,11 @@ func (c *Catalog) flush() {
 }
 
 func (c *Catalog) tendIndex(ctx context.Context) {
-	for pause.For(ctx, time.Second) {
+	for compacted := time.Now(); pause.For(ctx, time.Second); {
+		if time.Since(compacted) > time.Duration(c.opts.Deadline) {
+			c.compactIndex(ctx)
+			compacted = time.Now()
+		}
 		if drain(c.index.Emptied()) {
 			c.applying.Lock()
 			c.wantOnlyListsOf(c.state)

@@ -17,7 +17,7 @@ type health struct {
 	load, session, write outcome // of etcd
 	add, flush, probe    outcome // of the index
 	// These cost only speed, and hints after a restart without a quorum.
-	merge, save outcome
+	merge, compact, save outcome
 
 	probeTime atomic.Int64 // how long the last probe took, as a [time.Duration]
 }

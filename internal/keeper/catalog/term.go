@@ -109,3 +109,24 @@ func (s *state) deleteGroup(id group.ID) {
 	delete(s.position, id)
 	s.gaps = append(s.gaps, at)
 }
+
+// leastDeadRows is the fewest that are worth a compaction. They take half a megabyte.
+const leastDeadRows = group.MaxFiles / 2
+
+// compactIndex frees the rows of groups that have ended, once they are half of all.
+func (c *Catalog) compactIndex(ctx context.Context) {
+	if rows, files := c.index.Rows(), c.Totals().Files; rows-files < max(files, leastDeadRows) {
+		return
+	}
+	if err := c.index.Compact(ctx, c.mayNeedList, &c.applying); ctx.Err() == nil {
+		c.report(&c.health.compact, "compact the index", err)
+	}
+}
+
+// mayNeedList keeps the list of an unknown group while the catalog may yet recover that. It would otherwise be fetched again.
+func (c *Catalog) mayNeedList(id group.ID) bool {
+	if rec, known := c.Group(id); known {
+		return rec.Contents.Files > 0 || rec.Stage == group.Open
+	}
+	return !c.Generation().HasWord()
+}

@@ -82,9 +82,9 @@ func (s *Service) staysWithin(share float64, v *view.View, more underWay, sent b
 	return s.headroom.of(v, network).Limit(after) == ""
 }
 
-// CheckShare fails if the network allows terms, and has no room left for a temporary file.
+// CheckShare fails if the swarm has temporary files, and no room left for another.
 func (s *Service) CheckShare(v *view.View) error {
-	if len(s.Self.Trust().Set().Terms) > 0 && !s.staysWithin(temporaryShare, v, underWay{}, false) {
+	if s.Catalog.Totals().TemporaryBytes > 0 && !s.staysWithin(temporaryShare, v, underWay{}, false) {
 		return s.overShare()
 	}
 	return nil

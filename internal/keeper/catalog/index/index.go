@@ -1,6 +1,6 @@
 // Package index keeps packing lists on a keeper's disk, and finds files in them.
 //
-// Nothing in it is ever rewritten. It has three kinds of file:
+// Nothing in it is rewritten, but [Index.Compact] may copy it all. It has three kinds of file:
 //
 //	rows     every list's places, end to end, in the order in which they came
 //	headers  for each list in turn, its group, its hash and its length

@@ -18,7 +18,10 @@ import (
 // Open takes up as much of the index in a folder as is sound. It wants no list:
 // its owner knows which it should have. On a disk that takes no writes it finds
 // files, and takes no list until [Index.Probe] has passed.
-func Open(fsys disk.FS, log *slog.Logger) (*Index, error) { return open(fsys, log, tailSize) }
+func Open(fsys disk.FS, log *slog.Logger) (*Index, error) {
+	prefixed{fsys, nextPrefix}.clear()
+	return open(fsys, log, tailSize)
+}
 
 func open(fsys disk.FS, log *slog.Logger, tailSize int) (_ *Index, err error) {
 	x := &Index{fs: fsys, log: log, tailSize: tailSize, emptied: make(chan struct{}, 1), contents: noContents(), wanted: map[group.ID]slot.Hash{}}

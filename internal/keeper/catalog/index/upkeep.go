@@ -135,6 +135,14 @@ func (x *Index) check(damage error) {
 	if x.err == errClosed {
 		return
 	}
+	x.empty(damage)
+	if x.err = x.cut(); x.err != nil {
+		x.log.Error("the index cannot be made again; see to the keeper's disk", "err", x.err)
+	}
+}
+
+// empty wants every list that the index held. The caller holds all the locks, and must then cut the files.
+func (x *Index) empty(damage error) {
 	x.log.Error("the index is damaged; it will be rebuilt from the shelves", "err", damage)
 	for id, list := range x.held {
 		x.wanted[id] = cmp.Or(x.wanted[id], list.hash)
@@ -144,9 +152,6 @@ func (x *Index) check(damage error) {
 	}
 	x.wipes.Add(1)
 	x.contents, x.flushed = noContents(), 0
-	if x.err = x.cut(); x.err != nil {
-		x.log.Error("the index cannot be made again; see to the keeper's disk", "err", x.err)
-	}
 	select {
 	case x.emptied <- struct{}{}:
 	default:
