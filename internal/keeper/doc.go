@@ -15,6 +15,7 @@
 //	repair     replaces lost shelves
 //	stopgap    has them copied while there is no quorum
 //	handover   gets rid of strays, which are shelves that have no seat
+//	expiry     ends the groups whose terms are over
 //	recovery   makes the catalog agree with the shelves
 //	witness    has hosts remember each write, so that an old catalog is not believed
 //	report     status, the dashboard and monitoring

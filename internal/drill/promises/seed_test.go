@@ -75,3 +75,16 @@ func TestTheLastSeedsOfCIDrawEveryHarshKind(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLaterSeedsHaveTerms(t *testing.T) {
+	for seed := uint64(1); seed <= lastSeedWithoutTerms; seed++ {
+		if len(Draw(seed).Shape.Terms) > 0 {
+			t.Errorf("seed %d has terms", seed)
+		}
+	}
+	for _, name := range []string{"snapshots", "thief-expires", "host-outlasts-terms"} {
+		if seedsWith(name, 541, 541)+seedsWith(name, 544, 544)+seedsWith(name, 550, 550) == 0 { // as in .ci/run
+			t.Errorf("no seed of CI draws %s", name)
+		}
+	}
+}

@@ -21,7 +21,8 @@ func drawTerms(seed uint64) []Kind {
 	if seed <= lastSeedWithoutTerms || seed%3 != 1 || seed%weekEvery == 0 {
 		return nil
 	}
-	return mustChoose(pick(randFor(seed, "terms"), [][]string{{"snapshots"}, {"snapshots"}, {"snapshots", "thief-expires"}, {"snapshots", "host-outlasts-terms"}})...)
+	mixes := [4][]string{{"snapshots"}, {"snapshots", "thief-expires"}, {"snapshots"}, {"snapshots", "host-outlasts-terms"}}
+	return mustChoose(mixes[seed/3%4]...)
 }
 
 func mustChoose(names ...string) []Kind {

@@ -284,7 +284,7 @@ func checkTrash(h *history, f *Finding) {
 			f.Longest = max(f.Longest, gone.Sub(d.went.To))
 		}
 		switch {
-		case told[d.shelf]:
+		case told[d.shelf], h.cameBackAndExpired(d, gone):
 			continue
 		case h.leftTooSoon(d, gone):
 		case h.leftWhileNeeded(d, gone, gaps[d.group]):

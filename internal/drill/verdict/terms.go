@@ -58,3 +58,10 @@ func (h *history) isTemporary(cid string) bool {
 	acks := h.acksOf[cid]
 	return len(acks) > 0 && acks[0].Term > 0
 }
+
+// cameBackAndExpired reports whether a dropped slot was back on its shelf, and expired from there, before it was gone from its host.
+func (h *history) cameBackAndExpired(d drop, gone record.Time) bool {
+	return slices.ContainsFunc(d.placing.holdings[d.index], func(c *holding) bool {
+		return c.host == d.host && c.came.To > d.went.From && c.went != never && c.went.From <= gone && h.mayHaveExpired(d.placing, c)
+	})
+}

@@ -21,6 +21,16 @@ var cases = []struct {
 }{
 	{"nothing goes wrong", "", func(*story) {}},
 
+	{"a temporary file goes after its term", "", func(s *story) { s.expireAll(40).withTerm() }},
+	{"or before", "kept", func(s *story) { s.expireAll(38).withTerm() }},
+	{"or never", "expired", (*story).withTerm},
+	{"a permanent one goes", "kept", func(s *story) { s.expireAll(40) }},
+	{"it is not found after its term", "", func(s *story) { s.expireAll(45).fetch(39, failed(record.NotFound)); s.withTerm() }},
+	{"or within it", "readable remembered", func(s *story) { s.expireAll(45).fetch(38, failed(record.NotFound)); s.withTerm() }},
+	{"a stolen key ends a temporary slot", "", func(s *story) { s.misledAt(20).withTerm() }},
+	{"or a permanent one", "kept", func(s *story) { s.fault("a", 19, 20, record.Misled); s.lose("a", 0, 20); s.gain("d", 0, 25) }},
+	{"a publisher is refused", "expired", func(s *story) { s.store("snapshot", record.Published, 50, failed(record.Busy)) }},
+
 	{"a name has what was written", "", func(s *story) { s.nameRead(2, withKey) }},
 	{"or lacks it", "names", func(s *story) { s.nameRead(3, nil) }},
 	{"as an older version may", "", func(s *story) { s.nameRead(1, nil).Pinned = true }},
