@@ -257,7 +257,7 @@ func TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan(t *testing.T) {
 					h.Spare, h.Free, h.AsOf, h.Weight = 1, 1<<30, now, 1
 				}
 			}
-			needs, _ := k.ownNeeds(v)
+			needs, _, _ := k.ownNeeds(v)
 			moves, _ := k.scheduler.planner.Dispatch(now, swarm, needs)
 			return moves
 		}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -53,13 +55,18 @@ func (s *Service) Needs(v *view.View) iter.Seq2[*group.Record, []seats.Need] {
 }
 
 // ownNeeds returns the needs of this keeper's groups. The backlog is the bytes that it takes to rebuild every shelf in the swarm that has a need.
-func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog float64) {
+func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog float64, others planner.LostElsewhere) {
 	for rec, needs := range s.Needs(v) {
 		if backlog += float64(int64(len(needs))*rec.Contents.Span) * rec.Code.RepairCost(); v.Ours(rec.ID) {
 			own = append(own, needs...)
+			continue
+		}
+		ordered := v.Rebuilds[rec.ID]
+		for _, need := range needs {
+			others.Add(need, slices.ContainsFunc(ordered, func(row shelves.Row) bool { return row.Index == need.Shelf.Index }))
 		}
 	}
-	return own, backlog
+	return own, backlog, others
 }
 
 // AnyEndangered reports whether some group of the swarm is short of slots; see [seats.Need.Endangered].

@@ -61,7 +61,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // plan returns the needs of this keeper's groups, the most urgent first.
 func (s *Service) plan(v *view.View) []seats.Need {
-	needs, backlog := s.ownNeeds(v)
+	needs, backlog, others := s.ownNeeds(v)
 	early := planner.Early(s.Deadline, forecast.TransferTime(backlog, float64(v.Capacity.Links)))
 	if early {
 		s.load.NoteStorm()
@@ -79,6 +79,7 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
+	s.scheduler.planner.NoteLostElsewhere(others)
 	return s.scheduler.planner.Queue(time.Now(), needs, early)
 }
 

@@ -42,6 +42,7 @@ type Planner struct {
 	speeds      speeds
 	storm       bool // as of the last call of Queue
 	lostMoves   int  // first moves under way of shelves that are not extant
+	elsewhere   LostElsewhere
 }
 
 // Move is one shelf on its way to one host, which may be its holder.

@@ -172,7 +172,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 		return nil
 	}
 	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
-	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.leavesHostsIdle(h) || r.storm && r.awaitsHelpers(need, rec) ||
+	if !beside && begun == group.Vacant && (r.yieldsToLost(h) || r.leavesHostsIdle(h) || r.yieldsToOtherKeepers(h) || r.storm && r.awaitsHelpers(need, rec) ||
 		lastSources && r.sourcesAreBusy(h, rec)) {
 		return nil
 	}
