@@ -17,11 +17,19 @@ const (
 
 // usable returns the share of all links that can help in a storm, once the first
 // hosts have been replaced. Newcomers hold little, and so have little to send.
-//
-// A standby takes its seat back however full its host is, so those seats are dealt as they are in a crowd.
-func (n Network) usable(groups int64) float64 {
+func (n Network) usable(groups int64) float64 { return n.usableUpTo(mostUsable, groups) }
+
+// usableDisks is the same for disks, which are all alike.
+func (n Network) usableDisks(groups int64) float64 {
+	n.Spread = 0
+	return n.usableUpTo(1, groups)
+}
+
+// usableUpTo has a limit for the seats that are drawn. A standby takes its seat back however full
+// its host is, so those seats are dealt as they are in a crowd.
+func (n Network) usableUpTo(most float64, groups int64) float64 {
 	hosts := float64(n.Hosts)
-	drawn := min(mostUsable, n.usableIn(min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)))
+	drawn := min(most, n.usableIn(min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)))
 	perDay, _ := n.outageRate()
 	if perDay == 0 {
 		return drawn
@@ -38,20 +46,24 @@ const mostUsable = 0.86
 // but also deals them twice the shelves a day. It sets only how soon this is so.
 func (n Network) usableIn(crowd float64) float64 {
 	d := deal{ups: n.links(), crowd: crowd}
+	all := int64(len(d.ups)) * ages * average
 	// There are just enough draws for the hosts to hold all the shelves.
 	few, many := 0.25, 1e9
 	for range 17 {
-		if d.draws = math.Sqrt(few * many); shelvesOf(d.aged()) < links*ages*average {
+		if d.draws = math.Sqrt(few * many); shelvesOf(d.aged()) < all {
 			few = d.draws
 		} else {
 			many = d.draws
 		}
 	}
-	return float64(forecast.Uploads(n.Code, d.aged())) / (links * ages * average)
+	return float64(forecast.Uploads(n.Code, d.aged())) / float64(all)
 }
 
 // links returns rates that are evenly spaced in doublings, from slow to fast.
 func (n Network) links() []int64 {
+	if n.Spread == 0 {
+		return []int64{average}
+	}
 	var rates [links]float64
 	var total float64
 	for i := range rates {

@@ -142,11 +142,11 @@ func (n Network) slots(files int64) int64 { return files * n.entriesEach() * int
 
 func (n Network) holdings(files int64) forecast.Holdings {
 	perDay, away := n.outageRate()
-	slots, up := n.slots(files), float64(n.Hosts)*(1-away)
+	slots, groups, up := n.slots(files), n.groups(files), float64(n.Hosts)*(1-away)
 	stored := forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span())
 	return forecast.Holdings{
-		Stored: stored, Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
-		Links: int64(n.usable(n.groups(files)) * up * float64(n.Link)), Disks: int64(up * float64(n.Disk)),
+		Stored: stored, Shelves: groups * int64(n.Code.N), Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
+		Links: int64(n.usable(groups) * up * float64(n.Link)), Disks: int64(n.usableDisks(groups) * up * float64(n.Disk)),
 	}
 }
 

@@ -41,8 +41,9 @@ func (s Stored) Times(factor float64) Stored {
 // Holdings is what a swarm holds, and what its hosts have to heal it with.
 type Holdings struct {
 	Stored
-	Links int64 // bytes a second that all the hosts could pass among them; see [Uploads]
-	Disks int64 // bytes a second that all their disks could read
+	Shelves int64 // that have seats
+	Links   int64 // bytes a second that all the hosts could pass among them; see [Uploads]
+	Disks   int64 // bytes a second that their disks could read for that, likewise
 	// Outages is the bytes of shelves whose hosts came back within a day to find them replaced. The next day's will take links and disks too.
 	Outages int64
 }

@@ -315,7 +315,8 @@ func (t *hostTable) now() (_ judge.Time, blind bool) {
 }
 
 func (s *Service) holdings(v *view.View) forecast.Holdings {
-	return forecast.Holdings{Stored: s.Catalog.Totals().Stored, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
+	totals := s.Catalog.Totals()
+	return forecast.Holdings{Stored: totals.Stored, Shelves: totals.Seats, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
 }
 
 // countUnfilled finds the shelves that must not lower their hosts' weights, lest an

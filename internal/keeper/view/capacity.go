@@ -57,17 +57,22 @@ func (v *View) mostUp() int64 { return 4 * cmp.Or(v.Link, AssumedLink) }
 // addIntake adds a host's download and its disk to a sum.
 func (v *View) addIntake(sum *Capacity, h *Host) {
 	sum.Links += min(4*v.mostUp(), cmp.Or(h.Status.Down, v.Link, AssumedLink))
-	sum.Disks += min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk))
+	sum.Disks += h.disk()
 }
+
+func (h *Host) disk() int64 { return min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk)) }
 
 // capacityOf returns the capacity of the members, with or without the guests.
 func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	var holders, others Capacity // their downloads and disks
 	helpers := make([]forecast.Helper, 0, len(v.Hosts))
+	// A disk, like an upload, helps only with its own groups. Else a few quick disks would hide all the slow ones.
+	disks := make([]forecast.Helper, 0, len(v.Hosts))
 	for h := range v.All() {
 		if h.Record.Standing == api.Good && (guests || !h.Guest) {
 			up := min(v.mostUp(), cmp.Or(h.Status.Up, v.Link, AssumedLink))
 			helpers = append(helpers, forecast.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
+			disks = append(disks, forecast.Helper{Up: h.disk(), Shelves: h.Shelves, Weight: h.Weight})
 			sum := &holders
 			if h.Shelves == 0 {
 				sum = &others
@@ -79,9 +84,14 @@ func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	if holders.Links > 0 {
 		others = Capacity{min(others.Links, holders.Links/100), min(others.Disks, holders.Disks/100)}
 	}
-	var uploads float64 // each code counts for its part of the seats
+	return Capacity{min(usable(codes, helpers), holders.Links+others.Links), min(usable(codes, disks), holders.Disks+others.Disks)}
+}
+
+// usable is [forecast.Uploads], with each code counting for its part of the seats.
+func usable(codes catalog.Codes, helpers []forecast.Helper) int64 {
+	var rate float64
 	for _, count := range codes {
-		uploads += float64(forecast.Uploads(count.Code, helpers)) * (float64(count.Groups*int64(count.Code.N)) / float64(codes.Seats()))
+		rate += float64(forecast.Uploads(count.Code, helpers)) * (float64(count.Groups*int64(count.Code.N)) / float64(codes.Seats()))
 	}
-	return Capacity{min(int64(uploads), holders.Links+others.Links), holders.Disks + others.Disks}
+	return int64(rate)
 }

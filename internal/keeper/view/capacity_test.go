@@ -31,6 +31,23 @@ func TestEmptyHostsAddLittleToWhatCanBeHealed(t *testing.T) {
 	}
 }
 
+// The disks were once summed, so a tenth that were solid-state doubled what a swarm of hard disks would take.
+func TestAFewQuickDisksDoNotHideTheSlowOnes(t *testing.T) {
+	code, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
+	var v View
+	for num := range 100 {
+		h := Host{Host: placement.Host{Num: group.HostNum(num + 1)}, Record: catalog.Host{Standing: api.Good}, Shelves: 600}
+		if h.Status.Standing, h.Status.Free, h.Status.Disk = api.Good, 1e12, assumedDisk; num < 10 {
+			h.Status.Disk = 2e9
+		}
+		v.Add(h)
+	}
+	v.Weigh()
+	if times := float64(v.Measure(code).Disks) / (100 * assumedDisk); times < 1 || times > 1.1 {
+		t.Errorf("they count for %.2f times as many hard disks", times)
+	}
+}
+
 // roomOf measures a swarm of 2 of 4 whose shelves have 100 bytes, after edit has changed each host.
 func roomOf(hosts int, edit func(*Host)) (*View, Room) {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
