@@ -156,6 +156,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Whole tiles](whole-tiles.md) | Longer batches and reads take 2 PB on modelled hard disks from 1.06 of the deadline to 0.69. |
 | [Stand-ins by queue](stand-ins-by-queue.md) | Hedging wasted only 1%. Helpers report all of their queue, and gain nothing by a lie about it. |
 | [Hosts filled level](hosts-filled-level.md) | A host's weight ends just past its part, which takes about 7% off an aged swarm's heal time. |
+| [Where the time goes](where-the-time-goes.md) | The main job on sixty machines, phase by phase and seek by seek; what did not help; the forecast fitted to it. |
 | [Outages in the model](outages-in-the-model.md) | What homes' outages cost, why standbys need room, and how they compare with surplus slots. |
 | [A forecast that storms do not outlast](a-true-forecast.md) | The allowances for links and audits, and the storms that they were fitted to and checked on. |
 | [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |

@@ -145,7 +145,7 @@ func (n Network) holdings(files int64) forecast.Holdings {
 	slots, groups, up := n.slots(files), n.groups(files), float64(n.Hosts)*(1-away)
 	stored := forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span())
 	return forecast.Holdings{
-		Stored: stored, Shelves: groups * int64(n.Code.N), Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
+		Stored: stored, Shelves: groups * int64(n.Code.N), Hosts: int64(n.Hosts), Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
 		Links: int64(n.usable(groups) * up * float64(n.Link)), Disks: int64(n.usableDisks(groups) * up * float64(n.Disk)),
 	}
 }

@@ -42,6 +42,7 @@ func (s Stored) Times(factor float64) Stored {
 type Holdings struct {
 	Stored
 	Shelves int64 // that have seats
+	Hosts   int64 // that hold those
 	Links   int64 // bytes a second that all the hosts could pass among them; see [Uploads]
 	Disks   int64 // bytes a second that their disks could read for that, likewise
 	// Outages is the bytes of shelves whose hosts came back within a day to find them replaced. The next day's will take links and disks too.
@@ -77,6 +78,9 @@ const (
 	// linkInefficiency is how much longer than its links' floor a storm takes. Headers, readers and stores keep part of each link,
 	// and the last shelves cannot fill it. This and proofBytes are as measured in journal/a-true-forecast.md.
 	linkInefficiency = 1.52
+	// shelfPause is what a host's link loses for each shelf that it rebuilds, to round trips and syncs that its other rebuilds do not hide.
+	// It counts only where the deadline is short. See journal/where-the-time-goes.md.
+	shelfPause = time.Second / 4
 	// olderCodesInefficiency comes on top for codes that move twice the bytes that were lost, or more. Their last shelves take longer.
 	olderCodesInefficiency = 0.1
 )
@@ -97,7 +101,8 @@ func WaitsForDisks(network settings.Network, h Holdings) bool {
 func linkBacklog(network settings.Network, h Holdings) time.Duration {
 	all := float64(h.Shares) + float64(h.Slots)*slotBytes
 	busy := float64(h.Slots)*proofBytes/network.ProofPeriod().Seconds() + all*h.outageRate(network.Deadline)
-	return time.Duration(h.linkAllowance() * float64(TransferTime(StormShare*all, (1-StormShare)*(float64(h.Links)-busy))))
+	pauses := StormShare / (1 - StormShare) * float64(h.Shelves) / float64(max(h.Hosts, 1)) * float64(shelfPause)
+	return time.Duration(pauses + h.linkAllowance()*float64(TransferTime(StormShare*all, (1-StormShare)*(float64(h.Links)-busy))))
 }
 
 // linkAllowance returns how many times its links' floor a storm takes, for the mix of codes.

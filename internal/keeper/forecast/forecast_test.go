@@ -84,7 +84,7 @@ func TestNoStormOutlastsItsForecast(t *testing.T) {
 // machineStorm is one of the storms at the target's own rates in journal/hard-disks.md and journal/where-the-time-goes.md.
 type machineStorm struct {
 	hosts, files, bytes, disk int64
-	shelves                   int64 // of a host, whose heads were not left in its cache
+	shelves                   int64 // of a host; zero if their heads were left in its cache
 	measured                  float64
 }
 
@@ -93,7 +93,7 @@ func (s machineStorm) forecast() float64 {
 	const usable = 0.96
 	lanes, _ := erasure.UsualCode(erasure.Lanes, 8, 24)
 	network := settings.Network{Code: lanes, Deadline: settings.Deadline(2 * time.Minute)}
-	held := Holdings{Stored: Stored{}.Plus(lanes, 24*s.files, s.bytes), Shelves: s.hosts * s.shelves, Links: s.hosts * (usable * 100e6 / 8), Disks: s.hosts * s.disk}
+	held := Holdings{Stored: Stored{}.Plus(lanes, 24*s.files, s.bytes), Shelves: s.hosts * s.shelves, Hosts: s.hosts, Links: s.hosts * (usable * 100e6 / 8), Disks: s.hosts * s.disk}
 	return HealTime(network, held).Minutes() / 2
 }
 
@@ -104,7 +104,10 @@ func TestNoStormOnRealMachinesOutlastsItsForecast(t *testing.T) {
 		"1.67 PB on hard disks":   {59, 5100, 634e9, 150e6, 560, 0.82},
 		"2 PB on quick disks":     {60, 6390, 752e9, 500e6, 700, 0.82},
 		"2.06 PB on hard disks":   {60, 6573, 795e9, 150e6, 757, 1.09},
-		"that, with heads cached": {60, 6573, 795e9, 150e6, 0, 0.92},
+		"that, with heads cached": {60, 6573, 795e9, 150e6, 0, 0.96},
+		"2.45 PB, likewise":       {60, 7885, 944e9, 150e6, 0, 1.19},
+		"2.06 PB on quick disks":  {60, 6573, 795e9, 500e6, 757, 0.93},
+		"2.45 PB on quick disks":  {60, 7885, 944e9, 500e6, 880, 1.02},
 	} {
 		if share := s.forecast(); share < s.measured-0.05 || share > s.measured+0.1 {
 			t.Errorf("%s: it healed in %v deadlines, and the forecast is %.3f", name, s.measured, share)

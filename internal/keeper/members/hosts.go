@@ -315,8 +315,13 @@ func (t *hostTable) now() (_ judge.Time, blind bool) {
 }
 
 func (s *Service) holdings(v *view.View) forecast.Holdings {
-	totals := s.Catalog.Totals()
-	return forecast.Holdings{Stored: totals.Stored, Shelves: totals.Seats, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
+	totals, holders := s.Catalog.Totals(), int64(0)
+	for h := range v.All() {
+		if h.Shelves > 0 {
+			holders++
+		}
+	}
+	return forecast.Holdings{Stored: totals.Stored, Shelves: totals.Seats, Hosts: holders, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
 }
 
 // countUnfilled finds the shelves that must not lower their hosts' weights, lest an
