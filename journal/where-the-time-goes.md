@@ -81,16 +81,16 @@ The rate is the mean host's MB of shares a second, from the 20th second to the 6
 
 | | rate | |
 |---|---|---|
-| no cap on the disks | 7.8 to 8.1 | 0.92 and 0.93 at 2.06 PB; 1.02 at 2.45, where capped disks took 1.19 |
+| no cap on the disks | 7.8, 7.8, 8.1 | 0.92 and 0.93 at 2.06 PB; 1.02 at 2.45, where capped disks took 1.19 |
 | 96 turns for rebuilders' reads, not 48 | 7.7 | only 39 were in use |
 | that, and receive buffers of 48 KB | 7.6 | |
-| that, with the system's buffers, and twice the memory and batches ahead | 7.7 | 52 reads at once, each slower |
+| that, with the system's buffers, and 64 MiB to borrow and eight batches ahead | 7.7 | 52 reads at once, each slower |
 | a stand-in at 1.7 times the median's cost, not 3 | 7.6 | a tenth more is read. The liar was caught before the loss, so only the later half counts |
 | the routine scrub yields whenever a host is helping | | 0.7 reads a second fewer; not kept |
 | **extant shelves wait behind other keepers' lost ones** | | see below |
 
 Keepers drift apart, by up to 15 s, since a host that ends a rebuild gets its next from the same keeper. One that was ahead gave its hosts to the liar's shelves.
-Before the last heal those had made 0.014, 0.038, 0.042, 0.102 and 0.130 of the lost bytes. With the change it was 0.037 to 0.051 in five storms. So it ends the bad cases, and the usual one is as it was.
+Before the last heal those had made 0.014, 0.038, 0.042, 0.102 and 0.130 of the lost bytes. With the change it was 0.037 to 0.051, in the four storms that were played to their ends. So it seems to end the bad cases, and the usual one is as it was.
 
 ## Wrong guesses
 - That the turns held uploads back, since the busiest hosts had all 48 in use.
@@ -99,8 +99,8 @@ Before the last heal those had made 0.014, 0.038, 0.042, 0.102 and 0.130 of the 
 - That the storm's stores were refused by the control of overload. In `drill storm --target` the swarm is nearly full, and once 5% of its hosts are gone the forecast passes 0.85. Every refusal in a traced run said so.
 
 ## What stands in the way
-- **Links.** An ordinary host's upload is 0.85 to 0.9 full while it has 40 replies under way. Each rebuilder's download is full for about half of the time, and under a quarter full for a tenth of it.
-  Streams lose 3 to 8% of their packets, and have windows of 14 to 40. A rebuild whose helpers include two slow hosts is a fifth slower. We did not try the gate of slow links on quick ones, or a fourth rebuild at once.
+- **Links.** An ordinary host's upload is 0.85 to 0.9 full while it has 40 replies under way. Each rebuilder's download is over 0.8 full for half of the time, and under a quarter full for a tenth of it.
+  On one host, streams lost 3 to 8% of their packets, and had windows of 14 to 40. A rebuild whose helpers include two slow hosts is a sixth slower. We did not try the gate of slow links on quick ones, or a fourth rebuild at once.
 - **Disks** come next, within a tenth. Proofs take 42 reads, and a MB of shares 8, of which the slot's front is a quarter. A helper reads that only to check what it signs.
   To send unchecked shares would need a new kind of reply, and a way to blame a liar.
 - The first order comes after 4 s, which at the target's deadline is under 0.02.
