@@ -51,3 +51,20 @@ Those need a seat that can have two audited holders, or a change to P33.
 Of seeds 3040001 to 3040100, 97 passed. One showed [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md), and two showed gaps in the judge: [B3040](bugs/b3040-the-judge-blames-a-name-for-a-total-rollback.md) and [B3041](bugs/b3041-the-judge-misses-a-brief-holder.md).
 
 `drill storm --outages home --sim --seed 304001` ran once with standbys. No honest host was dismissed, the starver was found, the oldest loss was 1.28 deadlines, and every file ended with 24 slots. Standbys took 428 of its 3908 moves, though in fifteen hours most seats have only their first outage.
+
+## The harsh case again
+Three fresh seeds ran once each with `drill storm --outages home --sim`, once hosts went by [the catalog's clock](one-clock.md). Two of them also ran on 91871831, from before that and other changes. Times are in deadlines.
+
+| seed | honest hosts dismissed or banned | oldest loss | in the hours without the starver's | starver given up; without seats | 91871831: oldest loss; starver |
+|---|---|---|---|---|---|
+| 3530201 | 0 | 1.43 | 0.65 | 0.68; 1.54 | not run |
+| 3530202 | 0 | **1.64** | 0.90 | 0.63; 1.38 | 1.42; 0.66, 1.21 |
+| 3530203 | 0 | **2.13** | 0.83 | 0.81; 2.39 | 1.38; 0.51, 1.41 |
+
+No fetch failed, and every file ended with 24 slots. **Two seeds miss the bar of 1.5,** and both did better before. So few runs cannot tell a regression from the order of events, which any change reshuffles.
+
+Each miss is the starver's seats. In seed 3530203, five other hosts went within two minutes of it. Four fifths of its seats had moved 25 s after its suspension, and the last 36 took 40 s more. All of those went to four hosts that had lately joined or returned.
+Our guess was that the planner waited for those four. A replay showed that no draw waited for a busy host in that time. What is left to try is that the orders were given early, and that `lags` starts no second host beside a shelf that its holder still has. That is not shown.
+In seed 3530202 the seats had moved within the bar, and `status` dated the loss from a quarter of a deadline before the host began to starve.
+
+The clock freed none of the corrections above either: [they need time with no keeper to show](one-clock.md#what-goes-by-it). It did replace those of wrong dates.
