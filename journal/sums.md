@@ -71,7 +71,8 @@ Sums are a setting in the signed set, and off by default. With it off, eight see
 The first version left the pace to the queue of challenges, which goes by the processor. I expected it to fall behind gracefully, and it did not.
 `drill scale sums --keeper-link 20mbit` caps the keeper's download at a fraction of what Merkle proofs need, and removes a keeper. The proofs and the reading filled the link,
 and the keeper had no session from 41 s after the removal until three minutes after it. So a keeper under sums now paces both to nine tenths of its `--link`.
-It then kept its session, and asked for four more keepers.
+In one run with half as many groups, 48 hosts and a period of 10 s, it then kept its session, and asked for four more keepers after 13 s. A slot that was erased then was found in 5 s, and no other shelf was lost.
+The longest wait for a proof was 97 s, and all was tagged again after 128 s.
 
 If proofs fit the link, reading gets what they leave. If they do not, it gets four tenths, since only tags can end that. With 32 keepers little is left at first, so `plan` gives 31 days for an epoch, where reading at full speed would take 15.
 
@@ -83,6 +84,10 @@ If proofs fit the link, reading gets what they leave. If they do not, it gets fo
 | bytes a slot, 48 hosts and files of 1 MiB | 2,660 | 132 |
 | slots a keeper's CPU-second, on four cores | 74,000 | 76,000 |
 | the same with 192 hosts, at 107,000 slots a second | 85,000 | 72,000 |
+
+At the target's mix of files a slot takes 136 bytes with its spot checks, where the bar was 170 (`go test ./internal/format/slot -run WhatASumCosts -v`).
+**The bar of 150,000 slots a CPU-second is missed by half.** I expected the 230,000 of the arithmetic alone to carry over. In one profile, on a busy machine at only 9,000 slots a second, checking sums took 26% of the keeper's time, and the rest was calls, pings,
+the scheduler and the kernel. No profile was taken at the higher rate, and nothing has been tuned. Within the check, a third goes to encoding the masks of all n slots for the sake of one. At this rate eight keepers need two cores each for proofs.
 
 ### Sums beside proofs
 The fault `sums-beside` asks hosts for Merkle proofs, a sum and Merkle proofs again, all with one seed, and erases slots meanwhile. A slot that is summed and cannot be proved, or a sum that fails, fails the run.
