@@ -26,6 +26,7 @@ Its hosts are invited. DIR/network has both invitations, for more hosts.`,
 	cmd.Flags().Var(&o.Link, "link", "each host's upload and download limit (default none)")
 	cmd.Flags().Var(&o.HostSpace, "host-space", "the most disk that each host takes (default no limit)")
 	addSettingsFlags(cmd.Flags(), &o.Settings)
+	addTermsFlag(cmd, &o.Terms)
 	open := addOpenFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -33,7 +33,8 @@ ports after their own, which only other keepers need to reach.`, config.KeeperPo
 	dir, settings := addDirFlag(cmd, "the `folder` to make"), config.DefaultSettings
 	members := cmd.Flags().Int("members", 0, "keepers that hold the catalog: 1, 3 or 5 (default: as many as can)")
 	addSettingsFlags(cmd.Flags(), &settings)
-	open := addOpenFlag(cmd)
+	open, terms := addOpenFlag(cmd), admin.UsualTerms
+	addTermsFlag(cmd, &terms)
 
 	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
 		initNetwork := admin.Init
@@ -41,7 +42,7 @@ ports after their own, which only other keepers need to reach.`, config.KeeperPo
 			initNetwork = admin.InitOpen
 		}
 		warnOfSums(cmd, settings.Proofs)
-		network, err := initNetwork(*dir, settings, addrs, *members)
+		network, err := initNetwork(*dir, settings, addrs, *members, terms...)
 		if err != nil {
 			return err
 		}

@@ -89,7 +89,7 @@ Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 de
 	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
 	addLogFlag(root)
 	addGroup(root, filesGroup, "Files:", newPut(), newGet(), newCat(), newLs(), newHistory(), newRm(), newUsage(), newVerify(), newStat(), newName(), newStatus(), newGateway())
-	addGroup(root, nodesGroup, "Nodes and networks:", newDev(), newPlan(), newInit(), newKeeper(), newHost(), newInspect(), newOperator(), newInvitation(), newFailedJoins(), newCode(), newProofs(), newScope(), newEndWait())
+	addGroup(root, nodesGroup, "Nodes and networks:", newDev(), newPlan(), newInit(), newKeeper(), newHost(), newInspect(), newOperator(), newInvitation(), newFailedJoins(), newCode(), newProofs(), newScope(), newTerms(), newEndWait())
 	addGroup(root, undoGroup, "Undoing and purging:", newUnban(), newBan(), newUntrash(), newPurge())
 	root.AddCommand(newVersion())
 	return root

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -24,11 +25,13 @@ type Options struct {
 
 	// Open lets guests take any seat from now on. The network's own folder remembers that.
 	Open bool `toml:"-"`
+	// Terms are those that writers may choose. That folder remembers them too.
+	Terms settings.Terms `toml:"-"`
 }
 
 // DefaultOptions have twice the hosts that a file needs, and regions small
 // enough to lose.
-var DefaultOptions = Options{Hosts: 48, Keepers: 1, Regions: 12, Settings: config.DefaultSettings}
+var DefaultOptions = Options{Hosts: 48, Keepers: 1, Regions: 12, Settings: config.DefaultSettings, Terms: admin.UsualTerms}
 
 func optionsFile(dir string) string { return filepath.Join(dir, "dev.toml") }
 
@@ -40,7 +43,9 @@ func LoadOptions(dir string) (o Options, err error) {
 	} else if err = config.Load(optionsFile(dir), &o); errors.Is(err, fs.ErrNotExist) {
 		return DefaultOptions, nil
 	}
+	o.Terms = admin.UsualTerms
 	if network, err := admin.Open(networkDir(dir)); err == nil { // `holdfast code` may have changed its code since.
+		o.Terms = network.Terms()
 		code, _ := network.Codes()
 		if saved, _ := o.Settings.Network(); saved.Code != code {
 			o.Settings = o.Settings.WithCode(code)

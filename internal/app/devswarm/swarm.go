@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/app/fleet"
@@ -154,7 +155,7 @@ func (s *swarm) foundNetwork() (err error) {
 	if s.Open {
 		initNetwork = admin.InitOpen
 	}
-	s.network, err = initNetwork(networkDir(s.dir), s.Settings, addrs, 0)
+	s.network, err = initNetwork(networkDir(s.dir), s.Settings, addrs, 0, s.Terms...)
 	s.founded = true
 	return err
 }
@@ -170,6 +171,11 @@ func (s *swarm) resumeNetwork() error {
 	}
 	if s.Open {
 		if err := s.network.SetClosed(false); err != nil {
+			return err
+		}
+	}
+	if !slices.Equal(s.Terms, s.network.Terms()) {
+		if err := s.network.SetTerms(s.Terms); err != nil {
 			return err
 		}
 	}

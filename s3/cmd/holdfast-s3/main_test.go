@@ -243,6 +243,9 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"--config a --listen 9000": "--listen needs",
 		"--domain localhost:9000":  "no scheme or port",
 		"--domain 127.0.0.1":       "a host name",
+		"--keep 7d":                "one bucket and a term",
+		"--keep a=7":               "not a term",
+		"--keep a=7d --keep a=30d": "7d already",
 		"credentials --config no":  "no",
 	} {
 		cmd := program(t, strings.Fields(args)...)
