@@ -14,14 +14,14 @@ PATIENCE_SECONDS = 120
 
 
 class Front:
-    def __init__(self, swarm: Swarm, number: int) -> None:
+    def __init__(self, swarm: Swarm, number: int, *flags: str) -> None:
         self.record, self.addr = swarm.record, f"127.0.0.1:{9000 + number}"
         self.folder = tempfile.mkdtemp(dir=swarm.work)
         program = os.path.join(os.path.dirname(swarm.o.holdfast), "holdfast-s3")
         config = shutil.copy(swarm.config, self.folder)  # Fronts share nothing that a client saves beside its config.
         keys = json.loads(subprocess.check_output([program, "credentials", "--json", "--config", config]))
         self.user = f"{keys['access_key']}:{keys['secret_key']}"
-        argv = [program, "--config", config, "--listen", self.addr]
+        argv = [program, "--config", config, "--listen", self.addr, *flags]
         listing = dict(id="", role="front", region="", dir=self.folder, addr=self.addr, argv=argv)
         self.node = Node(f"f{number}", listing, os.path.join(swarm.o.dir, "logs"))
         self.node.start()

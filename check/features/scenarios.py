@@ -8,7 +8,7 @@ from typing import Callable
 import judge as usual
 from faults import Faults
 from features import (admin, budgets, folders, lone_keeper, mirrors, names, names_judge, objects, objects_judge, old_catalogs, parts, relays, rewrites,
-                      seats, sides, standbys, stories, sums, upgrade, upgrade_judge)
+                      seats, sides, standbys, stories, sums, terms, upgrade, upgrade_judge)
 from features.verdict import Event, Forgery, History, Verdict, judge_processes
 
 
@@ -50,6 +50,7 @@ SCENARIOS = {
     "relays": story(relays.play, relays.RULES),
     "sides": story(sides.play, sides.RULES, hosts=7, guests=10, shelf_size="256KiB"),
     "sums": story(sums.play, sums.RULES, code="lanes", shelf_size="1MiB", deadline=30),
+    "terms": story(terms.play, terms.RULES, deadline=terms.DEADLINE, terms=terms.TERM, part_size=f"{terms.PART >> 10}KiB"),
     "standbys": story(standbys.play, standbys.RULES),
 }
 WITH_OLD_PROGRAM = ["upgrade"]
