@@ -17,7 +17,7 @@ type Code = rpc.Code
 const (
 	Failed      = rpc.Failed      // anything not below
 	Usage       = rpc.Usage       // bad arguments, config or content ID
-	NotFound    = rpc.NotFound    // the swarm is sure that it never acknowledged this ID
+	NotFound    = rpc.NotFound    // the swarm is sure that it never acknowledged this ID for good, and that no term is running
 	Unavailable = rpc.Unavailable // too few good slots, or no keeper, could be reached
 	Busy        = rpc.Busy        // a store was refused: overload, or too few hosts with room
 	Denied      = rpc.Denied      // no permission, or over quota

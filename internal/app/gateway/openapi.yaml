@@ -17,6 +17,8 @@ paths:
         A private key, or a plain tar that has one, gets 422.
       security:
         - token: []
+      parameters:
+        - {name: keep, in: query, description: "Stores the file for this term, which the network must allow, and not for good.", schema: {type: string, examples: [7d]}}
       requestBody:
         description: The file itself, of at most 64 TiB, with a length or in chunks; not a form, a part or an encoding of it.
         content:
@@ -34,6 +36,8 @@ paths:
                 properties:
                   cid: {$ref: "#/components/schemas/ContentID"}
                   size: {type: integer, format: int64}
+                  term: {type: string, description: Only with keep.}
+                  ends: {type: string, format: date-time, description: Until when a file with a term is kept.}
                   group: {type: string, description: The group of the copy that was acknowledged. For logs and audits; a fetch needs only the content ID.}
                   offset: {type: integer, format: int64, description: Where that copy's slots lie on the group's shelves.}
                   hosts: {type: array, items: {type: string}, description: "The IDs of the hosts that proved its slots, by index. Slots move later."}
@@ -96,6 +100,7 @@ paths:
         "400": {$ref: "#/components/responses/Usage"}
         "403": {description: "rclone asked for an index page. It would take a file that cannot be read for a deleted one."}
         "404": {description: "The swarm is sure that there is no such name, or that its latest version has no such path."}
+        "410": {description: "The path was stored for a term, which has ended."}
         "412": {$ref: "#/components/responses/Usage"}
         "416": {$ref: "#/components/responses/Usage"}
         "500": {$ref: "#/components/responses/Failed"}
@@ -131,7 +136,7 @@ components:
       required: [code, error]
       properties:
         code: {enum: [failed, usage, not_found, unavailable, busy, denied]}
-        cause: {enum: [catalog_lost, secret], description: "The ID is unknown to a catalog that was once lost, and so never answers 404; or the body is a key file. Do not retry."}
+        cause: {enum: [catalog_lost, secret, expired], description: "The ID is unknown to a catalog that was once lost, and so never answers 404; the body is a key file; or the path's term has ended. Do not retry."}
         error: {type: string, description: What happened and what to do next.}
   responses:
     File:
@@ -152,7 +157,7 @@ components:
       description: No token or a wrong one (401); a gateway that only reads, or an operator over quota (403).
       content: *error
     NotFound:
-      description: The swarm is sure that it never acknowledged this content ID.
+      description: The swarm is sure that it never acknowledged this content ID for good, and that no term of it is running.
       content: *error
     Failed:
       description: Any other failure (failed).
