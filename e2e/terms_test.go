@@ -34,7 +34,9 @@ func TestAWriterChoosesOneOfTheTermsThatTheAdminHasSigned(t *testing.T) {
 	say(usage, "its terms are 7d,30d", as("put", "--keep", "1d", file)...)
 	say(usage, "not a term", as("put", "--keep", "soon", file)...)
 	say(usage, "no term lasts", "terms", "--dir", d.Admin, "0s")
+	check(t, os.CopyFS(filepath.Join(dir, "copy"), os.DirFS(d.Admin)))
 	say(done, "1d,7d", "terms", "--dir", d.Admin, "7d", "24h")
+	say(done, "1d,7d", "terms", "--dir", filepath.Join(dir, "copy"))
 
 	began := time.Now().Truncate(time.Second)
 	type line struct {

@@ -117,7 +117,10 @@ class Story(Teller):
             yield path
 
     def read_the_oldest(self, r: random.Random, folder: str) -> None:
-        """Reads one of the files that are nearest to their ends. A permanent twin would hide its loss, so the disks are looked at too."""
+        """Reads one of the files that are nearest to their ends. A permanent twin would hide its loss, so the disks are looked at too.
+
+        The last look at a disk may be older than a new file, so one of under two graces is left for later.
+        """
         if running_terms := [stored for stored in self.temporary if stored.ends > time.monotonic() + 1]:
             stored = r.choice(sorted(running_terms, key=lambda stored: stored.ends)[:3])
             got, slots = outcome(*self.cli("get", stored.file.cid)), self.holders(stored.file.cid, TERM)
@@ -151,9 +154,9 @@ class Story(Teller):
         return reply
 
     def upload_in_parts(self, path: str, data: bytes) -> None:
-        found = re.search(r"<UploadId>(.*)</UploadId>", self.must_s3("POST", f"{path}?uploads").decode())
+        found = re.search(r"<UploadId>(.*)</UploadId>", self.must_s3("POST", f"{path}?uploads=").decode())
         upload = f"{path}?uploadId={found and found[1]}"
-        etag = self.s3("PUT", f"{upload}&partNumber=1", data)[0]["etag"]
+        etag = self.s3("PUT", upload.replace("?", "?partNumber=1&"), data)[0]["etag"]
         self.must_s3("POST", upload, f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>".encode())
 
     def fill_the_names(self, files: dict[str, bytes]) -> None:
