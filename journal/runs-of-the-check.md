@@ -962,3 +962,6 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 
 ## Standbys
 `standbys` kept every promise on seeds 1 and 2. Its first draft gave `stat` a flag that it does not have, and so failed in its setup.
+
+## Terms
+`terms` kept every promise on seed 1, over 391 calls and 17 faults, on three cores that it shared with another swarm. Its first draft wrote a query that curl signs wrongly, and so failed in its setup.

@@ -41,3 +41,36 @@ and `put --name --remove` over a temporary object stored nothing and deleted the
 | Half of a term has passed | By the steady clock | The date too, for a machine that sleeps. A date that jumps would then fail stores |
 
 A plain list has no room for a term, so its lines end as `not_found`.
+
+## A publisher on real processes
+`dev` ran 12 hosts and 3 keepers on three cores, with 2 of 6, a deadline of 20 s, parts of 4 MiB and a term of 70 s. The hosts had room for 387 MB of files: two terms of snapshots, and the archive.
+Every 10 s a publisher stored a new snapshot of 24 MB, by `put --name --keep` and aws-cli in turn, with no retries in aws-cli, and then a permanent block of 1 MiB. One snapshot was also stored for good. It was run once.
+
+| | |
+|---|---|
+| Stores refused, of 71 in five terms | 0 |
+| Shelves and trash, from the tenth snapshot on | 1,005 to 1,190 MB. The peaks rose by 4 MB for each block, which is its size on the disks |
+| Snapshots at the end | The last nine, and the one with a permanent twin, came back. The other 25 were `expired`, and 410 to aws-cli |
+| Permanent files at the end | All 36 came back, and were verified |
+| The least room left | 84 MB. Temporary stores stop at 77 |
+| With no `--keep`, and room for 345 MB | The 14th snapshot was refused |
+
+So a term's files take about 1.4 terms of room, and two terms are only just enough beside an archive.
+
+## Promises that were reworded
+For a temporary file, P3, P4, P11, P12, P35, P38, P81, P90, P109, P136, P141, P172, P173 and P239 now hold until its term ends. For a file that is stored with no term, nothing below changes.
+
+| | was | is |
+|---|---|---|
+| P16 | …never acknowledged this ID. | …never acknowledged this ID for good, and that no term of it is running. |
+| P26 | …lies in one place. | …lies in one place. **Scope:** for each term. A temporary copy is shared only while it has a whole term left. |
+| P30 | …challenged a successor. | …challenged a successor. **Scope:** a slot whose own entry has a term needs none, once a keeper says that its group has ended. |
+| P31 | …brings it back. | …brings it back. **Scope:** one that has expired, and had only temporary slots, stays a day, or a seventh of its term if that is less. |
+| P36 | …and only grow. | …and only grow until their group's term ends. |
+| P88 | …from where it stopped. | …from where it stopped. **Scope:** a temporary store sends again the parts that have no whole term left. |
+| P89 | …with no keeper. **Scope:** if | …with no keeper. **Scope:** its temporary files end, and keep their rows. If |
+| P110 | …and costs no quota. | …and costs no quota. **Scope:** as for P26. |
+| P161 | …`not_found` 404, | …`not_found` 404, or 410 with the cause `expired`, |
+| P175 | …and makes no version. | …and makes no version. **Scope:** only paths that are there for good. |
+| P215 | …never says `NotFound`. | …never says `NotFound`. **Scope:** temporary content needs `Change.Temporary`, and ends in `ErrExpired`, which is a `NotFound`. |
+| P252 | …can destroy a file. | …can destroy a permanent file. |
