@@ -24,7 +24,7 @@ var order = strings.Fields(`
 	keeper/catalog/index keeper/catalog/quorum keeper/catalog keeper/view
 	keeper/task keeper/audit/challenge keeper/node
 	keeper/load keeper/probe keeper/trust keeper/recovery/generation keeper/witness keeper/groups keeper/members keeper/fitness keeper/relay
-	keeper/tagging keeper/audit keeper/names keeper/intake keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
+	keeper/tagging keeper/audit keeper/names keeper/intake keeper/expiry keeper/handover keeper/repair keeper/stopgap keeper/recovery keeper/trash keeper/lookup keeper/roster
 	keeper/report/overview keeper/report keeper
 
 	app/plan/outages app/plan app/conditional app/bulk app/gateway app/dashboard app/metrics app/volunteer app/admin app/fleet app/devswarm app/cli
