@@ -68,3 +68,6 @@ Our guess was that the planner waited for those four. A replay showed that no dr
 In seed 3530202 the seats had moved within the bar, and `status` dated the loss from a quarter of a deadline before the host began to starve.
 
 The clock freed none of the corrections above either: [they need time with no keeper to show](one-clock.md#what-goes-by-it). It did replace those of wrong dates.
+
+**A fifth away for two hours, and then the same hosts again,** ran once more in the model: `drill model --targets-storm --hard-disks --storm-regions 4 --storm-away 4 --storm-every 0.5 --days 0.9 --seed 353001`.
+The first time the last shelf took 3.91 deadlines, the worst group kept 3 of its 16 spare shelves, and no honest host was banned. Ten hours after their return those hosts held 2.2% of the shelves, which healed in 0.42. Nothing was lost. It was not run on real nodes.
