@@ -196,7 +196,7 @@ func (b *processes) sample(ctx context.Context, p Storm, hosts []*node, out *rec
 	for _, h := range hosts {
 		sampling.Go(func() error { return usage.Follow(ctx, h.machine.(*process).Dir, false, time.Second, out) })
 	}
-	for silent := 0; silent < p.leaving() && load.Sleep(ctx, p.Deadline/200) == nil; {
+	for silent := 0; silent < p.leaving()+p.Reboots && load.Sleep(ctx, p.Deadline/200) == nil; {
 		began := record.Now()
 		if status, err := b.status(ctx); err == nil {
 			report := operator.ReportOf(status, record.Since(began), settings.Deadline(p.Deadline), p.N)
