@@ -375,3 +375,34 @@ func (s *swarm) isPurgeable(cid slot.ContentID) bool {
 		return slices.ContainsFunc(item.Slots, func(p group.Place) bool { return p.Entry.CID == cid })
 	})
 }
+
+// B3392
+func TestAKeeperThatIsNoMemberShowsThatEveryOtherDiskWentBack(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"it runs on": false, "it restarts": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarm(t)
+			plain, others := s.addKeeper(), append([]*node{s.keeper}, s.hosts...)
+			s.awaitSure()
+			var restores []func()
+			for _, n := range others {
+				restores = append(restores, s.backup(n))
+			}
+			f := s.put(1000)
+			time.Sleep(s.deadline.Grace())
+			if stop(others...); restarts {
+				stop(plain)
+				others = append(others, plain)
+			}
+			for _, restore := range restores {
+				restore()
+			}
+			for _, n := range others {
+				s.start(n)
+			}
+			s.await("the second keeper to work", func() bool { return s.isWorking(plain) })
+			s.awaitSure()
+			s.must(s.denial(f))
+		})
+	}
+}

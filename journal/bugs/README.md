@@ -719,4 +719,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | fixed |
 | [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
+| [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |

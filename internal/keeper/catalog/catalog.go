@@ -89,6 +89,7 @@ type Catalog struct {
 	state    *state
 	shown    progress
 	clock    clock
+	past     past
 	session  session
 	readOnly session // see [Catalog.readOnlySession]
 

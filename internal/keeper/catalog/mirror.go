@@ -48,10 +48,13 @@ func (c *Catalog) load(ctx context.Context) error {
 		return err
 	}
 	f.state.cluster = at.cluster
+	var reached group.Mark
 	if !at.follows(c.shown.now()) {
 		c.session.end()
+		reached = c.markToKeep()
 	}
 	c.install(f)
+	c.past.add(reached) // Until now the old mirror would have accounted for it.
 	c.notify(f.news)
 	c.shown.advance(at)
 	drain(c.reload)

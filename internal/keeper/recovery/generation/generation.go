@@ -29,6 +29,8 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
 	case alive && s.Catalog.Damaged() && !s.Catalog.Generation().WordWanted(): // A record is as good as lost.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
+	case alive && !(v.Phase == view.Scanning && v.Generation.WasLost()) && s.Catalog.WentBack(): // Such a scan will account for it.
+		s.Tasks.Start(generationTask, nil, s.Catalog.CatchUpWithPast)
 	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case v.Phase == view.Complete && !v.Generation.WaitOver():

@@ -2,7 +2,7 @@
 //
 // Keepers give each host a signed mark of how far the catalog has come, and a signed
 // tally of who holds seats. A host that brings a mark that the catalog does not know
-// begins a new generation. The keepers then wait for the hosts in the tally to show their
+// begins a new generation, and so does a keeper whose own mirror had one. The keepers then wait for the hosts in the tally to show their
 // shelves to package recovery, and never say not_found again.
 package generation
 
