@@ -8,7 +8,7 @@ On fake time, at 2 of 4, two holders kept a file that nobody had stored, and the
 Without the trigger the test finds nothing. It has not been run on real processes.
 
 Seed 368 of the simulator met it too, with a failed store. Five honest hosts freed its slots at the seal, and four dishonest ones, which is k, kept theirs. One of those trickled its reads, so nobody could rebuild a slot.
-Then the keepers went back to a backup, and the honest holders lost their seats. We first had the judge excuse such a move, and undid that: the hosts had done no wrong, so the judge is right. The plan is a known failure.
+Then the keepers went back to a backup, and the honest holders lost their seats. We first had the judge excuse such a move, and undid that: the hosts had done no wrong, so the judge is right. The plan was a known failure, until later changes left none of 16 schedules that showed the bug.
 
 ## Cause
 Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves prove from one that was acknowledged. It is repaired in full, and a holder that does not fill its hole is replaced.
