@@ -38,6 +38,7 @@ In two seeds it stored 120 snapshots in five terms of four hours, beside the per
 | Free an index's rows in place | Its checksums and runs rest on rows that never move. It is copied once half of its rows are dead, so each row is copied about once |
 
 ## What the tests found
+- A build whose hosts waive every slot broke `kept` in three of three seeds with `thief-expires`. One whose keepers end a group at five eighths of its term broke `readable`, `remembered` and `kept` in three of three.
 - Large files were put in permanent groups, and their commits refused: a helper that rebuilt a store's constraints dropped the term. The catalog's own check at the commit caught it.
 - A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventory brings the ended record back until then. That costs one key.
 
