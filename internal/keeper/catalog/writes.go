@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/v3"
@@ -20,6 +22,11 @@ const (
 	// batchSenders is how many batches may be on their way. Until all are, a write
 	// goes at once and alone.
 	batchSenders = 4
+	// allFullBatches may be on their way besides, from all keepers together. With members 60 ms apart
+	// four batches carry 2,100 writes a second, so a few keepers would leave etcd mostly idle in a recovery.
+	allFullBatches = 64
+	// fewKeepers bounds one keeper's share of those.
+	fewKeepers = 4
 )
 
 // queuedWrite is a transaction that waits for a batch.
@@ -55,11 +62,22 @@ func (t *txn) fitsBatch() bool {
 }
 
 func (c *Catalog) serveWrites(ctx context.Context) {
+	var full sync.WaitGroup
+	defer full.Wait()
+	var onTheirWay atomic.Int64 // of this sender's full batches
 	for batch := range batches(ctx, c.writes, maxBatch) {
-		err := c.sendBatch(ctx, batch)
-		for _, p := range batch {
-			p.done <- err
+		send := func() {
+			err := c.sendBatch(ctx, batch)
+			for _, p := range batch {
+				p.done <- err
+			}
 		}
+		if len(batch) < maxBatch || onTheirWay.Load() >= int64(allFullBatches/batchSenders/max(fewKeepers, len(c.Keepers()))) {
+			send()
+			continue
+		}
+		onTheirWay.Add(1)
+		full.Go(func() { defer onTheirWay.Add(-1); send() })
 	}
 }
 

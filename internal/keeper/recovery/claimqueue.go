@@ -20,7 +20,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 512}
+var writeClaimsTask = &task.Kind{Name: "write claimed seats", Limit: 768}
 
 // A keeper's queue and writers go by its share of the groups.
 const (

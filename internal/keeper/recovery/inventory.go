@@ -21,9 +21,19 @@ import (
 )
 
 var (
-	inventoryTask = &task.Kind{Name: "take an inventory", Limit: 64}
+	inventoryTask = &task.Kind{Name: "take an inventory", Limit: mostInventoryShares * usualInventories}
 	clearTask     = &task.Kind{Name: "clear out a banned or dismissed host", Limit: 8}
 )
+
+// A keeper takes usualInventories at once for each hostsPerShare of its own. Each waits for most of a second, for round
+// trips and a tick, so with 8,000 hosts a fixed number left half of its cores idle in a recovery.
+const usualInventories, hostsPerShare, mostInventoryShares = 64, 2000, 4
+
+// inventoriesAtOnce shrinks with the challenge queue's room, since all of a keeper's hosts may fall due at once.
+func (s *Service) inventoriesAtOnce() int {
+	shares := min(1+len(s.View().Own)/hostsPerShare, mostInventoryShares)
+	return max(1, shares*min(usualInventories, s.load.Room()/2))
+}
 
 // ShelvesAtOnce is how many of a host's shelves are looked at together, so that a slow
 // host's delays do not add up.
@@ -45,7 +55,7 @@ type inventorySchedule struct {
 // each new generation, and whenever there is reason to think that they differ.
 func (s *Service) startInventories(v *view.View) {
 	for _, w := range s.dueInventories(v.Generation.Number) {
-		if !s.load.HasRoomFor(inventoryTask) {
+		if s.Tasks.Count(inventoryTask) >= s.inventoriesAtOnce() {
 			return
 		} else if h, ok := w.Snapshot(); ok {
 			s.inventories.With(w, func(schedule *inventorySchedule) {
@@ -108,6 +118,11 @@ func (s *Service) BringInventoryForward(w *members.Monitor) {
 // runInventory takes one host's inventory, acts on what it shows, and records that
 // the host has been heard.
 func (s *Service) runInventory(ctx context.Context, g belief.Generation, h members.OwnHost) error {
+	defer func() {
+		if s.Tasks.Count(inventoryTask) >= usualInventories {
+			s.News.Raise() // Others may be waiting for room.
+		}
+	}()
 	number := g.Number
 	findings, compared, err := s.takePages(ctx, h.Record, s.claimingSeats(ctx, g, h))
 	if errors.Is(err, errSeatsClaimed) {

@@ -164,3 +164,17 @@ func TestAnEndlessInventoryIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperWithManyHostsTakesMoreInventoriesAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		few := k.inventoriesAtOnce()
+		for hosts, shares := range map[int]int{1250: 1, 8000: 4, 100_000: 4} {
+			v := *k.View()
+			v.Own = make([]group.HostNum, hosts)
+			if k.SetView(&v); k.inventoriesAtOnce() != shares*few {
+				t.Errorf("with %d hosts it takes %d, and with one %d", hosts, k.inventoriesAtOnce(), few)
+			}
+		}
+	})
+}

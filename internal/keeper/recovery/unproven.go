@@ -44,7 +44,7 @@ func (s *Service) startInventory(g belief.Generation, h members.OwnHost) bool {
 	num := h.Record.Num
 	if s.Catalog.ShelfCount(num) > 0 {
 		return s.Tasks.Start(inventoryTask, num, func(ctx context.Context) error { return s.runInventory(ctx, g, h) })
-	} else if !s.unproven.add(num, max(1, min(inventoryTask.Limit, s.load.Room()/2)/2)) {
+	} else if !s.unproven.add(num, max(1, s.inventoriesAtOnce()/2)) {
 		return false
 	}
 	started := s.Tasks.Start(inventoryTask, num, func(ctx context.Context) error {
