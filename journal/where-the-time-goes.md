@@ -99,11 +99,30 @@ Before the last heal those had made 0.014, 0.038, 0.042, 0.102 and 0.130 of the 
 - That the storm's stores were refused by the control of overload. In `drill storm --target` the swarm is nearly full, and once 5% of its hosts are gone the forecast passes 0.85. Every refusal in a traced run said so.
 
 ## What stands in the way
+The model and the bed of `gather` have no TCP, and are 0.1 to 0.2 too hopeful. The model has not been fitted again.
 - **Links.** An ordinary host's upload is 0.85 to 0.9 full while it has 40 replies under way. Each rebuilder's download is over 0.8 full for half of the time, and under a quarter full for a tenth of it.
   On one host, streams lost 3 to 8% of their packets, and had windows of 14 to 40. A rebuild whose helpers include two slow hosts is a sixth slower. We did not try the gate of slow links on quick ones, or a fourth rebuild at once.
 - **Disks** come next, within a tenth. Proofs take 42 reads, and a MB of shares 8, of which the slot's front is a quarter. A helper reads that only to check what it signs.
   To send unchecked shares would need a new kind of reply, and a way to blame a liar.
 - The first order comes after 4 s, which at the target's deadline is under 0.02.
+
+## On one machine
+`drill storm --target --random 0.05 --over 0 --calm 0.6` has 100 hosts on 2 Mbit/s, one keeper, and its disks in memory. These are three fresh seeds at c8a4ef1a, on 16 quiet cores. No change here was meant to speed it up.
+
+| | | | |
+|---|---|---|---|
+| heal time, by the drill's polls | 96.9 (0.81) | 97.0 (0.81) | 100.7 (0.84) |
+| limit | 54.0 | 54.1 | 55.2 |
+| first order: half of the hosts | 4.1 | 4.1 | 3.8 |
+| proved and seated, by the hosts: half; 90%; the last | 91.6; 92.8; 93.8 | 92.5; 94.5; 95.1 | 94.2; 95.8; 96.6 |
+| sending; in shares | 0.82; 0.63 | 0.82; 0.63 | 0.83; 0.63 |
+| the upload waited for the first request; rebuilders; another request | 0.07; 0.07; 0.03 | 0.07; 0.08; 0.03 | 0.07; 0.08; 0.02 |
+| bytes made by rivals; for the liar's shelves | 0.019; 0.018 | 0.009; 0.029 | 0.026; 0.014 |
+| stores acknowledged | 0.30 | 0.31 | 0.27 |
+
+So the aim of 0.72 is missed, and the links are what is busy. The tail is a second, rivals and the liar take 4%, and the polls add 2 to 4 s. Uploads begin about 2.5 s after the first order, which was not traced.
+A region over a third of the deadline took 0.57, 0.52 and 0.56, where the aim is 0.45. That was not traced either.
+One run of `--readers --weight 1.5 --calm 0.3 --seed 1` took 0.44, with a fetch p99 of 1.5 times calm, [not 13](test-beds-for-healing.md#the-readers-storm), though on too few calm fetches to count. Rebuilds of shelves that were not lost made 0.40 more bytes; six hosts rebooted.
 
 ## The forecast
 One factor of 1.7 had stood for three things. They now have their own terms: two seeks for each shelf in a period, and a tenth of the disk for readers and scrubs, with 1.13 left over.
@@ -119,7 +138,7 @@ That is fitted, and not measured by itself. The mid-storm rate alone would make 
 | 2.06 PB; 2.45 PB, with no seeks for heads | 0.96; 1.19 | 0.94; 1.23 |
 | the same with no cap | 0.93; 1.02 | 0.89; 1.05 |
 
-All of these were used in the fit, and no storm has yet tested it. It admits 1.89 PB on hard disks and 1.93 on quick ones, so the aim of 2.2 is missed.
+All of these were used in the fit, and only the storms on one machine have tested it, with a forecast of 0.82. It admits 1.9 PB, on hard disks or quick ones, so the aim of 2.2 is missed.
 P311 said "1.9 PB, or 1.6 PB on hard disks", and now says "1.9 PB, on hard disks too".
 
 **Homes' outages still admit 1.2 PB.** With 1,000 hosts, two sides and 20 days of them, the model heals a loss of 6.7% at 2 PB in 0.64, against a forecast of 1.22. Standbys are the difference, and we gave them no credit.
