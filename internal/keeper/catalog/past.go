@@ -16,9 +16,10 @@ type past struct {
 	memories []belief.Memory
 }
 
-// markToKeep returns how far the mirror has come, which may be the one from this keeper's disk. It is zero for an earlier release's.
+// markToKeep returns how far the mirror has come, which may be the one from this keeper's disk. It is zero for an earlier release's,
+// and for a catalog that the hosts had not confirmed: a former member's old folder may have run alone, and what it wrote is no loss.
 func (c *Catalog) markToKeep() group.Mark {
-	if read(c, (*state).needsMigration) {
+	if read(c, (*state).needsMigration) || !c.Generation().WaitOver() {
 		return group.Mark{}
 	}
 	return c.Mark()
