@@ -13,6 +13,22 @@ Each shelf in a trash was described twice, and was a write of its own.
   Its loss is dated from the recovery, and it fences no earlier holder out.
 - The queue of claims and its writers go by the keeper's share. A claim takes 24 bytes, where it took 104.
 
+## What it gained
+`drill scale swarm --hosts 160 --shelves 400 --files 51 --keepers 5 --deadline 3m --seed 5`, with everything on three shared cores, once each. The builds differ only by this change, and the hosts had no trash.
+
+| 57,600 seats | before | by label |
+|---|---|---|
+| every seat is back after | 114 s | 45 s |
+| nine tenths are, after about | 80 s | 23 s |
+| a keeper's processor until the last | 23.6 s | 7.2 s |
+| its most memory | 214 MiB | 161 MiB |
+
+The last hundredth of the seats took 22 s. They seem to have waited for second inventories, behind the first proofs of all the others, but that was not traced.
+
+What is left for each seat is a line of about 600 bytes, one signature, and a line in the second inventory. For each group it is a description, a sample, two writes, and its list in every index.
+One write would do if the group's keeper made the record with its seats. That was not built: no other keeper could begin to fill its index until then.
+A stray that is not in the trash is still described, and is a write of its own.
+
 ## Where "unproved" is kept
 | option | why not |
 |---|---|
