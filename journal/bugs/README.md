@@ -720,4 +720,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
+| [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | **open** |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
