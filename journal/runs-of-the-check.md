@@ -965,3 +965,4 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 
 ## Terms
 `terms` kept every promise on seed 1, over 391 calls and 17 faults, on three cores that it shared with another swarm. Its first draft wrote a query that curl signs wrongly, and so failed in its setup.
+With wrong clocks, at c4dc6103, seed 2 broke P395 and P396, and kept the rest ([B3630](bugs/b3630-a-wrong-date-brings-an-ended-group-back.md)).

@@ -722,3 +722,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | **open** |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
+| [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brings an ended group back | **open** |
