@@ -40,6 +40,8 @@ In two seeds it stored 120 snapshots in five terms of four hours, beside the per
 ## What the tests found
 - A build whose hosts waive every slot broke `kept` in three of three seeds with `thief-expires`. One whose keepers end a group at five eighths of its term broke `readable`, `remembered` and `kept` in three of three.
 - Large files were put in permanent groups, and their commits refused: a helper that rebuilt a store's constraints dropped the term. The catalog's own check at the commit caught it.
+- A backup can bring back a group whose shelves are all gone. If the index is not as old, nobody has its list, so no keeper could challenge its hosts or become sure.
+  Such a group ends at once, if its date is past and over n−k of its holders lack the shelf. That is the one end that a date decides, and it is of files that cannot be read.
 - A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventory brings the ended record back until then. That costs one key.
 
 ## What is left

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // expiring is a swarm whose set allows one term, of six deadlines.
@@ -258,6 +259,30 @@ func TestACatalogThatIsLostOrRestoredMakesAnEndLate(t *testing.T) {
 			s.wantProved(f) // Nothing ends until the catalog is settled.
 			s.endWait()
 			s.awaitEnd(f)
+		})
+	}
+}
+
+func TestABackupFromBeforeAnEndHarmsNoHostAndStopsNoStore(t *testing.T) {
+	t.Parallel()
+	for _, index := range []string{"as old", "empty"} {
+		simtest.RunNamed(t, "its index is "+index, func(t *testing.T) {
+			s := newExpiring(t)
+			forGood, f := s.put(ownGroup), s.keep(random(ownGroup))
+			s.awaitIndexed(f)
+			restore := s.backup(s.keeper)
+			s.awaitEnd(f)
+			s.await("the shelves to go", func() bool { return s.count(".shelf") == s.code.N && s.count(".trash") == 0 })
+			s.keeper.stop()
+			if restore(); index == "empty" {
+				s.keeper.memory.index = disktest.New()
+			}
+			s.start(s.keeper)
+			s.awaitCatalogLost()
+			s.pass(0.3)
+			s.awaitAllWell(forGood, s.put(1000))
+			s.endWait()
+			s.awaitStatus("the group to end again", func(r api.SwarmReport) bool { return r.Files == 2 && r.Complete && r.FilesPastTerm == 0 })
 		})
 	}
 }

@@ -80,7 +80,7 @@ func newServices(n *node.Node, sets *trust.Sets, restored bool, member *quorum.N
 	})
 	k.recovery = recovery.New(n, recovery.Deps{Load: k.load, Groups: k.groups, Members: k.members, Audit: k.audit, Handover: k.handover})
 	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
-	k.expiry = expiry.New(n)
+	k.expiry = expiry.New(n, k.groups)
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.roster = roster.New(n)
 	k.report = report.New(n, report.Deps{

@@ -46,10 +46,26 @@ func (c *Catalog) WithoutEnded(id group.ID, places group.List) group.List {
 // End empties the record of a group whose term is over, and forgets its spares. It is an [ErrConflict] unless
 // the group is due, and this keeper has its list, and every file there has a term that the record's covers.
 func (c *Catalog) End(ctx context.Context, id group.ID) error {
-	_, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+	return c.end(ctx, id, func(rec *group.Record) bool {
 		list, _ := c.Places(id)
-		outlasts := func(p group.Place) bool { return !p.IsTemporary() || !old.Term.Covers(p.Entry.Term) }
-		if !old.IsDue(c.Clock(), time.Now()) || !matches(list, old) || slices.ContainsFunc(list, outlasts) {
+		outlasts := func(p group.Place) bool { return !p.IsTemporary() || !rec.Term.Covers(p.Entry.Term) }
+		return rec.IsDue(c.Clock(), time.Now()) && matches(list, rec) && !slices.ContainsFunc(list, outlasts)
+	})
+}
+
+// MayHaveEndedBefore reports whether this keeper lacks the list of a group that is past its term by the date, in a catalog that has gone back.
+func (c *Catalog) MayHaveEndedBefore(rec *group.Record, now time.Time) bool {
+	return rec.IsPastTerm(now) && c.Lacks(rec.ID) && c.Generation().BehindMS() != 0
+}
+
+// EndForgotten is [Catalog.End] for such a group. The caller has found that nobody has its list, and that it cannot be read.
+func (c *Catalog) EndForgotten(ctx context.Context, id group.ID) error {
+	return c.end(ctx, id, func(rec *group.Record) bool { return c.MayHaveEndedBefore(rec, time.Now()) })
+}
+
+func (c *Catalog) end(ctx context.Context, id group.ID, isOver func(*group.Record) bool) error {
+	_, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+		if !isOver(old) {
 			return fmt.Errorf("the term of group %v is not over: %w", id, ErrConflict)
 		}
 		*rec = group.Record{

@@ -36,13 +36,21 @@ const (
 // Service is safe for concurrent use.
 type Service struct {
 	*node.Node
+	lists Lists
 
 	mu      sync.Mutex
 	watched map[group.ID]bool // the groups that have a term or an ending
 }
 
+// Lists gets a group's packing list from its hosts or from other keepers, and reports whether it could.
+type Lists interface {
+	FetchList(context.Context, group.ID) bool
+}
+
 // New returns the service. It starts nothing.
-func New(n *node.Node) *Service { return &Service{Node: n, watched: map[group.ID]bool{}} }
+func New(n *node.Node, lists Lists) *Service {
+	return &Service{Node: n, lists: lists, watched: map[group.ID]bool{}}
+}
 
 func isWatched(rec *group.Record) bool { return rec.Term.IsTemporary() || rec.Ended != nil }
 
@@ -75,7 +83,7 @@ type step func(context.Context, group.ID) error
 func (s *Service) nextStep(rec *group.Record, clock group.Instant, now time.Time) step {
 	switch {
 	case rec.Ended == nil && rec.IsDue(clock, now):
-		return s.end
+		return func(ctx context.Context, id group.ID) error { return s.end(ctx, id, s.Catalog.End) }
 	case rec.Ended != nil && !s.Catalog.HasEnded(rec):
 		return s.Catalog.Reopen
 	case s.Catalog.IsSpent(rec):
@@ -86,9 +94,9 @@ func (s *Service) nextStep(rec *group.Record, clock group.Instant, now time.Time
 
 // sweep waits until the catalog is settled. Until then hosts may yet show that a group has more files, or later ones, than its record says.
 func (s *Service) sweep(ctx context.Context) error {
-	due := s.dueSteps(s.View())
-	if len(due) == 0 || !s.IsSettled(ctx) {
-		return nil
+	due, forgotten := s.dueSteps(s.View())
+	if err := s.endForgotten(ctx, forgotten); err != nil || len(due) == 0 || !s.IsSettled(ctx) {
+		return err
 	}
 	ids := slices.SortedFunc(maps.Keys(due), func(a, b group.ID) int { return bytes.Compare(a[:], b[:]) })
 	return task.EachOf(ids[:min(len(ids), maxSweep)], writesAtOnce, func(id group.ID) error {
@@ -99,16 +107,16 @@ func (s *Service) sweep(ctx context.Context) error {
 	})
 }
 
-func (s *Service) end(ctx context.Context, id group.ID) error {
-	err := s.Catalog.End(ctx, id)
+func (s *Service) end(ctx context.Context, id group.ID, write step) error {
+	err := write(ctx, id)
 	if err == nil {
 		s.Log.Info("a group's term has ended", "group", id)
 	}
 	return err
 }
 
-// dueSteps returns what is due for this keeper's groups, and stops watching those that are gone or permanent.
-func (s *Service) dueSteps(v *view.View) map[group.ID]step {
+// dueSteps returns what is due for this keeper's groups, and any that may be forgotten. It stops watching those that are gone or permanent.
+func (s *Service) dueSteps(v *view.View) (due map[group.ID]step, forgotten []group.ID) {
 	s.mu.Lock()
 	ids := slices.Collect(maps.Keys(s.watched))
 	s.mu.Unlock()
@@ -116,11 +124,13 @@ func (s *Service) dueSteps(v *view.View) map[group.ID]step {
 	for _, id := range ids {
 		if rec, known := s.Catalog.Group(id); !known || !isWatched(rec) {
 			s.forget(id)
+		} else if s.mayBeForgotten(v, rec, now) { // Any keeper will do, since all may have given up their work.
+			forgotten = append(forgotten, id)
 		} else if next := s.nextStep(rec, clock, now); next != nil && v.Ours(id) && !s.Catalog.Lacks(id) {
 			due[id] = next
 		}
 	}
-	return due
+	return due, forgotten
 }
 
 // forget looks again under the lock, since a new record may have been noted meanwhile.
