@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -216,6 +217,48 @@ func TestAFileThatChangesWhileItIsRelayedIsNotAcknowledged(t *testing.T) {
 		_, err := c.Put(s.t.Context(), changingFile{bytes.NewReader(s.newFile(size)), time.Now().Add(2 * time.Second)}, size)
 		if sent := c.sent.Load(); !errors.Is(err, client.ErrChanged) || sent < mib || sent > size {
 			s.t.Errorf("it sent %d bytes, and ended with %v", sent, err)
+		}
+	})
+}
+
+// firstRead tells when a file is first read.
+type firstRead struct {
+	*bytes.Reader
+	note func()
+}
+
+func (f firstRead) ReadAt(p []byte, at int64) (int, error) {
+	f.note()
+	return f.Reader.ReadAt(p, at)
+}
+
+func TestAFastUplinkHasMoreLargeFilesUnderWayThanMemoryAdmitsAtFirst(t *testing.T) {
+	run(t, nil, func(s *swarm) {
+		c := s.client(1000*mbit, client.WithSecretsAllowed(true)) // or each would be read before its turn
+		defer c.Close()
+		var mu sync.Mutex
+		var underWay, ended, atFirst, most int
+		var stores sync.WaitGroup
+		for range 32 {
+			data := s.newFile(2*mib + 1000)
+			stores.Go(func() {
+				_, err := c.Put(s.t.Context(), firstRead{bytes.NewReader(data), sync.OnceFunc(func() {
+					mu.Lock()
+					defer mu.Unlock()
+					if underWay++; ended == 0 {
+						atFirst = underWay
+					}
+					most = max(most, underWay)
+				})}, int64(len(data)))
+				mu.Lock()
+				defer mu.Unlock()
+				if underWay, ended = underWay-1, ended+1; err != nil {
+					s.t.Error(err)
+				}
+			})
+		}
+		if stores.Wait(); 2*most < 3*atFirst {
+			s.t.Errorf("%d files were under way at first, and %d at most", atFirst, most)
 		}
 	})
 }

@@ -122,7 +122,8 @@ func (u *uplink) arrived(t *turn, took, roundTrip time.Duration) (held bool) {
 	defer u.mu.Unlock()
 	u.arrivals++
 	now, aim := time.Now(), aimTrips*roundTrip+uploadSlack
-	rate := float64(u.arrivals-t.arrivals) / max(took, time.Millisecond).Seconds()
+	// No stripe arrives in under two round trips, but a second try may be credited with the blocks of the first.
+	rate := float64(u.arrivals-t.arrivals) / max(took, 2*roundTrip, time.Millisecond).Seconds()
 	if since := now.Sub(u.bestSince); since > rateMemory*max(aim, took) {
 		u.best, u.bestSince = [2]float64{0, u.best[0]}, now
 	}
