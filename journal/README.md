@@ -179,6 +179,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Hosts encode, so a store sends each byte once](hosts-encode.md) | Relays that can lose a block but not change one, and how a client chooses its way. |
 | [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
 | [Windows that follow the link](windows-that-follow-the-link.md) | Fetches borrow batches by rate and distance, which doubles their speed on 1 Gbit/s. |
+| [Where the time of a large store or restore goes](where-a-stores-time-goes.md) | Each beside its limit. On 100 Mbit/s the link is full; above it machines wait for windows and shared hosts. |
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
 | [Stores pass over silent hosts after a ping](stores-pass-over-silent-hosts.md) | No host loses a seat for it, and no operator chooses hosts by it. |
 | [In a flood, offers wait at the keeper](a-flood-of-stores.md) | Tickets are given out no faster than hosts' links can take them. |

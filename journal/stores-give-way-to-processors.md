@@ -33,9 +33,12 @@ With no stores at all the p99 is 10 to 18 ms. **The calm is no idle machine:** b
 We had feared for a lone client with 32 files under way (`drill files --keepers 3 --small 1500`). It went from 74 to 140 stores a second, since it now sends fewer and larger batches.
 With one keeper, files of 4 MiB went from 76 to 90 MB/s, and one of 768 MiB from 168 to 155, which is within the noise of single runs. Those two have the round's other changes too.
 
-## A promise that was reworded
-P118 said: "A busy swarm is waited for until `--timeout`, or else for half a minute at most", and P198 the same of the Go package. Both now add that the half minute begins again whenever a swarm that is short of processor takes another of the client's files.
-Without that, a `put` of several large files on a small machine would fail behind its own stores. A swarm that takes nothing still ends it in half a minute.
+These runs flattered it, and the gateway dropped stores when it was full: see [B1705](bugs/b1705-admission-ignores-processors.md#it-was-closed-too-soon).
+
+## A promise that was reworded, and restored
+P118 says: "A busy swarm is waited for until `--timeout`, or else for half a minute at most", and P198 the same of the Go package. For a time both added that the half minute began again whenever the swarm took another of the client's files,
+lest a `put` of several large files fail behind its own stores. Nothing called for a weaker promise, so both have their old words.
+Large files that have been refused now offer oldest first (`upload/refused.go`). A client has six under way, and each counts for four seconds at most, so all have their turns within the half minute unless other operators take them.
 
 ## What is left
 - A store that a gateway has admitted goes on trying for that half minute. Only those behind it are refused at once.

@@ -39,6 +39,8 @@ The final code, in one run each on the same three cores:
 
 `--cases restore` kept 86% of 100 Mbit/s. The first row is below the 9.8 and 9.9 above. One run cannot tell whether that is noise, or the cost of not counting slow batches.
 
+[Later](where-a-stores-time-goes.md) the budget went back to 48 batches, and a list to 192 files within 80 MiB, once garbage no longer took half of the memory.
+
 ## Not done
 - Requests are not paced. On 100 Mbit/s hosts still send 1.08 bytes for each, of which headers are about 1.05.
 - `put` still keeps 32 files in flight. B696, B767 and B2286 are as they were.

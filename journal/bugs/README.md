@@ -518,7 +518,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog | **partly fixed** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **partly fixed** |
-| [B1705](b1705-admission-ignores-processors.md) | on machines that were short of processor, a flood of stores was queued, and starved fetches and repair | fixed |
+| [B1705](b1705-admission-ignores-processors.md) | on machines that were short of processor, a flood of stores was queued, and starved fetches and repair | **partly fixed** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
@@ -702,8 +702,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3040](b3040-the-judge-blames-a-name-for-a-total-rollback.md) | the drill's judge blames a name for a rollback of every node | **open** |
 | [B3041](b3041-the-judge-misses-a-brief-holder.md) | the drill's judge took a stand-in for robbed, if its successor lost the seat within seconds | fixed |
 | [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
-| [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **open** |
-| [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **open** |
+| [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **partly fixed** |
+| [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **partly fixed** |
 | [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a storm can heal late | **open** |
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
@@ -722,4 +722,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | **open** |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
+| [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
+| [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
 | [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brings an ended group back | **open** |

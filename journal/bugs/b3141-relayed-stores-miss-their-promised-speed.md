@@ -1,12 +1,13 @@
 # B3141: with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing
 
-Status: open. Effect: requests. Not reproduced.
+Status: partly fixed. Effect: requests. Not reproduced.
 
 ## How it showed
 P310 says 9.5 MB/s on 100 Mbit/s, which one run with packets of 9,000 bytes had passed. [Three runs with packets of 1,500](../links-old-against-new.md) gave 7.8 to 9.1. On 1 Gbit/s they gave 24 to 28, as sending directly does.
 
 ## Cause
-Not traced. The whole swarm and the delay line had three cores, or eight at 1 Gbit/s, so the test bed may be the limit. And a file of 256 MiB is one part, which one window of blocks holds to 30 MB/s.
+On 100 Mbit/s it was mostly the test bed, which had three cores. With six, three runs gave 9.3, 9.7 and 10.4. The slowest was not traced.
+On 1 Gbit/s [windows and shared hosts](../where-a-stores-time-goes.md) are the limit. A file of several parts now gets 36 to 50 MB/s, and one of one part 26.
 
 ## Known issue
-A large store may be up to a fifth slower than promised, and a file of one part gains nothing from an uplink above 250 Mbit/s.
+A large store on 100 Mbit/s is now and then a few percent slower than promised, and a file of one part gains nothing from an uplink above 300 Mbit/s.
