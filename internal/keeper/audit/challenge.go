@@ -136,7 +136,9 @@ func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catal
 		q.Sums = s.tagging.SumsFor(rec)
 	}
 	outcome := s.awaitAnswer(ctx, permit, w, held, q)
-	if outcome == judge.Passed {
+	if outcome == judge.Passed && s.epochHasEnded(q) {
+		return judge.Void // The shelf is challenged afresh, with a whole grace.
+	} else if outcome == judge.Passed {
 		s.groups.NoteProved(rec, held)
 	}
 	var err error
@@ -184,13 +186,20 @@ func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *membe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes, open, began := make(chan judge.Outcome), 0, time.Duration(0)
+	first := q
 	attempt := func() {
 		open, began = open+1, s.SteadyTime()
-		asked := q
+		asked, withheldSum := q, first.Sums != nil && q.Sums == nil && !everSilent
 		q.Sums = nil // A sum gets no second try.
 		s.Tasks.Go(func(context.Context) {
 			outcome := judge.Void
-			guard.Run(func() { outcome = s.Attempt(ctx, held, asked).Slots })
+			guard.Run(func() {
+				answer := s.Attempt(ctx, held, asked)
+				// To stall or break off a sum forces Merkle proofs too. A silence has costs of its own.
+				if outcome = answer.Slots; outcome == judge.Passed && withheldSum {
+					s.noteSum(held, first, answer)
+				}
+			})
 			select {
 			case outcomes <- outcome:
 			case <-ctx.Done():

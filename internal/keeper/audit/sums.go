@@ -28,6 +28,11 @@ const (
 	unsummedMemory = 8
 )
 
+// epochHasEnded reports whether a question allowed a sum under a secret that may by now be public.
+func (s *Service) epochHasEnded(q challenge.Question) bool {
+	return q.Sums != nil && q.Sums.Secret.Epoch() != s.Self.Trust().Set().Epoch.ID
+}
+
 // noteSum takes in the answer to a question that a host has passed.
 func (s *Service) noteSum(held groups.Holding, q challenge.Question, answer challenge.Answer) {
 	rec, ok := s.Catalog.Group(held.Shelf.Group)
