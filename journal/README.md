@@ -171,6 +171,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [What a proof costs a keeper, and what more keepers add](what-a-proof-costs-a-keeper.md) | Copying cost nearly as much as hashing, and overloaded keepers lost their sessions. |
 | [Shorter proofs, and no weaker](shorter-proofs.md) | A tenth fewer bytes and a quarter fewer seeks, with every cell of the body still sent. Eight proofs share a vector. |
 | [One sum for a shelf](sums.md) | Secret tags that the erasure code carries. A review forged the first design in three ways. Too few keepers filled their links until they paced themselves. |
+| [Trying to forge a sum](trying-to-forge-a-sum.md) | None of 1,170 false answers passed on real processes. An old sum outlasted its epoch, and a broken one forced proofs for free. |
 | [A month of 40,000 hosts in the capacity model](a-month-in-the-simulator.md) | What weeks of churn do to placement and repair. |
 | [Small files share a ticket](small-files-share-a-ticket.md) | One upload, sync and challenge for many files. |
 | [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |

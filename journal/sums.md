@@ -1,6 +1,6 @@
 # One sum for a shelf
 
-Package `format/sums` has the arithmetic and the bytes. [The second half](#in-the-nodes) of this entry is about the nodes that use it.
+Package `format/sums` has the arithmetic and the bytes. [The second half](#in-the-nodes) of this entry is about the nodes that use it. Another model [tried to forge one](trying-to-forge-a-sum.md).
 
 ## The problem
 A routine proof takes 2,736 bytes a slot. At the target that is 32 keepers that each take in 944 Mbit/s, day and night, and 237 GB a month from each volunteer.

@@ -8,3 +8,4 @@ Those at B490, B731 and B1715 did more harm than their bugs: see the entries.
 So did those at B840, B1705 and B2286, of which all but the first are plain diffs.
 That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
+`forged-sums.patch` is a plain diff too, with [trials on real processes](../trying-to-forge-a-sum.md) that are too long for CI.
