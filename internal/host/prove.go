@@ -70,6 +70,9 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 			proved[i] = stored
 			sh.Plan(stored.BodyAt(), stored.BodyAt()+stored.Entry.Layout().Body())
 		}
+		if err == nil && from.Role == identity.Operator && stored.Entry.Term.IsTemporary() {
+			answer.Temporary = append(answer.Temporary, offset)
+		}
 	}
 	if c.List {
 		list, err := sh.List()

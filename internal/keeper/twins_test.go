@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -288,6 +289,28 @@ func TestOnlyAFileWithATermIsCalledExpired(t *testing.T) {
 		s.keeper.stop()
 		if _, err := s.client.FindStored(t.Context(), client.Stored{CID: gone.cid, Term: twinTerm}); client.CodeOf(err) != client.Unavailable {
 			t.Errorf("with no keeper: %v", err)
+		}
+	})
+}
+
+// A file this small has one cell, so its twin's proof would be its own.
+func TestAKeeperCannotPassATemporaryCopyOffAsPermanent(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := newSwarmForTwins(t), largeFile(1000)
+		s.storeTwin(f, twinTerm)
+		lie := s.whereabouts(f)
+		lie.Locations[0].Place.Entry, _ = s.encode(f.data)
+		s.keeper.stop()
+		liar := rpctest.Start(t, s.keeper.self)
+		api.Lookup.Handle(liar.Server, func(context.Context, rpc.Caller, api.LookupRequest) ([]api.Whereabouts, error) {
+			return []api.Whereabouts{lie}, nil
+		})
+		c, permanent := s.clientOf(s.operator, liar.Peer), client.Stored{CID: f.cid, Root: lie.Locations[0].Place.Entry.Root}
+		for _, depth := range []client.Depth{client.ProofsOnly, client.ProofsAndSample} {
+			v := slices.Collect(c.Verify(t.Context(), []client.Stored{permanent}, depth))[0]
+			if client.CodeOf(v.Err) != client.Unavailable || len(v.Unproved) != s.code.N {
+				t.Errorf("at depth %v, %d slots were proved: %v", depth, v.Proved, v.Err)
+			}
 		}
 	})
 }

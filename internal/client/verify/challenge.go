@@ -42,6 +42,7 @@ const (
 	noAnswer   = "its host did not answer"
 	tooBusy    = "its host was too busy"
 	admitted   = "its host has lost it"
+	forATerm   = "its host has only a temporary slot there"
 	wrongProof = "its host gave a wrong proof"
 	notServed  = "its host gave a proof, but could not serve all of it"
 )
@@ -202,6 +203,8 @@ func (vf *Verifier) challenge(ctx context.Context, host rpc.Peer, claims []claim
 			reason = noAnswer
 		case i >= len(answer.Proofs) || len(answer.Proofs[i]) == 0:
 			reason = admitted
+		case !claim.place.IsTemporary() && slices.Contains(answer.Temporary, claim.place.Offset):
+			reason = forATerm
 		case slot.Check(claim.place.Entry, q.Shelf.Index, q.Seed, claim.place.Offset, answer.Proofs[i]) != nil:
 			reason = wrongProof
 			vf.core.Complain(api.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: claim.place.Offset, Finding: api.Wrong})
