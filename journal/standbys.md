@@ -67,6 +67,9 @@ Each miss is the starver's seats. In seed 3530203, five other hosts went within 
 Our guess was that the planner waited for those four. A replay showed that no draw waited for a busy host in that time. What is left to try is that the orders were given early, and that `lags` starts no second host beside a shelf that its holder still has. That is not shown.
 In seed 3530202 the seats had moved within the bar, and `status` dated the loss from a quarter of a deadline before the host began to starve.
 
+On b09d1f17, seed 3530203 gave 1.29, so the order of events alone may explain the difference. Its stores were refused more often: 132 of 168 were acknowledged, against 154 before and 157 on 91871831. That was not traced.
+Seeds 3530204 and 3530205 were stopped after hours 11 and 13, with 1.26 and **1.83**, both in the starver's hour. So the bar is missed in about half of the runs.
+
 The clock freed none of the corrections above either: [they need time with no keeper to show](one-clock.md#what-goes-by-it). It did replace those of wrong dates.
 
 **A fifth away for two hours, and then the same hosts again,** ran once more in the model: `drill model --targets-storm --hard-disks --storm-regions 4 --storm-away 4 --storm-every 0.5 --days 0.9 --seed 353001`.
