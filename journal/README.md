@@ -198,7 +198,8 @@ An entry describes the code as it was then, so it may name files that have since
 | [Members stay in reserve](members-in-reserve.md) | Plain keepers do the hosts' work where they can, so that a storm does not starve etcd. |
 | [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Status, stores and pings at the target](status-stores-and-pings-at-the-target.md) | In a storm `status` waited for etcd, and not for its 40,000 lines. A burst of pings ended those of slow hosts. |
-| [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files need cells, and fewer proofs. |
+| [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files fit one etcd, but need cheaper calls to hosts. |
+| [Where the keepers' time goes](where-the-keepers-time-goes.md) | A lost catalog and a storm of 24,000 hosts, beside their limits. Handshakes, and not etcd, now hold stores up. |
 
 ## Testing, and the shape of the code
 | entry | in short |

@@ -20,5 +20,5 @@ So a member that sees the others behind on proofs for a grace says in its sessio
 A network that needs its members thus loses a grace or so of stores each day, and the log says to add keepers.
 
 ## Not measured
-What this gains in a storm. The simulator's keepers do not know which of them are members, so its seeds do not reach this rule.
+What this gains by itself. In [a storm of 24,000 hosts](where-the-keepers-time-goes.md) the members' run queues stayed short, but none was run without it. The simulator's keepers do not know which of them are members, so its seeds do not reach this rule.
 With a trial patch that told them, and six or seven keepers, 30 of 30 fresh seeds passed.

@@ -1,20 +1,17 @@
-# B1702: in a storm among 40,000 hosts, stores and `status` can wait a minute for the catalog
+# B1702: in a storm among tens of thousands of hosts, stores can wait for minutes
 
 Status: partly fixed. Effect: requests. Not reproduced.
 
 ## How it showed
-In [one storm on 32 keepers](../status-stores-and-pings-at-the-target.md#the-answers), etcd stalled twice. About 200,000 writes timed out and were made again, and a store took 68 s. No store failed.
-That run took hundreds of cores, and has not been repeated.
+In [a storm of 40,000 hosts on 32 keepers](../status-stores-and-pings-at-the-target.md#the-answers), etcd stalled twice, and a store took 68 s.
+In [one of 24,000 hosts on three workers](../where-the-keepers-time-goes.md) the members had time to spare. But stores had a p99 of 12 s, and then waited up to 275 s while proofs were behind. No store failed in either.
+Each run took hundreds of cores, so no test shows this.
 
 ## Cause
-It was not shown. Members do a full share of a keeper's work, and most plain keepers had probably gone to one member.
+The first was probably etcd waiting behind its own keeper's tasks. In the second a worker had fewer idle connections than hosts, and spent 39% of its time dialling.
 
 ## Fix
-One cause of that skew is mended. Every keeper tried the members in the same order, so all that lost a member went on to the same other. In that storm a member had been killed, and the split was 23 to 7.
-Each keeper now has an order of its own. `TestKeepersThatLoseAMemberDoNotAllGoToTheSameOther` in `catalog/quorum` had 300 of 300 go one way.
-
-## What is left to try
-Give members fewer hosts and groups, and move keepers back to a member that returns. No storm has been run with the fix, so it is not known whether it ends the stalls.
+Each keeper tries the members in an order of its own, and [members stay in reserve](../members-in-reserve.md). Nothing has been done about the connections.
 
 ## Known issue
-In so large a network, give the members more processor than the other keepers.
+In so large a network, give each plain keeper well under 3,000 hosts, and expect slow stores until a storm has healed.
