@@ -966,3 +966,5 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 ## Terms
 `terms` kept every promise on seed 1, over 391 calls and 17 faults, on three cores that it shared with another swarm. Its first draft wrote a query that curl signs wrongly, and so failed in its setup.
 With wrong clocks, at c4dc6103, seed 2 broke P395 and P396, and kept the rest ([B3630](bugs/b3630-a-wrong-date-brings-an-ended-group-back.md)).
+At c4dc6103 with `--shelf-size 256KiB`, seed 4 kept every promise.
+The scenario has not been seen to fail without the host's check of a term. Two runs of such a build kept every promise, as did one with only the keeper spoiled. Their keepers gave permanent groups a term, but by reading `Catalog.End` still refused to end them.
