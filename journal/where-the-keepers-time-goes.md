@@ -32,7 +32,7 @@ Both began with empty keepers and hosts that had just started, so the hosts had 
 | seats are back | 1m41s | 3m39s | 4m12s | 4m46s | No seat is written until nearly all claims are in, at 3 minutes |
 | every file can be looked up | 1m41s | 3m30s | 4m07s | 5m08s | The last 35 s are the drill's own pass over all groups |
 | repair has begun | 6m41s | | | 12m00s | 65 hosts froze before their second inventory, and the scan waited until they were gone |
-| the storm has healed, from the freeze | 13m26s | 15m18s | 18m50s | 21m02s | The last 10% were the moves under way, of 22 to 67 s each, and then some second tries |
+| the storm has healed, from the freeze | 13m26s | 15m18s | 18m50s | 21m02s | The last 10% were the moves under way, of 22 to 67 s each; of the last three, one went to a host that answers late |
 
 **The limits.** A recovery is two writes for each of 600,000 groups, and etcd took 11,900 a second on one machine. Its 14.4 million signatures, at 68 µs, are only 41 s of the 24 cores. Repair waits a grace more.
 The storm is a grace, and then 720,000 rebuilds of 45 s, of which the hosts took 64,000 at once. So the recovery is at 2.8 times its limit, and the storm at 1.6.
@@ -63,16 +63,16 @@ In the storm a worker spent 39% of its time dialling, and 24% collecting garbage
 ## What was changed
 | change | before | after |
 |---|---|---|
-| Full batches of writes do not wait for the last answer | 6,200 groups a second: four batches in each 120 ms | 9,000 |
+| Full batches of writes do not wait for the last answer | 5,800 groups a second: four batches in each 120 ms | 8,200 |
 | Inventories at once go by the keeper's hosts: 128 with no seat, where there were 32 | claims were in at 5m36s | at about 3m05s |
 | A host's shelves lie in one slice, and a round looks none up. `BenchmarkABeatOfAWorker`, for 8,000 hosts | 0.66 s in each beat; 3.0 s after a restart; 104 bytes a seat | 0.25 s; 1.1 s; 87 bytes |
 
-The first two came together, and run 2 also had shorter lists. The first row shows its own change alone, since it was bound by round trips. The second does not.
+The first two came together, and run 2 also had shorter lists, so what each gains by itself was not measured.
 
 ## What stands in the way
 1. **Connections.** A keeper plans for 20,000 descriptors. In a storm its calls hold about 6,000, and hosts that measure their links against it 6,000 more. That leaves some 6,500 idle connections for 8,000 hosts of its own and 15,000 others,
    which it calls in turn, so nearly each is closed before its next use. More descriptors, or one connection that carries many calls, would remove most of the 39%.
-2. **Polls.** These tiny shelves could end at any moment, so each was polled in every beat. Real ones would be polled a third as often, so this bed is too hard there.
+2. **Polls.** These tiny shelves could end at any moment, so by its cost each was polled in nearly every beat. Real ones would be polled a third as often, so this bed is too hard there.
 3. **A keeper proves every shelf of a host that is new to it, at once.** That ran through the first part of the storm after the recovery, and again on the added workers, so neither was measured with routine proofs alone.
 4. **Hosts' delay meters.** In run 1 each worker accepted over 3,000 connections a second. Its profile points to these meters, and each connection that finds no room costs a walk over all 6,000: 4% of its time.
 
