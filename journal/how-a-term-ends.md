@@ -45,6 +45,7 @@ In two seeds it stored 120 snapshots in five terms of four hours, beside the per
 - A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventory brings the ended record back until then. That costs one key.
 
 ## What is left
+- The share is of all hosts together, so it may lie on too few of them ([B3660](bugs/b3660-temporary-files-fill-the-hosts-that-a-store-needs.md)).
 - Nothing ends while the catalog waits for hosts or for `end-wait`. Temporary stores then stop at their share.
 - k hosts of a group can add a file to its list. A permanent one keeps the group for good, and a temporary one begins its term again.
 - A recovery begins every term again, so a network needs up to one more term of room after a lost catalog.

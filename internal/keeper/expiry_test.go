@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -28,15 +29,15 @@ type expiring struct {
 	term settings.Term
 }
 
-func newExpiring(t *testing.T) expiring { return newExpiringWith(t, 0) }
+func newExpiring(t *testing.T) expiring { return newExpiringWith(t, make([]int64, 7)...) }
 
-// newExpiringWith gives each host so much space, or else no limit.
-func newExpiringWith(t *testing.T, space int64) expiring {
+// newExpiringWith has a host for each of some limits on space. Zero is no limit.
+func newExpiringWith(t *testing.T, spaces ...int64) expiring {
 	network := rpctest.NewNetwork()
 	network.Terms, _ = settings.ParseTerms("2m")
 	s := startUnfoundedSwarm(t, network, 4, 0, quorumtest.Deadline, false)
-	s.placeHost = func(h *node) { h.space = space }
-	for range 7 {
+	for _, space := range spaces {
+		s.placeHost = func(h *node) { h.space = space }
 		s.addHost()
 	}
 	s.awaitGoodHosts()
@@ -370,27 +371,38 @@ func TestTemporaryFilesHaveAnAllowanceAndLeaveTheQuota(t *testing.T) {
 
 func TestTemporaryFilesLeaveRoomForPermanentOnesAndGiveTheirOwnBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newExpiringWith(t, 24<<20)
-		fill := func(term settings.Term) (stored []file) {
-			for {
-				f, err := s.tryFor(random(ownGroup), term)
-				if err != nil {
-					t.Logf("after %d files of term %q: %v", len(stored), term, err)
-					return stored
-				}
-				stored = append(stored, f)
-				time.Sleep(2 * s.deadline.Beat())
-			}
-		}
-		temporary := fill(s.term)
-		permanent := fill(settings.Permanent)
+		s := newExpiringWith(t, 24<<20, 24<<20, 24<<20, 24<<20) // They fill evenly: see B3660.
+		temporary := s.fill(s.term)
+		permanent := s.fill(settings.Permanent)
 		if len(permanent) == 0 || 6*len(permanent) < len(temporary) || len(temporary) < 2*len(permanent) {
 			t.Fatalf("there was room for %d permanent files after %d temporary ones", len(permanent), len(temporary))
 		}
 		s.pass(1.6)
-		if again := fill(s.term); len(again) < len(temporary)-len(permanent)-1 {
+		if again := s.fill(s.term); len(again) < len(temporary)-len(permanent)-1 {
 			t.Errorf("there is room for %d files after %d have ended", len(again), len(temporary))
 		}
 		s.awaitAllWell(permanent...)
+	})
+}
+
+// fill stores files until one is refused.
+func (s expiring) fill(term settings.Term) (stored []file) {
+	for {
+		f, err := s.tryFor(random(ownGroup), term)
+		if err != nil {
+			s.Logf("after %d files of term %q: %v", len(stored), term, err)
+			return stored
+		}
+		stored = append(stored, f)
+		time.Sleep(2 * s.deadline.Beat())
+	}
+}
+
+func TestTemporaryFilesLeaveRoomOnEnoughHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newExpiringWith(t, 200<<20, 200<<20, 200<<20, 12<<20, 12<<20)
+		s.fill(s.term)
+		_, err := s.tryFor(random(ownGroup), settings.Permanent)
+		knownbug.Shows(t, "B3660", err)
 	})
 }

@@ -725,6 +725,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
 | [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brings an ended group back | **open** |
+| [B3660](b3660-temporary-files-fill-the-hosts-that-a-store-needs.md) | in a small or uneven network, temporary files can leave no room for a permanent one | **open** |
 | [B3690](b3690-a-sum-outlasted-its-epoch.md) | a sum that was held back until a new epoch still made its slots held | fixed |
 | [B3691](b3691-a-broken-sum-forced-proofs-for-free.md) | a host that stalled or broke off its sum got Merkle proofs past the keeper's pacing | fixed |
 | [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | under sums, hosts that force Merkle proofs can put off their own challenges | **open** |
