@@ -99,6 +99,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Standbys](standbys.md) | A host that was only away gets its seat back with no transfer. Why that ends no bug of robbed hosts. |
 | [One clock in the catalog](one-clock.md) | It counts only time that keepers have watched, and is never set forward. |
 | [A term is part of the entry](terms-in-the-entry.md) | Why only the writer gives a term and only a host reads it, and what a temporary twin once passed for. |
+| [Trying to make a permanent file expire](trying-to-end-a-permanent-file.md) | What was tried with a keeper's and an operator's key, the one wrong answer that it found, and what was not tried. |
 | [How a term ends](how-a-term-ends.md) | A group ends by an empty record, and the inventories do the rest. What room that takes, and why old records can go. |
 | [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
 | [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |

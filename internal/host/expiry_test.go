@@ -219,3 +219,27 @@ func TestAShelfWithBytesThatNobodyNamesGetsNoShorterStayInTheTrash(t *testing.T)
 		t.Error("it went as a temporary shelf")
 	}
 }
+
+func TestNoRebuildPutsATemporarySlotOverAPermanentOne(t *testing.T) {
+	for name, lost := range map[string]int64{"whole": 0, "with no header": slot.Align} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, time.Hour)
+			s := r.stockTerms(permanent, permanent)
+			twin := r.twin(s)
+			source := r.successorOf(twin, 0, 1)
+			r.want("", overwrite(r.locate(s, 0).File, shelf.SlotsAt, lost))
+			o := r.rebuildOrder(*twin, source.peer)
+			o.Seal, o.List = twin.Seal(3, 0, 1)
+			r.want("", errOf(order(r, api.Rebuild, o)))
+			r.want(rpc.Conflict, errOf(order(r, api.AwaitRebuild, api.RebuildWait{Shelf: s.ID, Wait: time.Minute})))
+			r.want("", errOf(order(r, api.EndRebuild, s.ID)))
+			label := must(must(order(r, api.Describe, s.ID)).Label.Peek())
+			for _, successor := range []*rpc.Peer{nil, &source.peer} {
+				reply := must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: label, Successor: successor, Expired: true})))
+				if !slices.Equal(reply.Lacking, s.List(0, 1)) || !r.host.store.Has(s.ID) {
+					t.Errorf("with the successor %v, %d slots are lacking", successor, len(reply.Lacking))
+				}
+			}
+		})
+	}
+}

@@ -731,3 +731,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | under sums, hosts that force Merkle proofs can put off their own challenges | **open** |
 | [B3693](b3693-the-tagged-share-stays-under-one.md) | the tagged share stays under 1 while files are being stored | **open** |
 | [B3694](b3694-tags-alone-prove-a-sparse-file.md) | a host's tags alone often prove a file that is nearly all zeros | **open** |
+| [B3710](b3710-a-temporary-slot-passed-verify-for-a-permanent-one.md) | a temporary slot passed `verify --proofs-only` for a permanent one | fixed |
