@@ -724,6 +724,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
+| [B3492](b3492-relays-that-never-answer-can-cost-a-minute.md) | relays that never answer now and then cost a store over 20 seconds, and its test then fails | **open** |
 | [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brings an ended group back | **open** |
 | [B3660](b3660-temporary-files-fill-the-hosts-that-a-store-needs.md) | in a small or uneven network, temporary files can leave no room for a permanent one | **open** |
 | [B3690](b3690-a-sum-outlasted-its-epoch.md) | a sum that was held back until a new epoch still made its slots held | fixed |

@@ -10,7 +10,7 @@ A stripe that was late went to a second relay. If the first copy then arrived, t
 We take it that all of those were then late, so that every relay was given up. No failing run was traced.
 
 ## Fix
-A stripe counts as having taken two round trips at least. To leave second tries out of the pace too made stores beside bad relays take minutes, and was undone.
+A stripe counts as having taken two round trips at least. That test then passed 78 runs of 78, which is too few to be sure. To leave second tries out of the pace too made stores beside bad relays take minutes, and was undone.
 
 ## Tests
 `TestALateStripeThatArrivesJustAfterItsSecondTryBeganSaysNothingOfTheUplink` in `internal/client/scatter`.
