@@ -45,7 +45,6 @@ func startSumsSwarm(t *testing.T, before ...func(*sumsSwarm)) *sumsSwarm {
 	s := &sumsSwarm{swarm: startSwarmOf(t, 4, 7, quorumtest.Deadline, false)}
 	s.keepSecrets(s.keeper)
 	s.keeper.stop()
-	s.start(s.keeper)
 	var err error
 	s.signed, err = s.set.Open(s.network.Admin.Network())
 	s.must(err)
@@ -53,6 +52,7 @@ func startSumsSwarm(t *testing.T, before ...func(*sumsSwarm)) *sumsSwarm {
 	s.code, err = erasure.NewCode(erasure.Lanes, 2, 4)
 	s.must(err)
 	s.signed.Code = s.code
+	s.start(s.keeper) // It reads the code.
 	s.sign(identity.Epoch{})
 	s.awaitGoodHosts()
 	for _, step := range before {
@@ -183,8 +183,7 @@ func TestANewHolderFetchesItsTagsAndNoLostCatalogHasTheGroupReadAgain(t *testing
 		s.beginEpoch()
 		s.awaitTagged()
 		s.deleteShelves(s.holders[1])
-		s.awaitStatus("the loss to be found", func(r api.SwarmReport) bool { return r.SlotsLost > 0 || r.Moving > 0 })
-		s.awaitWhole(s.files[0])
+		s.awaitWhole(s.files[0], s.holders[1])
 		time.Sleep(s.period())
 		s.wantSummed(4)
 		s.loseCatalog()
