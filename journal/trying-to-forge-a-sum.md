@@ -45,5 +45,9 @@ Two of my measures were wrong at first. The mended keeper asks again with a new 
 P4, P13 and P55 keep their words, and P385 gives up only the theft and the time after a removal. But it ends that time at a `tagged_share` of 1, which a busy network may never show ([B3693](bugs/b3693-the-tagged-share-stays-under-one.md)).
 P107 gives up one reading in an epoch. By the code, a group is also read again if its list changes or its tags are lost. P13 and P382 promise more than B3692 and B3694 allow.
 
+## The keeper's tests of sums
+Each of three guards was taken out, and its test failed: the check of the sum, the slot that must have its own proof, and the single try for a seed. Without the check, the case of a replayed sum still passed in that one run.
+In ten runs of all of them, one failed once, since it polled for a loss that was repaired in 83 ms. It now waits for the new holder. Their setup also had a data race, which is mended.
+
 ## Not tried
 Several keepers, the removal of one (the epochs here came from `--new-epoch`), shelves of more than one call's slots, and a liar that goes silent to stay under B3691's fix.
