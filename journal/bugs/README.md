@@ -721,6 +721,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | **open** |
+| [B3394](b3394-a-refused-store-ends-a-pause-late.md) | a refused store can end one pause after its half minute | **open** |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |

@@ -96,9 +96,6 @@ func (r *retryPolicy) refused(err error, took time.Duration, avoiding bool) step
 		return step{giveUp: true, outOfReach: outOfReach}
 	}
 	next := step{outOfReach: outOfReach, pause: r.backoff(r.refusals, errs.RetryAfter(err))}
-	if !r.bounded { // The last offer comes at the limit, and not a pause after it.
-		next.pause = min(next.pause, r.timing.Limit-r.refusedFor-took)
-	}
 	r.refusals++
 	r.refusedFor += took + next.pause
 	switch busy := rpc.CodeOf(err) == rpc.Busy; {
