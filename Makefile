@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test clients promises check sim fuzz race race-packages race-etcd race-keeper race-s3 lint tidy-s3 bug-lists clean
+.PHONY: build dist demo test clients promises check upgrade can-upgrade sim fuzz race race-packages race-etcd race-keeper race-s3 lint tidy-s3 bug-lists clean
 
 # s3/ is a module of its own, so that hosts and keepers do not link its dependencies.
 build:
@@ -27,9 +27,10 @@ demo: build
 
 # Some tests build and run the programs, which go's test cache cannot see. Those
 # mostly wait, so one more package runs at a time than there are cores.
+# The keeper's swarms give way to the other tests, so their time includes that wait.
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test: build
-	go test -count=1 -p $$(($(CORES) + 1)) ./...
+	go test -count=1 -timeout 20m -p $$(($(CORES) + 1)) ./...
 	go test -C s3 -trimpath -count=1 ./...
 	bin/drill promises --short --seed 1
 
@@ -53,25 +54,46 @@ check: build
 	done; test -z "$$missing" || { echo "the check needs: apt-get install$$missing"; exit 1; }
 	check/all bin/holdfast $(FIRST_SEED) $(AT_ONCE)
 
+# The check's upgrade of a loaded network of the last release. It takes two cores for five minutes. A failed run keeps its folder.
+LAST_RELEASE = ba470c3f
+upgrade: build can-upgrade
+	work=$$(mktemp -d) && mkdir $$work/old && git archive $(LAST_RELEASE) | tar -xC $$work/old && \
+		go build -C $$work/old -trimpath ./cmd/holdfast && \
+		check/run bin/holdfast --scenario upgrade --old $$work/old/holdfast --seed 1 --dir $$work/run && rm -rf $$work
+
+can-upgrade:
+	@git cat-file -e $(LAST_RELEASE) || { echo "it needs $(LAST_RELEASE) in git's history"; exit 1; }
+	@unshare --net --mount --pid --fork --mount-proc true || { echo "it needs Linux, root and namespaces"; exit 1; }
+
 # The real nodes in a simulator, on every core. See docs/testing.md.
 SEEDS = 1-100
 sim:
 	@go run ./cmd/drill sim --seeds $(SEEDS) $(SIMFLAGS)
 
-# make test runs only the seeds of the fuzz tests. This runs each for a while.
-# Inputs are not minimised, since that stalls on the large ones.
+# make test runs only the seeds of the fuzz tests. This runs each for a time, or for a count such as 2000x.
+# Go fails an input that takes ten seconds, so the cores must be free. Inputs are not minimised, since that stalls on the large ones.
+# go test -fuzz would instrument etcd and the standard library too, and link once for each fuzz test.
+# FuzzNodes takes seconds for each input, which is only a seed, so it gets fresh seeds and no fuzzer.
 FUZZTIME = 10s
+FUZZ = $(CURDIR)/bin/fuzz
+FUZZED = $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Fuzz' client cmd internal | grep -v /keeper/tests/)))
 fuzz:
-	go test -list '^Fuzz' ./... | awk '/^Fuzz/ { names[n++] = $$1 } /^ok/ { while (n) print $$2, names[--n] } /^FAIL/ { print "FAIL" }' | \
-	while read package name; do \
-		go test $$package -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x || exit; \
+	go test -c -gcflags='$(LIBRARY)/...=-d=libfuzzer' -gcflags='github.com/fxamacker/cbor/...=-d=libfuzzer' -ldflags=-w -o $(FUZZ)/ $(FUZZED:%=./%)
+	@for package in $(FUZZED); do \
+		program=$(FUZZ)/$$(basename $$package).test && names=$$($$program -test.list '^Fuzz') || exit; \
+		for name in $$names; do \
+			output=$$(cd $$package && $$program -test.run '^$$' -test.fuzz "^$$name\$$" -test.fuzztime $(FUZZTIME) \
+				-test.fuzzminimizetime 1x -test.fuzzcachedir $$program.corpus 2>&1) || { echo "$$output"; exit 1; }; \
+			echo "$$package $$name: $$(echo "$$output" | grep execs | tail -n 1)"; \
+		done; \
 	done
+	go test -count=1 ./internal/keeper/tests/keepers -run FuzzNodes -fresh-seeds 3
 
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
 # `make race RACE=./internal/client/upload` runs one package.
-RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
+RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e /keeper/tests/ -e /keeper/catalog)
 RACE_ENV = CGO_ENABLED=1 GORACE='clear_shadow_mmap_threshold=67108864 halt_on_error=1'
 # The standard library's arithmetic for handshakes and signatures starts no goroutine, and is costly to instrument.
 RACE_EXEMPT = -gcflags='crypto/internal/fips140/edwards25519/...=-race=false' -gcflags='crypto/internal/fips140/mlkem=-race=false'
@@ -86,29 +108,24 @@ race-packages: bin/race/overlay.json
 	$(RACE_TEST) $(RACE)
 
 # These run real etcd on the real clock, so they fail on starved cores.
-KEEPER_ON_ETCD = TestAFlippedBitInEtcdsDatabase|TestAKeeperWithAnOldDiskCatchesUp|EtcdRaisesAtItsQuota|TestAJoinTellsNothing|OnRealEtcd
 race-etcd: bin/race/overlay.json
 	$(RACE_TEST) ./internal/keeper/catalog/...
-	$(RACE_TEST) -run '$(KEEPER_ON_ETCD)' ./internal/keeper
+	$(RACE_TEST) ./internal/keeper/tests/realtime
 
 # The tests start their own program as the front, so a race shows by halting it.
 race-s3: bin/race/overlay.json
 	cd s3 && $(RACE_TEST) ./...
 
-# The keeper's other tests, a few to a process: the detector slows down with the number
-# of goroutines in its process, and each of these tests has a whole swarm. Those that last a day
-# of fake time take minutes, so they start first, each in a process of its own.
-KEEPER_LONG = NewKeys(Lose|Have|TakeNoFileAfter)|OlderHostsThatFail|NewlyLeaked|NewHostsReplaceOlder|ALabelTakesNo|IsSpreadOut|SpreadingMovesNo|AFewOfItsPings|StoredDuringAWait
-# The first would take a quarter of an hour, and the second only adds a day with no keeper. TestOldGuestsTakeNoFileWithANewlyLeakedInvitation runs the same code on fewer hosts.
-KEEPER_TOO_LONG = TestGuestsTakeNoFileHoweverManyAndOld|TestNewKeysDoNotAge
+# The keeper's other swarms, four tests to a process: the detector slows down with the number of goroutines
+# in its process. Those of package long take minutes, so they start first, each in a process of its own.
+RACE_KEEPER = $(CURDIR)/bin/race/keeper
 race-keeper: bin/race/overlay.json
-	$(RACE_TEST) -c -o bin/race/keeper.test ./internal/keeper
-	bin/race/keeper.test -test.list '^(Test|Fuzz|Example)' > bin/race/keeper.all
-	grep -E '$(KEEPER_LONG)' bin/race/keeper.all > bin/race/keeper.jobs
-	grep -Ev '$(KEEPER_LONG)|$(KEEPER_TOO_LONG)|$(KEEPER_ON_ETCD)' bin/race/keeper.all > bin/race/keeper.short
-	xargs -n 4 < bin/race/keeper.short >> bin/race/keeper.jobs
-	cd internal/keeper && sed 's/ /|/g; s/.*/^(&)$$/' $(CURDIR)/bin/race/keeper.jobs | \
-		$(RACE_ENV) GOMAXPROCS=4 xargs -n 1 -P $$((($(CORES) + 1) / 2)) $(CURDIR)/bin/race/keeper.test -test.paniconexit0 -test.timeout 30m -test.run
+	rm -rf $(RACE_KEEPER)
+	$(RACE_TEST) -c -ldflags=-w -o $(RACE_KEEPER)/ $$(go list ./internal/keeper/tests/... | grep -v '/realtime$$')
+	cd $(RACE_KEEPER) && add() { ./$$1.test -test.list . > list && xargs -n $$2 < list | sed "s/ /|/g; s/.*/$$1 ^(&)$$/" >> jobs; } && \
+		add long 1 && for program in *.test; do test $$program = long.test || add $${program%.test} 4 || exit; done
+	$(RACE_ENV) GOMAXPROCS=4 xargs -n 2 -P $$((($(CORES) + 1) / 2)) < $(RACE_KEEPER)/jobs \
+		sh -c 'cd internal/keeper/tests/$$0 && $(RACE_KEEPER)/$$0.test -test.paniconexit0 -test.timeout 30m -test.run "$$1"'
 
 # On fake time, Go 1.26 lets two threads fire timers under one race detector context, which
 # crashes now and then (golang/go#78156). This gives such timers their own thread's context.
@@ -142,7 +159,7 @@ lint:
 	pycodestyle --max-line-length=160 check/features
 	cd check && mypy --cache-dir=/dev/null features
 
-# Writes the README's known issues and the index of journal/bugs from the entries there.
+# Writes the README's known issues, journal/bugs/open.md and that folder's index from the entries there.
 bug-lists:
 	go test ./internal/drill/knownbug -run TestTheListsOfBugsAreUpToDate -update
 

@@ -16,7 +16,7 @@ import (
 const MaxFileSize = slot.MaxParts * slot.DefaultPartSize
 
 // Release is the number of the release of Holdfast that this source is, or leads up to.
-const Release = "0.1.0"
+const Release = "0.2.0"
 
 type (
 	// ContentID names a file by the BLAKE3 of its bytes. As text it is a CIDv1.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"io"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -13,19 +14,19 @@ import (
 // Content is bytes that a key can be given. It comes from [Client.Upload], [Join] or an
 // [Object] of any name, and never changes. The zero value is no bytes.
 type Content struct {
-	pieces []names.Piece
+	pieces names.Pieces
 	md5    [16]byte
 	parts  int
 }
 
 // Join returns the bytes of some contents end to end, as an upload to S3 in parts does. It moves none of them.
 func Join(parts ...Content) Content {
-	var joined Content
+	var pieces []names.Piece
 	sums := make([][16]byte, len(parts))
 	for i, part := range parts {
-		sums[i], joined.pieces = part.MD5(), append(joined.pieces, part.pieces...)
+		sums[i], pieces = part.MD5(), slices.AppendSeq(pieces, part.pieces.All())
 	}
-	return joined.SentInParts(sums...)
+	return Content{pieces: names.PiecesOf(pieces...)}.SentInParts(sums...)
 }
 
 // SentInParts returns the same bytes, with the ETag that S3 gives an upload whose parts have those MD5s.
@@ -39,7 +40,7 @@ func (c Content) SentInParts(sums ...[16]byte) Content {
 
 // Size returns the number of bytes.
 func (c Content) Size() (size int64) {
-	for _, p := range c.pieces {
+	for p := range c.pieces.All() {
 		size += p.Length
 	}
 	return size
@@ -47,7 +48,7 @@ func (c Content) Size() (size int64) {
 
 // MD5 returns what [Attributes] has for the content.
 func (c Content) MD5() [16]byte {
-	if len(c.pieces) == 0 && c.parts == 0 {
+	if c.pieces.Len() == 0 && c.parts == 0 {
 		return md5.Sum(nil)
 	}
 	return c.md5
@@ -65,9 +66,9 @@ type Piece struct {
 
 // Pieces returns the content's stretches, in order. It has one, unless it is empty or joined.
 func (c Content) Pieces() []Piece {
-	pieces := make([]Piece, len(c.pieces))
-	for i, p := range c.pieces {
-		pieces[i] = Piece{p.Length, p.Sum(), Stored(p.Holder())}
+	pieces := make([]Piece, 0, c.pieces.Len())
+	for p := range c.pieces.All() {
+		pieces = append(pieces, Piece{p.Length, p.Sum(), Stored(p.Holder())})
 	}
 	return pieces
 }
@@ -92,10 +93,10 @@ func SumOfPieces(pieces []Piece) ContentID {
 
 // Stored returns the file by whose content ID the content can be fetched. It is zero for one that is empty, packed or joined.
 func (c Content) Stored() Stored {
-	if len(c.pieces) != 1 || c.pieces[0].IsPacked() {
+	if c.pieces.Len() != 1 || c.pieces.At(0).IsPacked() {
 		return Stored{}
 	}
-	return Stored(c.pieces[0].Holder())
+	return Stored(c.pieces.At(0).Holder())
 }
 
 // CopyContent is [Client.GetRange] for a content. Its error is never [NotFound], unless it is [ErrExpired].

@@ -43,7 +43,7 @@ func (s *Snapshot) Holdings(ctx context.Context, prefix string) (holdings []Hold
 			continue
 		}
 		keys, bytes = keys+1, bytes+object.Content.Size()
-		for _, p := range object.Content.pieces {
+		for p := range object.Content.pieces.All() {
 			holder := Stored(p.Holder())
 			if p.Version == 0 && s.version.Name.Owner != s.client.parts().Names.Succession.Owner {
 				holder.Root = Root{} // That it is the file's is only its owner's word, so the file is to be read.

@@ -139,19 +139,20 @@ func (n *Name) prepare(ctx context.Context, w *names.Write, c *Change) error {
 	} else if err := c.checkTerm(); err != nil {
 		return err
 	}
-	c.Content.pieces = slices.Clone(c.Content.pieces)
+	pieces := slices.Collect(c.Content.pieces.All())
+	c.Content.pieces = names.PiecesOf(pieces...)
 	if c.Content.MD5() != c.listedMD5 {
 		c.dropSumsOf(Attributes{MD5: c.listedMD5, Checksum: c.listedChecksum})
 	}
-	for i, p := range c.Content.pieces {
+	for i, p := range pieces {
 		if p.Version > 0 && *p.Name != n.name.ID { // A row can point only into the versions of its own name.
 			b, err := n.client.parts().Names.PackedBytes(ctx, p)
 			if err != nil {
 				return err
 			}
-			c.Content.pieces[i] = names.UnstoredPiece(b)
+			pieces[i] = names.UnstoredPiece(b)
 		}
-		w.Bytes += len(c.Content.pieces[i].Unstored)
+		w.Bytes += len(pieces[i].Unstored)
 	}
 	err := c.setAttributes(c.Attributes)
 	row := c.row()
@@ -184,7 +185,7 @@ func (c *Change) setAttributes(a Attributes) error {
 func (c *Client) proveBorrowed(ctx context.Context, changes []Change) error {
 	borrowed := map[verify.Stored]bool{}
 	for _, change := range changes {
-		for _, p := range change.Content.pieces {
+		for p := range change.Content.pieces.All() {
 			if !p.IsUnstored() && (p.StoredBy != c.parts().Names || change.Content.parts > 0) {
 				borrowed[verify.Stored(p.Holder())] = true
 			}

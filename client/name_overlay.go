@@ -26,7 +26,7 @@ func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names
 		if err := o.resolve(ctx, &c); err != nil {
 			return nil, err
 		}
-		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces, LatestS: c.latestDateS()}
+		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces.Slice(), LatestS: c.latestDateS()}
 	}
 	return edits, nil
 }
@@ -90,7 +90,7 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 		return nil, nil
 	} else if c != nil {
 		object := c.Object
-		object.Meta, object.Content.pieces = maps.Clone(c.Meta), slices.Clone(c.Content.pieces)
+		object.Meta, object.Content.pieces = maps.Clone(c.Meta), names.PiecesOf(slices.Collect(c.Content.pieces.All())...)
 		return &object, nil
 	}
 	object, err := o.base.stat(ctx, o.nodes, key)

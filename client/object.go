@@ -89,10 +89,7 @@ func (a Attributes) ETag() string {
 }
 
 func objectOf(name *slot.Name, r listing.Row) Object {
-	content := Content{pieces: make([]names.Piece, len(r.Extents)), md5: r.MD5, parts: r.Parts}
-	for i, extent := range r.Extents {
-		content.pieces[i] = names.Piece{Extent: extent, Name: name}
-	}
+	content := Content{pieces: names.ListedPieces(name, r), md5: r.MD5, parts: r.Parts}
 	return Object{Key: string(r.Key), Content: content, listedMD5: r.MD5, listedChecksum: r.Checksum, writtenS: r.WrittenS, earlierS: r.EarlierS, Attributes: Attributes{
 		Modified: time.Unix(0, r.ModifiedNS), MD5: r.MD5, Parts: r.Parts, ContentType: r.ContentType, Meta: maps.Clone(r.Meta), Checksum: r.Checksum,
 	}}
@@ -107,7 +104,7 @@ func (c Change) row() listing.Row {
 		Key: listing.Key(c.Key), ModifiedNS: c.Modified.UnixNano(), MD5: c.MD5, Parts: c.Parts, ContentType: c.ContentType, Meta: c.Meta, Checksum: c.Checksum,
 		WrittenS: c.writtenS, EarlierS: c.earlierS,
 	}
-	for _, p := range c.Content.pieces {
+	for p := range c.Content.pieces.All() {
 		r.Extents = append(r.Extents, p.Extent)
 	}
 	return r

@@ -53,7 +53,7 @@ func (c *Client) CheckTerm(ctx context.Context, term Term) error {
 // Term returns the term for which the content was stored, and until when it is kept by its writer's clock.
 // Both are zero if it is kept for good. Of several pieces, they are those of the first to end.
 func (c Content) Term() (term Term, ends time.Time) {
-	for _, p := range c.pieces {
+	for p := range c.pieces.All() {
 		if p.Term.IsTemporary() && (!term.IsTemporary() || p.EndsS < ends.Unix()) {
 			term, ends = p.Term, time.Unix(p.EndsS, 0).UTC()
 		}
@@ -81,7 +81,7 @@ type freshUploads map[Term]time.Time
 // add notes the temporary pieces of some changes that are to get their first keys. A copy keeps whatever time it has left.
 func (u freshUploads) add(changes []Change) {
 	for _, c := range changes {
-		for _, p := range c.Content.pieces {
+		for p := range c.Content.pieces.All() {
 			if first, ok := u[p.Term]; p.Began != nil && (!ok || p.Began.Before(first)) {
 				u[p.Term] = *p.Began
 			}

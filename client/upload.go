@@ -41,7 +41,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 	} else if len(start) == 0 {
 		return Content{}, nil
 	} else if len(start) <= MaxPacked && putOptionsOf(opts).mayPack() {
-		return Content{pieces: []names.Piece{names.UnstoredPiece(start)}, md5: md5.Sum(start)}, nil
+		return Content{pieces: names.PiecesOf(names.UnstoredPiece(start)), md5: md5.Sum(start)}, nil
 	}
 	sum := md5.New()
 	content, err := c.storedContent(opts, func(opts ...PutOption) (ContentID, int64, error) {
@@ -106,5 +106,5 @@ func (c *Client) storedContent(opts []PutOption, put func(...PutOption) (Content
 	if o.Term.IsTemporary() {
 		piece.Term, piece.EndsS, piece.Began = o.Term, o.Ends.Unix(), &began
 	}
-	return Content{pieces: []names.Piece{piece}}, nil
+	return Content{pieces: names.PiecesOf(piece)}, nil
 }

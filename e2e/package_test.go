@@ -35,6 +35,9 @@ func TestTheDebianPackageHasEachUnitAndItsProgram(t *testing.T) {
 		t.Error("two builds differ")
 	}
 	must(exec.Command("dpkg-deb", "--extract", deb, root).CombinedOutput())
+	for _, file := range []string{"README.md", "docs/runbook.md", "docs/dashboard.png", "deploy/prometheus/alerts.yml", "deploy/nginx/holdfast-gateway.conf"} {
+		must(os.ReadFile(filepath.Join(root, "usr/share/doc/holdfast", file)))
+	}
 	for role, want := range map[string]string{"host": "holdfast", "host@": "holdfast", "keeper": "holdfast", "gateway": "holdfast", "s3": "holdfast-s3"} {
 		unit := must(os.ReadFile(filepath.Join(root, "usr/lib/systemd/system/holdfast-"+role+".service")))
 		program := filepath.Join(root, string(regexp.MustCompile(`(?m)^ExecStart=(\S+)`).FindSubmatch(unit)[1]))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -46,5 +47,38 @@ func TestDocumentsNameFilesThatExist(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+var (
+	declaredCall   = regexp.MustCompile(`Path: "/v1/([\w/-]+)"`)
+	documentedCall = regexp.MustCompile("`([\\w/-]+)`")
+)
+
+func TestTheDesignListsEveryCallBetweenNodes(t *testing.T) {
+	tree := os.DirFS("..")
+	design, err := fs.ReadFile(tree, "docs/design.md")
+	check(t, err)
+	_, table, _ := strings.Cut(string(design), "| in order to | calls |")
+	table, _, _ = strings.Cut(table, "\n\n")
+	documented := map[string]bool{}
+	for _, call := range documentedCall.FindAllStringSubmatch(table, -1) {
+		documented[call[1]] = true
+	}
+	undeclared := maps.Clone(documented)
+	check(t, fs.WalkDir(tree, "internal", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(tree, name)
+		for _, call := range declaredCall.FindAllStringSubmatch(string(source), -1) {
+			if delete(undeclared, call[1]); !documented[call[1]] {
+				t.Errorf("docs/design.md lacks the call %s of %s", call[1], name)
+			}
+		}
+		return err
+	}))
+	for _, call := range slices.Sorted(maps.Keys(undeclared)) {
+		t.Errorf("docs/design.md lists the call %s, which does not exist", call)
 	}
 }

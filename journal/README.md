@@ -82,6 +82,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [Names: the listing](names.md) | How paths are listed, and small files packed. |
 | [Removing, dating and mirroring](removing-and-mirroring.md) | How paths are removed beyond the quota, versions dated, and a folder mirrored in one version. |
 | [Each interface, timed](each-interface-timed.md) | The pieces of a multipart object are begun early. Wider pipes showed no gain. |
+| [The figures of release 0.2](figures-of-release-0.2.md) | Every run beside release 0.1, what got slower, and the figures of earlier builds. |
 | [Upgrading from the first release](upgrading-from-the-first-release.md) | Old data must open for ever, and old programs need not work. |
 | [Stamping folders, and one migration](formats-of-folders.md) | An older program refuses newer data, and the catalog is converted once, at opening. |
 | [Paths that a disk takes for one](paths-that-a-disk-takes-for-one.md) | A restore must not succeed with a file missing. |
@@ -182,6 +183,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
 | [Windows that follow the link](windows-that-follow-the-link.md) | Fetches borrow batches by rate and distance, which doubles their speed on 1 Gbit/s. |
 | [Where the time of a large store or restore goes](where-a-stores-time-goes.md) | Each beside its limit. On 100 Mbit/s the link is full; above it machines wait for windows and shared hosts. |
+| [A wider window for long relayed stores](a-wider-window.md) | 96 blocks, not 64, take one part from 26 to 35 MB/s on 1 Gbit/s. Its hosts' links allow 42. |
 | [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
 | [Stores pass over silent hosts after a ping](stores-pass-over-silent-hosts.md) | No host loses a seat for it, and no operator chooses hosts by it. |
 | [In a flood, offers wait at the keeper](a-flood-of-stores.md) | Tickets are given out no faster than hosts' links can take them. |
@@ -200,7 +202,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Status, stores and pings at the target](status-stores-and-pings-at-the-target.md) | In a storm `status` waited for etcd, and not for its 40,000 lines. A burst of pings ended those of slow hosts. |
 | [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files fit one etcd, but need cheaper calls to hosts. |
-| [Where the keepers' time goes](where-the-keepers-time-goes.md) | A lost catalog and a storm of 24,000 hosts, beside their limits. Handshakes, and not etcd, now hold stores up. |
+| [Where the keepers' time goes](where-the-keepers-time-goes.md) | A lost catalog and a storm of 24,000 hosts, beside their limits. Workers now keep their hosts' connections and heal in time, but stores still miss their bar. |
 
 ## Testing, and the shape of the code
 | entry | in short |
@@ -213,6 +215,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [One record and one checker for every drill](one-drill.md) | The same storm on processes, on machines and in the simulator. |
 | [Tests on fake time](tests-on-fake-time.md) | The same tests, with no real clock. |
 | [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
+| [The keeper's tests as packages](the-keepers-tests-as-packages.md) | A package for each subject, over one rig. CI picks tests by package. |
 | [The client as a set of packages](the-client-as-packages.md) | A thin public package over internal ones, and one table of bad hosts. Checksums show that nothing changed. |
 | [Which tree to mend](which-tree-to-mend.md) | The split keeper against the one before it, on the same seeds. |
 | [Checking parts, names, reads without keepers and the lane code together](checking-parts-names-and-lanes.md) | What faults on real processes showed in the new features. |
@@ -241,7 +244,9 @@ An entry describes the code as it was then, so it may name files that have since
 | [Stories in the check](stories-in-the-check.md) | Which scenario has the requests and faults behind each loss or wrong answer that was fixed. |
 | [Every run of the check](runs-of-the-check.md) | Each run of the black-box check, with its commit, its seed and the bugs that it found. |
 | [Following the runbook](following-the-runbook.md) | Which of the admin's procedures held on real processes, and which were not tried. |
+| [A newcomer's week](a-newcomers-week.md) | A model used only the package and the guides for seven nightly archives: what held, and what misled it. |
 | [The last check](the-last-check.md) | The runs after the last fixes, and for each promise what checked it and whether it held. |
+| [Checking release 0.2](checking-release-0.2.md) | The reviewing models' scripts and the upgrades from each release, and what they found. |
 | [Results up to the first release](results-of-the-first-release.md) | Every bar that was set, and the figure that was reached. |
 | [Scale up to the first release](scale-of-the-first-release.md) | The target's counts, 10,000 hosts on real machines, a modelled month, and what would break at ten times the target. |
 | [Attacks and defences](attacks-and-defences.md) | Each attack that was considered for the first release, and what stops it. |

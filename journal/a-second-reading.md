@@ -13,7 +13,7 @@ A second model, which wrote none of them, read the changes to judges, tests, pro
 
 ## Judges and tests
 - `placed` and `not-robbed` are stricter. `progress` excuses a refusal only while a side has fewer fit hosts than seats, and for a grace after, as it did for invited seats.
-- No seed now has three invitations with no sides, or unsigned. Only tests in `keeper` and `planner` cover those. In ba470c3f's archive, repair runs only after signing, and `TestRepairKeepsTheOldLimitUntilTheAdminHasSigned` covers the time before.
+- No seed now has three invitations with no sides, or unsigned. Only tests in `keeper/tests/members` and `planner` cover those. In ba470c3f's archive, repair runs only after signing, and `TestRepairKeepsTheOldLimitUntilTheAdminHasSigned` covers the time before.
 - The scenario `rolling-upgrade`, and the tests of old protocols, short numbers, salvage and the calendar month, went with their behaviour. The two tests of the handover's chain moved to `host` with the check.
 - Three tests of witnesses now start from a set that has no sides, and the test of a dismissal's end stores more and waits for the dismissal itself. Their assertions are as they were.
 - `testDates` no longer wants a slow clock corrected, and holds three clocks to the new rule.

@@ -3,7 +3,7 @@
 - **Problem.** With one keeper of three silent, a store's p99 was 3.0 to 3.4 s, and the aim was 3. No store ends while etcd has no leader, and raft waits 1.5 to 3 s before it elects one.
 - **Options.** A shorter timer for raft; or an early election, on better evidence than raft has.
 - **Choice.** The second (`quorum/succession.go`), and three smaller changes that a trace of every call showed.
-- **Figure.** The new leader came 0.8 s after the fault, in the one run that was traced. [The results](../docs/performance.md#silent-machines) have the stores' times.
+- **Figure.** The new leader came 0.8 s after the fault, in the one run that was traced. [The results](figures-of-release-0.2.md#silent-machines) have the stores' times.
 
 ## What the trace showed
 We had blamed the election. But the first slow run had none: both live keepers' offers stood still for 1.5 s. A keeper's etcd client kept whichever member it had first reached, so all could hang on one.

@@ -5,7 +5,7 @@ A swarm must take no more than it could heal in time. If tickets count against t
 If they do not, stores that come together all pass ([B573](bugs/b573-stores-at-once-all-passed-admission.md)). The commit is too late to refuse, since hosts keep what they have proved.
 
 ## Options
-The figures are from the tests in `keeper/admission_test.go`, on a swarm with room for 2 MB.
+The figures are from the tests in `keeper/tests/store/admission_test.go`, on a swarm with room for 2 MB.
 
 | option | result |
 |---|---|

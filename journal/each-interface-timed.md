@@ -1,7 +1,7 @@
 # Each interface, timed
 
 ## The problem
-Only the gateway had been timed against 0f04413, and S3 only for writes. [Performance](../docs/performance.md#stores-and-fetches) now has the commands, pipes, the Go package, names and S3.
+Only the gateway had been timed against 0f04413, and S3 only for writes. [The figures](figures-of-release-0.2.md#older-figures) now have the commands, pipes, the Go package, names and S3.
 
 The widest gap showed only with a delay. An object that was uploaded in parts is one stored file for each, and a GET read those one after another. Each began with a look-up and its first requests, while the link stood idle.
 So `curl | tar x` used 0.4 of a link of 100 Mbit/s at 60 ms, where a restore uses over 0.8.

@@ -212,7 +212,7 @@ limit and the record's version is not fenced, so its host is not asked to hand i
 ## A seventh reading
 A new model went through each signed statement and each host's reply, for a value that the sender chooses and a reader keeps. No attack
 freed a slot or had a store falsely acknowledged, and none worked without a keeper's key. Six did harm that outlasted the key's removal.
-All ran on fake time, and all but the last are in `keeper/outlast_test.go`. Nobody else has yet attacked these fixes.
+All ran on fake time, and all but the last are in `keeper/tests/keys/removed_keepers_test.go`. Nobody else has yet attacked these fixes.
 
 | attack | what happened | the fix |
 |---|---|---|
@@ -243,16 +243,16 @@ These faults led to the hosts' protections. The sixth model ran each test, and a
 
 | fault | test | package |
 |---|---|---|
-| a snapshot of the keeper and k hosts | `TestASnapshotOfAKeeperAndKHostsLosesNoFile` | `keeper` |
-| a copy of the keepers | `TestACopyOfTheKeeperThatIsStartedElsewhereLosesNoFile` | `keeper` |
+| a snapshot of the keeper and k hosts | `TestASnapshotOfAKeeperAndKHostsLosesNoFile` | `keeper/tests/recovery` |
+| a copy of the keepers | `TestACopyOfTheKeeperThatIsStartedElsewhereLosesNoFile` | `keeper/tests/recovery` |
 | slot headers of an unknown version | `TestASlotOfAnUnknownVersionOutlivesAFailedRebuild` | `host` |
 | a keeper's key signs short lists | `TestASealFreesWhatNobodyChallengedAndTheHostReportsTheRest`, `TestARemovedKeepersKeyCanOrderNothing` | `host` |
 | a rebuild order, or an overlapping upload | `TestNoOrderOrUploadHarmsAProvedSlot`, and for the trash `TestTheTrashGivesWayOnlyAfterADayAndWhenThatHelps` | `host`, `shelf` |
 | a slot forged inside an upload | `TestASlotForgedInsideAnUploadIsNoSlot` | `host` |
-| an operator offers until its own hosts are drawn | `TestOfferingAgainGivesTheSameHosts`, `TestNoOtherOperatorCountsOnACopyWhoseHostsOneInsistedOn` | `keeper` |
+| an operator offers until its own hosts are drawn | `TestOfferingAgainGivesTheSameHosts`, `TestNoOtherOperatorCountsOnACopyWhoseHostsOneInsistedOn` | `keeper/tests/store` |
 | a few hosts have region labels | `TestLabelsEarnHostsNoMoreThanTheirShare` | `placement` |
-| many keys lie about a complaint | `TestTheWordOfManyKeysCostsAnHonestHostNothing` | `keeper` |
-| claims to be building, and votes that slots are miscoded | `TestAClaimToBeBuildingSteersNothingWithoutAnOrder`, `TestRebuildersCannotWriteOffAGoodSlot` | `keeper` |
+| many keys lie about a complaint | `TestTheWordOfManyKeysCostsAnHonestHostNothing` | `keeper/tests/proofs` |
+| claims to be building, and votes that slots are miscoded | `TestAClaimToBeBuildingSteersNothingWithoutAnOrder`, `TestRebuildersCannotWriteOffAGoodSlot` | `keeper/tests/repair` |
 | `put --remove` | `TestRemoveTakesOnlyWhatIsSafe`, `TestRemoveLeavesAFileThatIsOpenForWriting`, `TestScripts/files` | `bulk`, `e2e` |
 
 ## What remains

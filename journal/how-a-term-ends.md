@@ -42,10 +42,10 @@ In two seeds it stored 120 snapshots in five terms of four hours, beside the per
 - Large files were put in permanent groups, and their commits refused: a helper that rebuilt a store's constraints dropped the term. The catalog's own check at the commit caught it.
 - A backup can bring back a group whose shelves are all gone. If the index is not as old, nobody has its list, so no keeper could challenge its hosts or become sure.
   Such a group ends at once, if its date is past and over n−k of its holders lack the shelf. That is the one end that a date decides, and it is of files that cannot be read.
-- A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventory brings the ended record back until then. That costs one key.
+- A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventories keep the ended record until then. That costs one key.
 
 ## What is left
-- The share is of all hosts together, so it may lie on too few of them ([B3660](bugs/b3660-temporary-files-fill-the-hosts-that-a-store-needs.md)).
+- The share was first of all hosts together, and so could lie on too few of them. It now holds on each host too ([B3660](bugs/b3660-temporary-files-fill-the-hosts-that-a-store-needs.md)).
 - Nothing ends while the catalog waits for hosts or for `end-wait`. Temporary stores then stop at their share.
 - k hosts of a group can add a file to its list. A permanent one keeps the group for good, and a temporary one begins its term again.
 - A recovery begins every term again, so a network needs up to one more term of room after a lost catalog.

@@ -71,5 +71,5 @@ exit with 0 after only showing, as `purge` does: an admin could take that for a 
 
 ## Tests
 Each check was seen to fail without its condition: `TestNothingIsAcknowledgedWithAGuestInAnInvitedSeat` in `client`, `TestAKeepersKeyCannotHandAnInvitedSeatToAGuest` in `internal/host`, and
-`TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnGuests` in `internal/keeper`. `e2e/invitations_test.go` runs both thefts on real processes, searches a swarm's files for the secret, and closes
+`TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnGuests` in `internal/keeper/tests/keys`. `e2e/invitations_test.go` runs both thefts on real processes, searches a swarm's files for the secret, and closes
 the network that release 0f04413 stored.

@@ -53,7 +53,7 @@ The last round of inventories in `end-wait`, the cover for unread trash and give
 Witnesses stay, since a keeper that is cut off and replaced has never lost its catalog either.
 
 ## Tests
-`history_test.go` in `internal/keeper` and in `internal/keeper/catalog`, and `e2e/notfound_test.go`. The black-box check has lost its excuse `admins-word`.
+`keeper/tests/recovery/not_found_test.go`, `history_test.go` in `internal/keeper/catalog`, and `e2e/notfound_test.go`. The black-box check has lost its excuse `admins-word`.
 
 The drill's `remembered` used to excuse a denial whenever the catalog and the file's slots had both been destroyed. We first removed that excuse whole, which was wrong: seed 720 puts every keeper and every host back on an old disk at once,
 and nothing can tell that from a restart. So that one case, the limit of B55, is still excused.

@@ -3,7 +3,7 @@
 - **Problem.** Some machine has always just gone silent. Fetches, stores and calls to keepers each found that out for themselves, after a fixed time, and soon forgot it.
 - **Options.** Shorter fixed timeouts; spare requests from the start; or waits that follow the round trips that the process has seen, with a test that its own link is not the cause.
 - **Choice.** The last. `rpc/latency` times every handshake and prompt answer, and holds who is slow or silent. Readers, [stores](stores-pass-over-silent-hosts.md) and calls to keepers all use it.
-- **Figure.** With one keeper of three silent, a long `put` went from a quarter of its pace to all of it. [The results](../docs/performance.md#silent-machines) have the rest.
+- **Figure.** With one keeper of three silent, a long `put` went from a quarter of its pace to all of it. [The results](figures-of-release-0.2.md#silent-machines) have the rest.
 
 Unless said otherwise, figures here are single runs of `drill links` on three cores of a busy machine, with round trips of 60 ms.
 

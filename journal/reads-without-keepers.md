@@ -40,7 +40,7 @@ about one file is a binary search for each shelf.
 | who | could try to | and meets |
 |---|---|---|
 | a stranger | wear out a host's disk | A miss costs no read, as the host keeps four bytes for each slot (8 MiB at most). All questions together get a quarter of its time, a shelf at a turn, and one address may have four waiting |
-| a stranger | use a gateway to load the hosts | One sweep at a time, and one a second at most, however many IDs are asked for |
+| a stranger | use a gateway to load the hosts | One sweep at a time, and after the first 16 one a second at most, however many IDs are asked for |
 | a stranger | fill the roster with keys | Guests without seats add no pages, and are left off full ones. In an open network all keys count, and thin the honest hosts out |
 | a host | send a reader to private addresses | Pages must be signed by a keeper, and may lead only to addresses as public as the host that served them, or as the config's keepers |
 | a host | hold a reader | 10 s for a reply, and 30 s plus 20 ms a file for all. While a sweep runs, each location is read only for a turn |

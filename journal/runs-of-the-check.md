@@ -201,7 +201,7 @@ The two failed tries show a cost: a try that nobody was told of can be rebuilt i
 One of the 48 holds for too weak a reason. 4 KiB of damage was found in time in the slots of a file of 8 MiB, we infer by routine read probes. With 96 MiB it was not, and `stat` said `whole`: B18.
 
 ### Each promise
-Numbers are the cases judged in the runs of this section: `check` by the black-box check, and a name by that rule of the drill. *tests* are the ones that [the list](../docs/guarantees.md#the-promises) cites,
+Numbers are the cases judged in the runs of this section: `check` by the black-box check, and a name by that rule of the drill. *tests* are the ones that [the list](../check/CHECKED-BY.md) cites,
 which passed in `make test` at 3778bfe, and were not audited. *sim* is seeds 1 to 499 at 5e9cbf0, where two failed by faults of the judge, and a stricter judge then found B116, since fixed.
 *Held* means only that these checks found nothing. A promise with an open bug beside it is broken, as that bug's test shows.
 
@@ -424,7 +424,7 @@ slowest repair at 12.7 s. So did 63002 and 63003 with 32 hosts and 4 of 12. That
 
 ### Each promise, in the last series
 Numbers are the cases that the black-box check judged, without the sabotaged run. *Held* means only that it found nothing. *Nothing* means that no run of this series checked the promise:
-[the list](../docs/guarantees.md#the-promises) names the tests that bear on it. The [known issues](../README.md#known-issues) break some promises in ways that these scenarios cannot bring about.
+[the list](../check/CHECKED-BY.md) names the tests that bear on it. The [known issues](bugs/open.md) break some promises in ways that these scenarios cannot bring about.
 
 | | checked by | found |
 |---|---|---|
@@ -968,3 +968,70 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 With wrong clocks, at c4dc6103, seed 2 broke P395 and P396, and kept the rest ([B3630](bugs/b3630-a-wrong-date-brings-an-ended-group-back.md)).
 At c4dc6103 with `--shelf-size 256KiB`, seed 4 kept every promise.
 The scenario has not been seen to fail without the host's check of a term. Two runs of such a build kept every promise, as did one with only the keeper spoiled. Their keepers gave permanent groups a term, but by reading `Catalog.End` still refused to end them.
+
+## The first pass before release 0.2.0
+A model that wrote none of the product ran the scenarios of `check/all bin/holdfast 9200000` on 9bc13c75, three to six at once on seven cores. Those were 84% busy on average, and often over 95%.
+No run lost a file, gave a wrong answer or stopped repair. Of the 52, 43 ended and 41 were kept. As for excuses, `thin-reader` used 752 `no-room` (P4); `revival` used 1 `destroyed` (P11), 1 `destroyed` (P48).
+There was no time for `bad-keeper`, `denial`, `stallers`, `replace-member`, `recode`, `slow-links`, `laggards`, `budgets`, `open-network`.
+
+| scenario | seed | calls | seconds | cores | verdict |
+|---|---|---|---|---|---|
+| `calm` | 9200000 | 1118 | 207 | 0.8 | kept |
+| `one-loss` | 9200001 | 1183 | 177 | 1.2 | kept |
+| `mixed` | 9200002 | 2899 | 382 | 1.8 | kept |
+| `hosts` | 9200003 | 3208 | 332 | 1.9 | kept |
+| `keepers` | 9200004 | 3624 | 391 | 1.4 | kept |
+| `storm` | 9200006 | 3363 | 344 | 2.5 | kept |
+| `exodus` | 9200007 | 2357 | 329 | 1.6 | kept |
+| `catalog-away` | 9200008 | 3274 | 382 | 1.4 | kept |
+| `catalog-flood` | 9200009 | 3135 | 354 | 1.8 | kept |
+| `catalog-twice` | 9200010 | 2664 | 332 | 1.5 | kept |
+| `rollback` | 9200013 | 3112 | 361 | 1.8 | kept |
+| `tight` | 9200014 | 3348 | 380 | 1.7 | kept |
+| `brink` | 9200015 | 3505 | 357 | 1.6 | kept |
+| `rot` | 9200016 | 1555 | 166 | 1.4 | kept |
+| `quiet` | 9200017 | 1388 | 274 | 1.1 | kept |
+| `restore` | 9200019 | 4004 | 431 | 1.7 | kept |
+| `leave` | 9200020 | 2215 | 281 | 1.2 | kept |
+| `rebuild-hit` | 9200022 | 2468 | 348 | 1.8 | kept |
+| `thin-reader` | 9200025 | 1193 | 253 | 0.8 | kept |
+| `revival` | 9200026 | 1913 | 550 | 1.1 | kept |
+| `race` | 9200027 | 1829 | 254 | 1.5 | kept |
+| `names` | 9200028 | 1931 | 181 | 1.8 | **INCOMPLETE** |
+| `parts` | 9200029 | 614 | 112 | 1.5 | kept |
+| `objects` | 9200030 | 2715 | 240 | 1.9 | kept |
+| `closed-network` | 9200032 | 2608 | 269 | 1.4 | kept |
+| `lone-keeper` | 9200034 | 207 | 129 | 0.8 | kept |
+| `rewrites` | 9200035 | 1001 | 129 | 1.1 | **BROKEN P90** |
+| `folders` | 9200036 | 243 | 118 | 1.1 | kept |
+| `mirrors` | 9200037 | 412 | 79 | 1.7 | kept |
+| `brief-rollback` | 9200038 | 30 | 132 | 0.1 | kept |
+| `emptied-hosts` | 9200039 | 55 | 147 | 0.5 | kept |
+| `two-catalogs` | 9200040 | 285 | 267 | 0.5 | kept |
+| `resumed-twice` | 9200041 | 8 | 120 | 0.4 | kept |
+| `member-count` | 9200042 | 473 | 99 | 1.0 | kept |
+| `old-folder` | 9200043 | 310 | 60 | 1.1 | kept |
+| `revocations` | 9200044 | 27 | 43 | 0.6 | kept |
+| `wider-code` | 9200045 | 168 | 236 | 0.8 | kept |
+| `missing-disk` | 9200046 | 10 | 45 | 0.5 | kept |
+| `relays` | 9200047 | 9 | 87 | 0.5 | kept |
+| `sides` | 9200048 | 388 | 88 | 1.0 | kept |
+| `sums` | 9200049 | 103 | 302 | 0.5 | kept |
+| `terms` | 9200050 | 297 | 286 | 0.8 | kept |
+| `standbys` | 9200051 | 4 | 84 | 0.5 | kept |
+
+- **`rewrites` was out of date.** It destroys an upload's part, and demands that the Complete fail. But a part now [waits in its front](s3-uploads-as-one-file.md), so nothing was destroyed, and the Complete was true.
+  The story now uses a front with `--hold-mib 0`, and makes sure that the part was stored. It also completes a waiting part whose bytes the network has lost, and reads that back.
+- **`names` was incomplete** by [B2640](bugs/b2640-ls-with-no-keeper-is-slow.md), which is now fixed.
+- **`names` also depended on luck.** It kills two hosts of 20, and loses the catalog when the keepers have hardly had a quorum since. On seed 9200128 they had 47 of 456 seats, just over the tenth that may stay unheard.
+  The keepers rightly stayed unsure, `status` asked for `end-wait`, and the name could not be resumed. The story now runs `end-wait` in that case alone.
+
+| scenario | seed | program | story | verdict |
+|---|---|---|---|---|
+| `rewrites` | 9200135 | 9bc13c75 | new | kept |
+| `names` | 9200128 | 10d1855b, with half of the fix | old | **BROKEN P11**, as above, and P101 had no case |
+| `names` | 9200128 | 10d1855b, with the fix | new | kept. It did not need `end-wait` |
+| `names` | 9200328 | the same | new, but shorter and with three dead hosts, so that it would | kept, after `end-wait` |
+
+## The final check before release 0.2.0
+[Its own page](checking-release-0.2.md#the-final-check-on-real-processes) has every run, on 5007672d.

@@ -64,7 +64,7 @@ A node that has never seen the set. A stolen invitation of each side. A repair's
 ## The judge
 Each seed with three or four invitations now has sides, and half of those with two. `placed` has a new demand: no store is acknowledged with a guest in an invited seat, or with a host in another side's.
 `not-robbed` excuses a stand-in's lost seat only if a proper host took it, where any other invitation's would do before. `progress` excuses a refusal while one side has too few fit hosts.
-No seed signs sides in the middle of a run: `keeper/sides_test.go`, the check's scenario `sides` and the archive of ba470c3f test that.
+No seed signs sides in the middle of a run: `keeper/tests/members/sides_test.go`, the check's scenario `sides` and the archive of ba470c3f test that.
 
 Seeds 375 and 472 then broke `settled`: shelves were still moving at the end. In both, a stand-in held a seat whose side had only liars free, and keepers went on offering it to them, with back-off.
 Nothing promises that they stop, so the judge was wrong. It now excuses one move for each such seat, and none where an honest host of the side is free.

@@ -31,7 +31,7 @@ Lone files now join later ones too, which brought that to 3.8 s, and the fetches
 With no stores at all the p99 is 10 to 18 ms. **The calm is no idle machine:** batches grow with the load, so half of the peak already keeps four cores busy. The bound is thus on how long a fetch waits on full cores, and does not keep cores free.
 
 We had feared for a lone client with 32 files under way (`drill files --keepers 3 --small 1500`). It went from 74 to 140 stores a second, since it now sends fewer and larger batches.
-With one keeper, files of 4 MiB went from 76 to 90 MB/s, and one of 768 MiB from 168 to 155, which is within the noise of single runs. Those two have the round's other changes too.
+With one keeper, files of 4 MiB went from 76 to 90 MB/s, and one of 768 MiB from 168 to 155, which is within the noise of single runs. Those two have the other changes of that time too.
 
 These runs flattered it, and the gateway dropped stores when it was full: see [B1705](bugs/b1705-admission-ignores-processors.md#it-was-closed-too-soon).
 

@@ -33,7 +33,7 @@ Taking the root out of the masks makes the first two tests fail.
 - **A keeper needs no record of which files are tagged.** Since masks follow from roots, a host cannot pass for a file that has no tags. So it may name the rows that it has summed, and prove the rest as today.
   `Check` refuses a list that has a root twice, as its terms could cancel ([at first it refused only the same row twice](a-second-reading.md#sums)), and each factor follows from its own slot, so that leaving a row out draws nothing again.
 - **"Too small" goes by the padding, and not by a size.** A file is left out if padding could be half of a slot, since both cells could then fall on zeros. At 8 of 24 every file from 64 KiB up is covered but for a few sizes just over 70,400 bytes.
-- **A file with a stripe of zeros is left out.** In one tile both cells fall in the same stripe, so a dropped slot would pass that often. Shorter runs of zeros, and files of one repeated byte, can still give a liar that keeps its tags the true sum.
+- **A file with a stripe of zeros is left out.** In one tile both cells fall in the same stripe, so a dropped slot would pass that often. That missed shorter runs of zeros, so the tagger now [tries every challenge](bugs/b3694-tags-alone-prove-a-sparse-file.md).
   A liar that keeps its outboards, which are as small, can answer such cells today.
 - **The last stripe of a tag file is short.** A full one would cost a small group a slot of 42 kB.
 - **Only the lane code, and not all of its shapes.** Each data symbol of the tag file must have room for tags, and under 13 of 32 the last six are all padding. `Supports` says no. The study missed this: a leaner code would need another layout of tags.

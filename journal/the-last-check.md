@@ -163,12 +163,12 @@ Some of those are expected failures, which pass while their bug shows.
 | P41 | `TestACopyOfTheKeeperThatIsStartedElsewhereLosesNoFile` |
 | P54, P271 | `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo`, `TestStoresThatComeAtOnceLeaveRoomForRepairs` |
 | P57 | `TestAShelfMovesPastALiarWhoIsReported` |
-| P58 | `internal/keeper/seat_clock_test.go` |
+| P58 | `internal/keeper/tests/repair/slow_rebuilders_test.go` |
 | P59 | `TestAStrangersClaimsHoldUpNoRepair`, `TestStrangersCannotHoldUpARecovery` |
 | P60 | `TestTheWordOfManyKeysCostsAnHonestHostNothing` |
-| P61, P285 | `internal/keeper/bans_test.go` |
+| P61, P285 | `internal/keeper/tests/proofs/bans_test.go`, `internal/keeper/tests/status/losses_test.go` |
 | P64 | `TestMiscodedSlotsAreWrittenOffAndCounted` |
-| P65 | `internal/keeper/draw_test.go`, `internal/keeper/senders_test.go` |
+| P65 | `internal/keeper/tests/store/drawing_hosts_test.go`, `internal/keeper/tests/store/senders_turns_test.go` |
 | P66 | `TestNoOrderOrUploadHarmsAProvedSlot` |
 | P68 | `internal/keeper/members/join_test.go` |
 | P70 | `TestAKeepersWordAloneAcknowledgesNothing` |
@@ -185,7 +185,7 @@ Some of those are expected failures, which pass while their bug shows.
 | P104 | `TestWarningsComeFirstAndNoPageShowsAHostsAddress` |
 | P105, P125 to P127, P147 to P150 | `e2e/testdata/files.txtar`, `e2e/testdata/usage.txtar` |
 | P106, P265 | `TestTheReadme`, `e2e/dev_test.go` |
-| P108 | `internal/keeper/oneowner_test.go` |
+| P108 | `internal/keeper/tests/keys/keepers_own_hosts_test.go` |
 | P110 | `TestDuplicatesInABatchAreStoredOnlyIfTheyAreProved` |
 | P111 | `TestAStoreThatBreaksOffIsNoFileAndIsResumed` |
 | P112, P113 | `TestRemoveTakesOnlyWhatIsSafe`, `TestAnotherUsersWritersCannotBeRuledOut` |
@@ -200,11 +200,11 @@ Some of those are expected failures, which pass while their bug shows.
 | P131, P207 | `TestSavingALargeFileGoesOnFromWhereItStopped`, `TestASaveFetchesOnlyWhatTheFileLacks` |
 | P132 | `TestARestoreTriesAgainUntilItsDeadline` |
 | P133 to P135, P247 | `TestFilesAreReadWithEveryKeeperGone` |
-| P136, P239 | `internal/keeper/spares_test.go`, `TestAnOldShelfIsDroppedOnceItsSuccessorHasTheSeat` |
+| P136, P239 | `internal/keeper/tests/trash/reading_and_keeping_test.go`, `TestAnOldShelfIsDroppedOnceItsSuccessorHasTheSeat` |
 | P137 | `TestACallGoesThroughTheProxyThatTheRuleNames` |
 | P139, P140 | `TestAFileWithASilentHostIsNotWhole`, `TestStatCallsAFileUnavailableOnlyIfItCannotReadIt` |
 | P141 | `TestAFileThatHasKSlotsAgainIsRebuiltThoughAnotherOfItsGroupStaysLost` |
-| P142, P143 | `TestAPartsIDIsTakenByStatAndRefusedByGet`, `internal/keeper/roots_test.go` |
+| P142, P143 | `TestAPartsIDIsTakenByStatAndRefusedByGet`, `internal/keeper/tests/reads/false_roots_test.go` |
 | P144, P146, P208 | `client/verify_test.go` |
 | P145 | `TestAFileThatHasRottedUnseenIsStoredAgainAndDoesNotVerify` |
 | P151 | `TestTheExitCodeIsThatOfTheWorstFailure` |
@@ -214,18 +214,18 @@ Some of those are expected failures, which pass while their bug shows.
 | P166 | `TestClientsOutliveMostOfAGroup` |
 | P171 | `TestNamesThatAreMadeAtOnceStayWithinTheLimit` |
 | P173 | `TestTheLatestVersionNeedsNoKeeperOnceAllItsHostsHaveBeenReplaced` |
-| P175 | `internal/keeper/names_rerun_test.go` |
-| P178 to P180 | `internal/keeper/names_loss_test.go`, `internal/keeper/names_pinned_test.go` |
+| P175 | `internal/keeper/tests/names/repeated_puts_test.go` |
+| P178 to P180 | `internal/keeper/tests/names/lost_catalog_test.go`, `internal/keeper/tests/names/pinned_versions_test.go` |
 | P182, P183, P185, P186, P188 to P193 | `s3/cmd/holdfast-s3` |
 | P197, P200 | `client/put_test.go` |
 | P199 | `TestAStoreThatHostsKeepSpoilingLeavesFewCopies` |
 | P203, P204 | `TestEveryDuplicateOfABatchIsReadBack`, `TestAKilledStoreSendsOnlyWhatWasUnsentOrInFlight` |
 | P206 | `client/false_test.go` |
 | P209 | `TestAKeeperWithoutAQuorumSaysWhatItKnows` |
-| P211 to P215 | `internal/keeper/names_test.go`, `internal/keeper/names_apply_test.go` |
+| P211 to P215 | `internal/keeper/tests/names/versions_test.go`, `internal/keeper/tests/names/apply_test.go` |
 | P217 | `TestRateHoldsStoresBack`, `TestHostsAreAskedOnlyIfTheKeepersMayNotKnowAll` |
 | P218, P221, P233, P235 | `TestTheVolunteersGuide`, `TestWhatTheOwnerIsTold`, `TestLeaving`, `TestAFileOutlivesAllItsFirstHosts` |
-| P219, P220, P252, P253, P255 to P257 | `e2e/invitations_test.go`, `internal/keeper/invitations_test.go` |
+| P219, P220, P252, P253, P255 to P257 | `e2e/invitations_test.go`, `internal/keeper/tests/members/invitations_test.go` |
 | P222, P224 | `TestAHostThatWasGoneIsGoodAgainThoughItHasShortSilences`, `TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats` |
 | P223 | `TestAHostIsWarnedTwiceBeforeItIsBanned` |
 | P225, P269 | `internal/host/link`, `TestB1130ProofsGoAheadOfRebuildersAtTheDisk` |
@@ -237,18 +237,18 @@ Some of those are expected failures, which pass while their bug shows.
 | P236 | `TestAKilledHostOfACountIsStartedAgain` |
 | P238 | `TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly` |
 | P240 to P243 | `e2e/testdata/init.txtar`, `TestANetworkMadeByHand` |
-| P245, P246, P278 | `internal/keeper/history_test.go` |
+| P245, P246, P278 | `internal/keeper/tests/recovery/not_found_test.go` |
 | P248 to P250 | `TestQuotasAndRevocation`, `TestRevokedHostsAreRebuiltFrom` |
 | P251 | `TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain` |
-| P258 | `internal/keeper/seniority_test.go` |
+| P258 | `internal/keeper/tests/long/seniority_test.go`, `internal/keeper/tests/long/seniority_norace_test.go` |
 | P260, P266 | `TestTheTargetUnderEachCode`, `TestTheMostBytesAreWhereAdmissionEnds` |
 | P261 | `TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` |
 | P263, P264 | `TestAnyLaterCommandFinishesAChangeOfKeepersThatWasCutOff`, `TestAnOldCopyOfTheFolderUndoesNoRemovalUnlessItOverrules` |
 | P273 | `TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines` |
-| P275, P276 | `TestAShelfIsRebuiltHoweverTheKeepersAreSplit`, `internal/keeper/stall_test.go` |
-| P277, P279 to P281 | `TestAFlippedBitInEtcdsDatabaseLosesNoFile`, `internal/keeper/word_test.go` |
-| P282, P283 | `e2e/purge_test.go`, `internal/keeper/absent_test.go` |
-| P286, P289 | `internal/keeper/truereports_test.go`, `TestEveryKeeperCountsAProvedSlotThatNoListNames` |
+| P275, P276 | `TestAShelfIsRebuiltHoweverTheKeepersAreSplit`, `internal/keeper/tests/keepers/full_catalog_test.go`, `internal/keeper/tests/keepers/restarts_test.go`, `internal/keeper/tests/status/losses_test.go`, `internal/keeper/tests/status/keepers_test.go`, `internal/keeper/tests/realtime/etcd_test.go`, `internal/keeper/tests/keepers/failing_disks_test.go`, `internal/keeper/tests/members/returning_test.go` |
+| P277, P279 to P281 | `TestAFlippedBitInEtcdsDatabaseLosesNoFile`, `internal/keeper/tests/recovery/end_wait_test.go` |
+| P282, P283 | `e2e/purge_test.go`, `internal/keeper/tests/keys/striking_out_test.go` |
+| P286, P289 | `internal/keeper/tests/status/keepers_test.go`, `TestEveryKeeperCountsAProvedSlotThatNoListNames` |
 | P292 to P294 | `TestEveryRoleSaysWhetherItIsReady`, `internal/app/metrics` |
 | P299 | `TestWhatDecodes`, `TestASlotOfAnUnknownVersionOutlivesAFailedRebuild` |
 | P303 | `TestTheKeepersGuide` |

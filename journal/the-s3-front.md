@@ -44,7 +44,7 @@ The first run was by hand. Each wrote to a whole swarm of 36 hosts. Then 16 of a
 | wget | `-r` through the gateway's `/names/`, of what aws-cli had written |
 
 ## Speed
-The figures are in [Performance](../docs/performance.md#s3).
+The figures are among [those of earlier builds](figures-of-release-0.2.md#s3).
 
 | aim | outcome |
 |---|---|

@@ -22,7 +22,7 @@
 It did what it was built for. With 24 of 48 hosts out of reach, 7 acknowledged files had been `not_found`; then none was, and all 240 were
 read once the hosts were back (one run). But it had to infer which shelves were from before the loss, and whose seat each was.
 [Attackers](getting-round-the-hosts-guards.md) got round that with old labels, two shelves for one seat, forged marks and late marks, and
-each fix added state. These still failed when we replaced it (`keeper/heard_test.go`):
+each fix added state. These still failed when we replaced it (`keeper/tests/recovery/waiting_for_hosts_test.go`, `keeper/tests/long/second_loss_test.go`):
 
 | test | result |
 |---|---|

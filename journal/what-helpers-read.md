@@ -89,7 +89,7 @@ Not kept:
   One real storm at eight times took 0.93, and one at 1.9 times took 1.11, on a machine so short of processor that neither says anything.
 
 ## On fresh seeds
-Three storms ran side by side, with the commands and builds in [the manual](../docs/performance.md#healing).
+Three storms ran side by side, with the commands and builds in [the older figures](figures-of-release-0.2.md#healing).
 
 | | seeds | heal time | forecast | wire bytes a lost byte | read for a byte sent |
 |---|---|---|---|---|---|

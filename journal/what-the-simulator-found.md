@@ -209,3 +209,65 @@ They ran at b0340ba9, which has signed sides, the suspension of starvers and the
 | 8810074 | `warned` | fails too | The judge. After 43 minutes in which the catalog took no write, `status` warned that 13 shelves "already lacked slots when the keepers started" ([B175](bugs/b175-a-wrong-clock-hides-an-old-loss.md)). The judge goes by the report's figures, and does not know that warning. It was not changed |
 | 8810138 | `not-robbed` | passes | A host that was mostly down stalled on a challenge, and that shelf was marked lost. Its seat moved 50 minutes later, when the host had long been sound. Like [B1670](bugs/b1670-a-mostly-down-host-loses-its-seats.md), from the trace alone |
 | 8810287 | `not-robbed` | passes | A seat moved while a stolen key was ordering rebuilds of it. Like [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md), from the verdict alone |
+
+## Seeds 9100001 to 9100400
+They ran at 9bc13c75, and five failed, which is 1.25%. None lost a file, answered wrongly or stopped repair. No two had one cause. The last row is from nine more seeds, at ffab84f5.
+
+| seed | broke | cause | what was wrong |
+|---|---|---|---|
+| 9100384 | `kept`, `trash` | [B3860](bugs/b3860-a-thiefs-order-was-not-recorded.md): a thief's order to end a temporary shelf was not recorded | drill, fixed |
+| 9100120 | `not-robbed` | [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md), from the trace alone | product, open |
+| 9100308 | `progress` | Five hosts of 18 died while the keepers had no quorum, and two more within the next grace. It seems that too few witnesses were then left to renew their list. Churn took more, and stores waited for `end-wait`: [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md), from the trace alone | product, a limit |
+| 9100173 | `repaired`, `liars-caught` | [B3972](bugs/b3972-a-lost-catalog-forgets-a-hosts-downtime.md). Under restarts, a mostly-down host was gone only after 21 minutes. A minute later the catalog was lost, and its downtime with it, so that took 16 more. A forger then held the move up, and the slot was 72 s late | product, not mended |
+| 9100350 | `repaired` | Eight hosts of 14 were mostly down, and three were slow. A seat went from one mostly-down host to a second and a third, though the slot lay on a slow host for most of that time. [B3973](bugs/b3973-a-seat-goes-from-one-mostly-down-host-to-another.md), from the trace alone | product, not mended |
+| 9200008 | `not-robbed` | [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md), but no keeper logged a loss at that restart. The thief's mark was probably of an earlier generation, so that its host showed a later, true one | product, open |
+
+The first attempt at B1425 would probably have kept that last seat. It was not taken up again, since it changes the rule of recovery for only a part of one cause.
+The judge could also be made to pass the seeds of B55, which are the commonest failure. That excuse was [taken back](taking-back-excuses.md) before, and such a `not_found` is wrong though it cannot be helped, so they still fail.
+
+## The check of release 0.2
+Seeds 9300001 to 9303000 were drawn at 5007672d, and 2,999 ran: 2,965 passed, and 34 failed. That is 1.13%, so the bar of 0.3% was missed. Seed 9302583 was still running when the time was up, and has no verdict.
+A model that wrote none of the product traced the failures, and changed no judge. None lost a file or gave a wrong answer, outside the limit of B55.
+One bug made keepers panic, and was mended afterwards. In seed 9300174 the repair of one slot stopped, and waited for the admin.
+
+| seed | broke | cause | what was wrong |
+|---|---|---|---|
+| 9300055, 9300349, 9300847 | a panic | [B3970](bugs/b3970-an-ended-group-got-files-and-no-seats.md): a keeper with a failing index gave an ended group files and no seats. The first two were run again with the fix, and passed | product, fixed |
+| 9300174 | `repaired`, `liars-caught` | [B3976](bugs/b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md): a forger whose ban waited kept its hole in a file that a stolen key had acknowledged | product, new |
+| 9300409 | `repaired` | [B3977](bugs/b3977-invited-liars-are-asked-before-an-honest-guest.md): invited liars were asked again and again before the one honest guest | product, new |
+| 9300733 | `repaired` | [B3972](bugs/b3972-a-lost-catalog-forgets-a-hosts-downtime.md): a backup forgot five hosts' downtime, and a copy of the keepers then kept scans going | product, new |
+| 9302104 | `repaired`, `liars-caught` | [B3971](bugs/b3971-a-full-scan-leaves-too-little-of-the-deadline.md): a scan took its full 20 minutes, and the only honest free host was slow | product, new |
+| 9300664 | `settled` | [B3978](bugs/b3978-liars-whose-bans-wait-keep-seats-moving.md): liars whose bans waited kept taking seats from stand-ins, and losing them | product, new |
+| 9300034, 9301578, 9301770 | `not-robbed` | [B3974](bugs/b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md): a host became slow while, or just before, the keepers were cut off. The cause is only likely | product, new |
+| 9300567 | `warned` | [B3979](bugs/b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md): one report lacked its warning. The cause was not found | product, new |
+| 9300165 | `progress` | [B3975](bugs/b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md): a refuser's seat went to the host that the client avoided | product, new |
+| 9300455, 9301308, 9301830, 9302272 | `not-robbed` | [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md): in a scan that a thief's mark had begun, a "move recovered from its shelf" went to a host that had just taken its orders for that group | product, open |
+| 9300008 | `not-robbed` | [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md): after a copy of the keepers and a lost catalog, a shelf came back from the trash and took its old seat | product, open |
+| 9302993 | `not-robbed` | Most likely [B1621](bugs/b1621-a-host-that-no-keeper-reaches-is-replaced.md): the keepers were cut off from a host for 19 minutes, and it died for good as that ended. It was gone 200 s later | product, open |
+| 9301811 | `not-robbed` | Most likely [B2844](bugs/b2844-a-blind-keeper-believes-lying-probers.md): all keepers were cut off from most hosts, and four that they still reached were liars. No keeper doubted itself, and ten sound hosts were gone after five minutes. About 60 seats moved, most of them to those liars | product, open |
+| 9302415 | `not-robbed` | Most likely [B2844](bugs/b2844-a-blind-keeper-believes-lying-probers.md): the keepers were cut off from all hosts but one, which lied. After 14 minutes they stopped doubting themselves, and the other seven were gone | product, open |
+| 9302882 | `progress` | [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md): seven of the first twelve hosts went while the catalog was full, so the witnesses could not be replaced. Stores began again at `end-wait` | product, a limit |
+| 9302542 | `progress` | Most likely [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md): stores waited for the witnesses from minute 40 on. But the hosts had gone over half an hour, and not at once. Under restarts each verdict took ten minutes, so five were silent together. That this kept them from being replaced was not shown | product, a limit |
+| 9302770 | `progress` | [B1582](bugs/b1582-stores-wait-once-most-witnesses-are-gone.md), from the verdict alone: 13 of the first 18 hosts went while the keepers were split, and stores waited for the admin | product, a limit |
+| 9301967, 9302191, 9302908, 9302952 | `remembered` | [B55](bugs/b55-the-admins-word.md): all keepers went back to a backup with every host that ran. In the last two, one host was down then, and ended the denials as it returned | product, a limit |
+| 9301378, 9302434, 9302962 | `space-back` | [B3980](bugs/b3980-the-judge-dates-a-restart-by-its-end.md): a host that was down for over an hour kept a vanished client's slot, as it must | checker, not changed |
+| 9301103 | `kept` | [B3981](bugs/b3981-the-judge-takes-a-silent-stray-for-the-holder.md): the judge took a silent host with a stray for the holder | checker, not changed |
+| 9301633 | `kept` | [B3982](bugs/b3982-a-thiefs-order-that-half-failed-is-not-recorded.md): a thief's order ended a temporary shelf, and returned an error | drill, not changed |
+| 9302026 | `not-blocked` | [B3983](bugs/b3983-one-lucky-store-is-the-judges-witness.md): a side was short of hosts, and nearly all stores were refused | checker, not changed |
+
+Seed 9101122 broke `repaired` at 10d1855b, a little earlier, and is [B3971](bugs/b3971-a-full-scan-leaves-too-little-of-the-deadline.md) too.
+
+## How to trace a seed
+`verdict.txt` has the faults, each violation with the story of its slot, and the nodes' names. `trace.log` counts seconds from the start of the run, which is a little before the verdict's zero, and has the first eight digits of a node's ID.
+Begin with `grep GROUP trace.log | grep index=SLOT`. A line that is added to the log changes no run, so if that is not enough, log each planned move in `dispatch` (`keeper/repair`) and run the plan again at the same commit.
+
+| broke | look for | if so, it is most likely |
+|---|---|---|
+| `remembered`, or `names` with `not_found` | A `rollback` that forgets, whose nodes are all the keepers and every host that ran, with the other hosts down, banned or lying since before the copy. No "gone back in time" follows it | [B55](bugs/b55-the-admins-word.md), a limit. If a host that ran was left out, or that line is there, it is a new wrong answer |
+| `not-robbed` | "move recovered from its shelf" just after a restart, to a host with `[thief-orders]` in the slot's story | [B1425](bugs/b1425-a-stolen-key-moves-a-seat.md) |
+| | The same line, after `keeper-copy` and a lost catalog, to a host that had moved that shelf to its trash | [B2462](bugs/b2462-a-trashed-shelf-outranks-its-successor.md) |
+| | "shelf moved" | Find the need's cause: "shelf lost" or "changed standing" before it. With neither it was a hole, so read the "shelf not healed" lines |
+| `repaired`, `liars-caught` | "changed standing" of the lost host, and "gone back in time" | Verdicts that were late or forgotten, if those lines take up the deadline. Otherwise read who failed, in "shelf not healed" |
+| `readable`, `kept`, `trash`, `true-bytes`, `placed` | The story of each of the file's slots. Orders that the drill expects to be refused are not in the trace, but among the `Probes` of `record.jsonl` | A loss or a wrong answer, until the planted faults are shown to explain it |
+| `settled`, `progress` | The warnings of the last `status` in `record.jsonl`, and the last lines of the trace | Repair or stores have stopped, if one line repeats to the end. A refusal that names the witnesses is B1582, if over a third of them went before they could be replaced |
+| `one-copy` | `keeper-copy`, or a fault of one of its hosts, during the crowd | [B21](bugs/b21-second-catalog.md) or [B1920](bugs/b1920-a-fault-at-the-commit-leaves-a-second-copy.md) |

@@ -57,7 +57,7 @@ On 100 Mbit/s the medians of old and new were 9.67 and 9.72 MB/s with six cores,
 - **Keeping clients to few tickets while their own timers ran late** did nothing for fetches in a flood.
 
 ## What stands in the way
-- **One part cannot reach 70 MB/s.** Its hosts' downloads allow 63, or 42 with the 2.2 s before and after. A window of 128 blocks might bring 26.5 to about 33 (estimated), for twice the memory on each host.
+- **One part cannot reach 70 MB/s.** Its hosts' downloads allow 63, or 42 with the 2.2 s before and after. A window of 128 blocks might bring 26.5 to about 33 (estimated), for twice the memory on each host. [One of 96 later gave 35](a-wider-window.md).
 - **Several parts need groups with few hosts in common,** and a file's hosts follow from its content, so that copies meet. The one run with 480 hosts had a late test bed, so the rate without overlap is not known.
 - **A restore on 10 Gbit/s** has 280 ms for each batch of 2 MiB, so each 100 MB/s takes 28 MB of batches, and P122 bounds the command. It also needs 1.5 s to get going. A gateway and `Get` read one part at a time, at 80 to 97 MB/s.
 - **A restore on 100 Mbit/s** receives 1.08 bytes for each, and loses the first second. Its requests are still not paced.

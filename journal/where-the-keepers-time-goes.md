@@ -8,6 +8,7 @@ One machine cannot say. A host with 600 shelves of 32 files takes 30 MB, so 24,0
 took all the processor, which made the median store 3.4 s whatever the keepers did.
 
 **The answer is no.** The p99 was 12 s, and after three minutes the workers were so far behind on proofs that stores waited for minutes. Etcd is no longer the cause: the workers' handshakes are.
+With those and the planner mended, [the answer is still no](#the-question-again), though stores no longer waited for minutes.
 
 ## The runs
 Three members of 4 cores, three workers of 8, one client, and 24,000 real hosts with 600 shelves each on 80 machines of 6 cores, so that hosts had processor to spare. Keepers were 60 ms from each other and from the hosts.
@@ -76,7 +77,7 @@ The first two came together, and run 2 also had shorter lists, so what each gain
 3. **A keeper proves every shelf of a host that is new to it, at once.** That ran through the first part of the storm after the recovery, and again on the added workers, so neither was measured with routine proofs alone.
 4. **Hosts' delay meters.** In run 1 each worker accepted over 3,000 connections a second. Its profile points to these meters, and each connection that finds no room costs a walk over all 6,000: 4% of its time.
 
-Not traced: for two minutes before the workers were added, the moves under way fell from 35,000 to 10,000.
+Not traced: for two minutes before the workers were added, the moves under way fell from 35,000 to 10,000. That was probably B3910, below.
 
 ## On one machine
 `drill scale mirrors --groups 1176471 --moves 1800,5400 --for 15s --member-cores 0-3,4-7,8-11`, six times on 32 cores: eight mirrors, and a standby from each move. A member took 0.7 GiB.
@@ -88,3 +89,52 @@ Not traced: for two minutes before the workers were added, the moves under way f
 
 The three slowest runs at 1,800 were those in which the hypervisor kept the machine waiting. Standbys no longer slow the catalog: with one list for each host it had managed 816 moves a second.
 [Performance](../docs/performance.md#how-costs-grow) has a keeper with 60 and 90 million files. A swarm of 3,000 hosts was not run on one machine; the largest rehearsal had 240.
+
+## The question again
+Once a worker keeps a connection to each of its own hosts, within the same 20,000 descriptors, do stores keep a p99 under 2 s in a storm with 8,000 hosts for each worker?
+One machine cannot say, for the reasons above: the descriptors run short only at that size, and the hosts need over a hundred cores.
+
+**Still no: the p99 was 7.4 s with three workers, and 15 s with five.** Every storm healed in time, no seat was taken from a live host, and no request failed in one.
+
+### What was changed
+| change | measured by itself | before | after |
+|---|---|---|---|
+| The latest idle connection to each own host is reserved. If those alone do not fit, the newest is closed, not the oldest | `BenchmarkABeatInAStorm`: 400 own hosts, 600 others and room for 450; both ends on two cores, three runs | 1,400 dials; 1.1 to 1.5 s; 126 MB | 600 dials; 0.55 to 0.74 s; 58 MB |
+| A full server keeps its callers in order of use, and counts its floods | `BenchmarkAcceptWhenFull`: 6,000 addresses | 380 to 550 µs | 2.0 to 3.4 µs |
+| A spent round of the planner skips the rest of its queue ([B3910](bugs/b3910-a-spent-round-reads-its-whole-queue.md)) | runs 3 and 4 | healed in 29m43s | 20m45s |
+
+We had blamed too few descriptors, but the order of eviction was half of it: of peers that are called in turn, the oldest connection is the next to be needed.
+An idle connection holds 12 KiB after a ping, 20 after a reply of 8 KiB, and 51 after one of 60. Most of that is inside `crypto/tls`, so no buffer was shrunk, and the limit of 12,000 stays.
+Descriptors beyond 20,000 now go to idle connections, up to that limit. Only a unit test shows this, since these machines had a hard limit of 20,000.
+
+### The runs
+As run 2, but the hosts had 40 machines of 5 cores, and froze only once the scan was over and stores were being taken. So first proofs were out of the way, **which may alone explain why stores no longer waited for minutes.** The old pool was not run this way.
+Run 3 was 9bc13c75 with the first two changes, and runs 4 and 5 were 6f842da9. Each was made once, and all took 467 core-hours.
+
+| | run 3: three workers | run 4: and B3910 fixed | run 5: five workers |
+|---|---|---|---|
+| every file can be looked up; the scan is over | 4m20s; about 11m20s | 4m34s; 11m24s | 4m22s; 10m18s |
+| healed, from the freeze; the limit is 13m26s | 29m43s | 20m45s | 17m45s |
+| moves under way, median | 23,000 | 42,000 | 59,000 |
+| stores in the grace: median; p99 | 0.85 s; 5.3 s | 0.77 s; 3.5 s | 0.76 s; 2.4 s |
+| stores while shelves move: number; median; p99 | 14,643; 1.1 s; 8.0 s | 9,292; 1.9 s; 7.4 s | 7,563; 1.8 s; 15 s |
+| their p99 in the quarter minutes when no keeper had 10% stolen | 4.4 s | 8.5 s | 13 s |
+| proofs were behind by at most | 19 s | 74 s | 56 s |
+| a worker's dials a second, where run 2 had 4,000 | 1,300 | 2,200 | 1,600 |
+| its profile: dialling, where run 2 had 39% | 15 to 17% | 22 to 25% | 22 to 26% |
+| polls of moves, with their dials | 13 to 15% | 21 to 22% | 20 to 24% |
+| collecting garbage | 23 to 25% | 25% | 23 to 24% |
+| the planner's rounds | 6 to 12% | 2% | 3% |
+| idle: workers; the median machine of hosts | 19 to 29%; 51% | 14 to 23%; 40% | 18 to 37%; 31% |
+| stolen from the worst keeper | 18% | 15% | 14% |
+| a worker's peak memory; most descriptors | 3.83 GiB; 19,510 | 3.85 GiB; 19,524 | 3.35 GiB; 18,676 |
+
+Stores whose group had a host that answers late are left out. In run 3, 199 stores that were begun during the scan timed out before it ended.
+The time until repair begins after a lost catalog was not measured, since nothing was lost until the scan was over. At its end, one to three hosts counted as not heard though they were good; that was not traced.
+
+### What stands in the way now
+1. **Repair takes all that is free.** Mending the planner doubled the moves, and the median store went from 1.1 s to 1.9. Two more workers made more moves again. Nothing holds moves back for the sake of stores, and durability comes first.
+2. **Polls of other keepers' hosts** still dial nearly each time. A connection for each would take 24,000 descriptors and over 300 MB more; one poll for all of a host's moves would take a new message.
+3. **Stores wait while a keeper is behind on proofs.** Run 5 logged that several times. How much of the p99 it explains was not traced.
+4. **The bed.** In the first eight minutes of run 5's moves the median machine of hosts was 19% idle, and the busiest 6%, and a store needs 24 hosts. So that run cannot show that five workers are worse than three. We had sized the hosts by run 2, which had fewer moves.
+5. **Hosts' delay meters** ask twice a second while a link is busy, and a worker has room for 6,000 callers. Real rebuilds would keep all 8,000 links busy, which these tiny ones did not. That load has not been measured.

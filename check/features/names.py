@@ -139,6 +139,14 @@ class Clients:
                 return self.put_folder(r, folder, may_kill=False)
         retry(self.chaos, attempt)
 
+    def resume(self) -> bool:
+        """The dead hosts are a tenth of all, and may still have over a tenth of the seats. Only then does the admin end the wait, as the runbook says."""
+        status = self.load.status_now(None, self.chaos.swarm.work) or {}
+        if status.get("hosts_unheard") == len(self.chaos.dead) and status.get("seats_heard", 0) < .9 * status.get("seats_awaited", 0):
+            self.chaos.step("end-wait", "--timeout", f"{self.chaos.grace}s")
+        with scratch(self.chaos) as folder:
+            return succeeded(self.note("resume", self.cli(["name", "resume", LABEL], folder)[0]))
+
 
 def play(chaos: Faults) -> None:
     """Fronts, keepers and hosts fail at random. Then most keepers are killed, then all, and at last they lose their disks."""
@@ -169,8 +177,7 @@ def play(chaos: Faults) -> None:
     with running(chaos, (c.get_any, .2), (c.put_any, 1), (c.get_version, 1), (c.get_latest, 1)):
         chaos.wait(3)
     phase(chaos, "recovery")
-    with scratch(chaos) as folder:
-        retry(chaos, lambda: succeeded(c.note("resume", c.cli(["name", "resume", LABEL], folder)[0])))
+    retry(chaos, c.resume)
     c.await_writes(r)
     phase(chaos, "final")
     c.read_every_way(r)

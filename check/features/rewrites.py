@@ -10,7 +10,7 @@ import time
 from faults import Faults
 from features.clients import brief_outage, retry, running
 from features.s3 import Front
-from features.stories import Teller, need, outcome, unless_cut_short
+from features.stories import UNAVAILABLE, Teller, need, outcome, unless_cut_short
 from features.verdict import Event, succeeded
 from load import KIB, File, digest
 
@@ -46,8 +46,8 @@ class Stories(Teller):
         self.record.add("call", op=method, **call)
         return dict(call, confirmed=succeeded(call) and b"<Error>" not in reply, reply=reply)
 
-    def must(self, method: str, path: str, body: bytes = b"", header: str = "", *options: str) -> Event:
-        call = self.send(self.front, method, path, body, header, *options)
+    def must(self, method: str, path: str, body: bytes = b"", header: str = "", *options: str, front: Front | None = None) -> Event:
+        call = self.send(front or self.front, method, path, body, header, *options)
         need(call["confirmed"], call)
         return call
 
@@ -62,10 +62,10 @@ class Stories(Teller):
         need(call["http"] < 500 and "broken" not in call, call)
         self.expect(rule, outcome(call, call["reply"]), digest(data), path=path, **evidence)
 
-    def begin_upload(self, path: str, data: bytes) -> tuple[str, bytes]:
+    def begin_upload(self, path: str, data: bytes, front: Front | None = None) -> tuple[str, bytes]:
         """Returns the path and the body of its Complete."""
-        upload = re.findall(r"<UploadId>(.+)</UploadId>", self.must("POST", f"{path}?uploads=")["reply"].decode())[0]
-        etag = self.must("PUT", f"{path}?partNumber=1&uploadId={upload}", data)["etag"]
+        upload = re.findall(r"<UploadId>(.+)</UploadId>", self.must("POST", f"{path}?uploads=", front=front)["reply"].decode())[0]
+        etag = self.must("PUT", f"{path}?partNumber=1&uploadId={upload}", data, front=front)["etag"]
         parts = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
         return f"{path}?uploadId={upload}", parts.encode()
 
@@ -158,19 +158,23 @@ class Stories(Teller):
         self.expect(DATED, late < took / 2, True, seconds_late=late, took=took)  # A client may be slow to start.
 
     def write_from_lost_bytes(self, r: random.Random) -> None:
-        """A copy's source, and an upload's part, have lost every slot."""
+        """A copy's source, and an upload's stored part, have lost every slot. A part that waits in its front has the lost source's bytes."""
         source, part, data = (r.randbytes(size) for size in (200 * KIB, 200 * KIB, 300))
         (lost, _), (path, _) = self.new_key(source), self.new_key(data)
-        upload, parts = self.begin_upload(path, part)
+        storing = Front(self.chaos.swarm, 4, "--hold-mib", "0")
+        upload, parts = self.begin_upload(path, part, storing)
+        held_upload = self.begin_upload(held_path := self.new_key(data)[0], source)
         cids = {File(source).cid, File(part).cid}
         with self.chaos.away(self.chaos.keepers, "pause"):  # or a slot could be repaired before the last is destroyed
             for host in self.chaos.hosts:
                 self.chaos.damage(r, host, "garble", cids)
         self.await_status(storing=True, sure=True)
-        need(self.get(source) != digest(source) and self.get(part) != digest(part), "the damage was repaired")
-        for call in self.send(self.front, "PUT", path, b"", f"x-amz-copy-source: {lost}"), self.send(self.front, "POST", upload, parts):
+        need(self.get(source) == self.get(part) == UNAVAILABLE, "the damage was repaired, or the part was never stored")
+        for call in self.send(self.front, "PUT", path, b"", f"x-amz-copy-source: {lost}"), self.send(storing, "POST", upload, parts):
             self.expect(LOST_SOURCE, call["confirmed"], False, request=call["args"])
         self.expect(LOST_SOURCE, outcome(*self.other.request("GET", path)), digest(data))
+        confirmed = self.send(self.front, "POST", *held_upload)["confirmed"]
+        self.expect(LOST_SOURCE, outcome(*self.other.request("GET", held_path)), digest(source if confirmed else data), confirmed=confirmed)
 
 
 def play(chaos: Faults) -> None:

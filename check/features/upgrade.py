@@ -33,12 +33,14 @@ def inodes(chaos: Faults, *suffixes: str) -> list[str]:
     return [f"{host.name}/{entry.inode()}" for host in chaos.hosts for entry in os.scandir(host.data) if entry.name.endswith(suffixes)]
 
 
-def make_trash(chaos: Faults) -> None:
-    """Hosts come back to find their shelves rebuilt elsewhere."""
-    with chaos.away(fullest(chaos, [])[:2], "kill"):
+def make_trash(chaos: Faults) -> list[Node]:
+    """Hosts come back to find their shelves rebuilt elsewhere. Returns those hosts, which look full and may have no seat."""
+    unseated = fullest(chaos, [])[:2]
+    with chaos.away(unseated, "kill"):
         chaos.wait(1.5)
         retry(chaos, chaos.load.settled)
     retry(chaos, lambda: inodes(chaos, ".trash"))
+    return unseated
 
 
 def whole_slots(chaos: Faults, host: Node) -> collections.Counter[str]:
@@ -46,9 +48,10 @@ def whole_slots(chaos: Faults, host: Node) -> collections.Counter[str]:
     return collections.Counter(os.path.basename(row["file"]) for row in host.rows.values() if row.get("ok"))
 
 
-def interrupt_a_repair(chaos: Faults) -> Event:
+def interrupt_a_repair(chaos: Faults, unseated: list[Node]) -> Event:
     """Kills a host, and then another that is rebuilding one of its shelves. Returns the share of the slots that were done."""
-    dead, *others = fullest(chaos, [])
+    dead = fullest(chaos, unseated)[0]
+    others = fullest(chaos, [dead])
     lost = whole_slots(chaos, dead)
     awaited = [(host, shelf) for host in others for shelf in lost if shelf not in host.files()]
     chaos.kill_for_good([dead])
@@ -80,10 +83,15 @@ def record_versions(chaos: Faults, old_hosts: list[Node]) -> None:
     chaos.record.add("call", op="versions", old_hosts=len(old_hosts), warnings=report.get("warnings", []), **call)
 
 
-def follow_the_changelog(chaos: Faults, behind: list[Node], repair: Event) -> None:
+def sign_sides(chaos: Faults) -> None:
+    chaos.step("invitation sides", owed=True)
+    chaos.step("invitation sides", "--none", owed=True)
+
+
+def follow_the_changelog(chaos: Faults, behind: list[Node], unseated: list[Node], repair: Event, closed: bool) -> None:
     for keeper in chaos.keepers:  # Step 2
         keeper.end(signal.SIGTERM)
-    chaos.damage(chaos.r, fullest_running(chaos, behind)[0], "garble-one")  # Only now, or the old keepers might have it mended.
+    chaos.damage(chaos.r, fullest_running(chaos, behind + unseated)[0], "garble-one")  # Only now, or the old keepers might have it mended.
     look_at_disks(chaos)
     rows = [row for host in chaos.hosts for row in host.rows.values()]
     chaos.record.add("inherited", trash=len(inodes(chaos, ".trash")), open_slots=sum(row.get("sealed") is False for row in rows),
@@ -99,7 +107,10 @@ def follow_the_changelog(chaos: Faults, behind: list[Node], repair: Event) -> No
     chaos.load.program = [chaos.o.holdfast]
     chaos.wait(.5)
     record_versions(chaos, behind)  # Step 6
-    chaos.step("invitation refresh", owed=True)  # Only 0f04413 needs it.
+    if closed:
+        sign_sides(chaos)  # Step 7
+    else:
+        chaos.step("invitation refresh", owed=True)  # From 0f04413, after step 6
 
 
 def read_all(chaos: Faults, config: str | None = None) -> None:
@@ -150,15 +161,18 @@ def play(chaos: Faults) -> None:
     load = chaos.load
     clients = (load.put_new, 1), (load.post_new, 1), (load.put_folder, 10), (load.put_retry, 2), (load.get_one, 1), (load.fetch_one, .3)
     phase(chaos, "old")
+    closed = os.path.exists(os.path.join(chaos.swarm.admin, "guest-invitation.txt"))  # 0f04413 had no closed networks.
+    if closed:
+        chaos.step("invitation refresh", owed=True)  # The readers' config that the old program wrote must go on working.
     record_slot_length(chaos)
     chaos.store(24, MIB)
     chaos.store(1, 9 * MIB)
     with running(chaos, *clients):
-        make_trash(chaos)
-        repair = interrupt_a_repair(chaos)
+        unseated = make_trash(chaos)
+        repair = interrupt_a_repair(chaos, unseated)
         late, never = chaos.r.sample(fullest_running(chaos, [])[:8], 2)
         phase(chaos, "upgrade")
-        follow_the_changelog(chaos, [late, never], repair)
+        follow_the_changelog(chaos, [late, never], unseated, repair, closed)
         phase(chaos, "upgraded")
         read_all(chaos)
         with chaos.away(chaos.keepers[-1:], "stop"):  # Its settings are still ones that the old program can read.
@@ -167,9 +181,10 @@ def play(chaos: Faults) -> None:
         restart_upgraded(chaos, [late])
         chaos.step("code", "lanes", owed=True)
         chaos.wait(1)
-        chaos.step("invitation hosts", "--close", owed=True)
+        chaos.step("invitation hosts", "--close", owed=True)  # From 0f04413, before step 7
         chaos.step("invitation hosts", "--close", "--yes", owed=True)
-        chaos.step("invitation sides", "--none", owed=True)  # Step 7, which is for a closed network.
+        if not closed:
+            sign_sides(chaos)  # Step 7 had to wait for the closing.
         record_slot_length(chaos)
         chaos.wait(2)
         record_versions(chaos, [never])

@@ -98,7 +98,7 @@
 //   - Limit: the shares of the shelves that healed, over the links of all hosts that stayed, as if none were slow.
 //   - Phases: when half of the hosts, 90% and the last had passed each step for the last time. Loss noticed is by lost host.
 //   - Uploads waited: the part of the link that was not sending, by what the host was doing at each sample.
-//   - Other rebuilds: rivals and those called off, and those of shelves that were not lost, such as a liar's.
+//   - Other rebuilds: extra ones of a lost shelf and those called off, and those of shelves that were not lost, such as a liar's.
 //
 // A bad figure is not an error. The drill fails on wrong bytes, a healed slot that is not on its disk, a node
 // that dies of itself, or a storm that has not ended after --give-up deadlines.

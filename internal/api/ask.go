@@ -52,40 +52,40 @@ func (k *Keepers) DenialsNeeded() int {
 // ErrOneDenial is the answer about a file that too few keepers have denied.
 var ErrOneDenial = rpc.Errorf(rpc.Unavailable, "one keeper knows of no such file, but no second keeper has confirmed that; try again later")
 
-// AskWitness returns nil once a member other than the given keeper has the copy in its catalog, or if the signed
+// AskSecondKeeper returns nil once a member other than the given keeper has the copy in its catalog, or if the signed
 // set has no such member. A commit needs most members, so one of them is running. They are asked in a new order
 // each time, or one that refuses could stop a caller for good.
-func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) error {
-	peers, needed := k.witnessesFor(keeper)
+func AskSecondKeeper(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) error {
+	peers, needed := k.secondKeepers(keeper)
 	if !needed {
 		return nil
 	}
-	_, err := ask(ctx, k, peers, Witness, c, 1, hedgeAfter)
+	_, err := ask(ctx, k, peers, ConfirmCopy, c, 1, hedgeAfter)
 	return err
 }
 
-// AskWitnessAhead is [AskWitness] for a copy whose commit is under way, and reports whether one member has confirmed it. It asks nobody
-// if keepers are so near that the round trip which this saves is not worth the wait at the witness.
-func AskWitnessAhead(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) bool {
-	peers, _ := k.witnessesFor(keeper)
-	if len(peers) == 0 || k.client.Latency().RoundTripTo(keeper) < 2*WitnessPoll {
+// AskSecondKeeperAhead is [AskSecondKeeper] for a copy whose commit is under way, and reports whether one member has confirmed it. It asks nobody
+// if keepers are so near that the round trip which this saves is not worth the wait at the second keeper.
+func AskSecondKeeperAhead(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) bool {
+	peers, _ := k.secondKeepers(keeper)
+	if len(peers) == 0 || k.client.Latency().RoundTripTo(keeper) < 2*ComingPoll {
 		return false
 	}
 	c.Coming = true
-	_, err := Witness.Do(ctx, k.client, peers[0], c)
+	_, err := ConfirmCopy.Do(ctx, k.client, peers[0], c)
 	return err == nil
 }
 
-// WitnessPoll is how often a witness looks for a copy that is [Copy.Coming].
-const WitnessPoll = 10 * time.Millisecond
+// ComingPoll is how often a second keeper looks for a copy that is [Copy.Coming].
+const ComingPoll = 10 * time.Millisecond
 
-func (k *Keepers) witnessesFor(keeper identity.ID) (_ []rpc.Peer, needed bool) {
+func (k *Keepers) secondKeepers(keeper identity.ID) (_ []rpc.Peer, needed bool) {
 	set := k.client.Self().Trust().Set()
-	witnesses := slices.DeleteFunc(slices.Clone(set.Keepers[:set.Members]), func(id identity.ID) bool { return id == keeper })
-	return slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) }), len(witnesses) > 0
+	others := slices.DeleteFunc(slices.Clone(set.Keepers[:set.Members]), func(id identity.ID) bool { return id == keeper })
+	return slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(others, p.ID) }), len(others) > 0
 }
 
-// ErrNoSuchCopy is a witness's refusal.
+// ErrNoSuchCopy is a second keeper's refusal.
 var ErrNoSuchCopy = rpc.Errorf(rpc.Unavailable, "this keeper's catalog does not have the file on those hosts")
 
 // ask calls keepers in order, adding the next whenever one fails or has had the time each. The first reply wins, as

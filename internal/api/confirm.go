@@ -40,6 +40,6 @@ type Copy struct {
 	Group  group.ID   `cbor:"1,keyasint"`
 	Hosts  []rpc.Peer `cbor:"2,keyasint"` // by index
 	Places group.List `cbor:"3,keyasint"`
-	// Coming has a [Witness] wait a little for the copy, whose commit is under way.
+	// Coming has [ConfirmCopy] wait a little for the copy, whose commit is under way.
 	Coming bool `cbor:"17,keyasint,omitempty"`
 }

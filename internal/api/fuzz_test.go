@@ -32,7 +32,7 @@ var calls = []any{
 	DropShelf, CopySlots, ListSuccessor, AskSuccessor, AskOtherShelves, ProveSuccessor, RestoreTrash, SinceScrub, ListDrops, ShowDrop, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
 	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
 	ListSeeds, ShowKeepers, SaveRoster, ShowRoster, Locate, AssembleSlot, RelayStripe, GiveBlocks,
-	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, Witness, Abandon, Reserve, Unreserve, Lookup, Complain,
+	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, ConfirmCopy, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,

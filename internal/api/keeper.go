@@ -32,9 +32,9 @@ var (
 	BeginCommit = rpc.Call[TicketID, rpc.None]{Path: "/v1/begin-commit", From: identity.Operator, Class: rpc.Control}
 	// Commit has all n slots proved, their encoding checked, and the entry committed.
 	Commit = rpc.Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: rpc.Control}
-	// Witness succeeds if this keeper's catalog has those files at those places, on those hosts. Otherwise it
-	// is Unavailable. See [AskWitness].
-	Witness = rpc.Call[Copy, rpc.None]{Path: "/v1/witness", From: identity.Operator, Class: rpc.Control}
+	// ConfirmCopy succeeds if this keeper's catalog has those files at those places, on those hosts. Otherwise it
+	// is Unavailable. See [AskSecondKeeper].
+	ConfirmCopy = rpc.Call[Copy, rpc.None]{Path: "/v1/witness", From: identity.Operator, Class: rpc.Control}
 	// Abandon gives a ticket back.
 	Abandon = rpc.Call[AbandonRequest, rpc.None]{Path: "/v1/abandon", From: identity.Operator, Class: rpc.Control}
 

@@ -114,7 +114,7 @@ func (k *Keepers) AskAnother(ctx context.Context) {
 }
 
 // Learn takes a keeper's word for which keepers are working, and which rest. It returns the first, and then the
-// others of the signed set that it has been told of: they may be the only witnesses, or all that is left later.
+// others of the signed set that it has been told of: they may be the only ones that can confirm a store, or all that is left later.
 func (k *Keepers) Learn(live []rpc.Peer, resting ...rpc.Peer) (learned []rpc.Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

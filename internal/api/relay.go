@@ -33,10 +33,16 @@ var (
 const (
 	// MaxRelayedHeads is the most bytes of heads in an [AssembleRequest]. A part's has 33 KiB, and a full batch's about 80.
 	MaxRelayedHeads = 128 << 10
-	// MaxWindow is the most blocks that a host holds ahead of its disk: the bits of [Assembly.Ahead].
-	MaxWindow = 64
-	// windowBytes is MaxWindow blocks of the default code. At 60 ms a stripe takes half a second to reach all hosts, so this allows a group 30 MB/s.
-	windowBytes = 2700 << 10
+	// MaxWindow is the most blocks that a host holds ahead of its disk. It is more than the default code's relays have under
+	// way, at [MaxRelaying] each, so a slow stripe holds no other up. journal/a-wider-window.md has the measurements.
+	MaxWindow = 96
+	// UsualWindow is the window of all but long tickets. At 60 ms a stripe takes half a second to reach all hosts, so this allows a group 30 MB/s.
+	UsualWindow = 64
+	// A ticket's window grows from UsualWindow to MaxWindow as one in windowShare of its stripes. A shorter one spends most of
+	// its time on round trips before and after them, and gains more if hosts have memory for several at once.
+	windowShare = 6
+	// windowBlock is a block of the default code, rounded up. A code with larger ones has fewer in its window.
+	windowBlock = 2700 << 10 / UsualWindow
 	// MostToPassOn is how long a relay may take to send a stripe's blocks, besides round trips. The default code needs 4 Mbit/s for that.
 	MostToPassOn = 2 * time.Second
 	// MaxRelaying is how many stripes of one ticket a client sends one relay at once.
@@ -97,8 +103,8 @@ func (k TagKey) Tag(stripe int, block []byte) Tag {
 // Assembly says how far a host has come with its slot. Each replaces the last.
 type Assembly struct {
 	State AssemblyState
-	Next  uint32 // the first stripe whose block it has yet to write. It takes blocks for a window from there
-	Ahead uint64 // bit i is set if it has the block of stripe Next+i
+	Next  uint32    // the first stripe whose block it has yet to write. It takes blocks for a window from there
+	Ahead [2]uint64 // bit i, from the first word's lowest, is set if it has the block of stripe Next+i
 }
 
 // AssemblyState says whether an [Assembly] is the last.
@@ -115,7 +121,19 @@ const (
 
 // Has reports whether the host has a stripe's block.
 func (a Assembly) Has(stripe int) bool {
-	return stripe < int(a.Next) || a.Ahead>>(stripe-int(a.Next))&1 != 0
+	i := stripe - int(a.Next)
+	return i < 0 || i < MaxWindow && a.Ahead[i/64]>>(i%64)&1 != 0
+}
+
+// Add records the block of a stripe that lies in the window.
+func (a *Assembly) Add(stripe int) {
+	i := stripe - int(a.Next)
+	a.Ahead[i/64] |= 1 << (i % 64)
+}
+
+// Advance records that the next block has been written.
+func (a *Assembly) Advance() {
+	a.Next, a.Ahead = a.Next+1, [2]uint64{a.Ahead[0]>>1 | a.Ahead[1]<<63, a.Ahead[1] >> 1}
 }
 
 // Write sends it.
@@ -168,7 +186,10 @@ func (s Stripes) Sizes(stripe int) (data, block int) {
 }
 
 // Window returns how many blocks a host holds ahead of its disk.
-func (s Stripes) Window() int { return min(s.Count(), MaxWindow, max(windowBytes/s.Code.Block(), 1)) }
+func (s Stripes) Window() int {
+	blocks := min(max(s.Count()/windowShare, UsualWindow), MaxWindow)
+	return min(s.Count(), blocks, max(blocks*windowBlock/s.Code.Block(), 1))
+}
 
 // Allowance returns how many stripes one host relays at most. Any k hosts can so relay them all, and
 // none sends much more than n/k times its slot.

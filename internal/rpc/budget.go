@@ -43,6 +43,8 @@ func (c *Client) HalfFull(to Peer) bool {
 type Payer struct {
 	Budget *Budget
 	Name   string
+	// Regular marks a peer that is called every few seconds. Calls to others do not push its last idle connection out.
+	Regular bool
 }
 
 type budgetKey struct{}

@@ -13,7 +13,7 @@ import (
 // hangingCalls returns a function that begins a call, which lasts until the budget ends it.
 func hangingCalls(t *testing.T, b *Budget) func(payer string) context.Context {
 	return func(name string) context.Context {
-		ctx, c, err := Payer{b, name}.open(t.Context())
+		ctx, c, err := Payer{Budget: b, Name: name}.open(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -57,7 +57,7 @@ func TestABurstOfCallsEndsStalledOnesAndSparesASlowPeers(t *testing.T) {
 		var calls sync.WaitGroup
 		for i := range burst {
 			calls.Go(func() {
-				_, c, _ := Payer{b, fmt.Sprint("prompt ", i)}.open(t.Context())
+				_, c, _ := Payer{Budget: b, Name: fmt.Sprint("prompt ", i)}.open(t.Context())
 				time.Sleep(quick)
 				c.close()
 			})

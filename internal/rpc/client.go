@@ -119,7 +119,8 @@ func (c *Client) HangUp(to Peer) { c.idle.closeUnused(to, 0) }
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
 	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}
 	defer req.release()
-	ctx, reservation, err := c.payer(to).open(ctx)
+	payer := c.payer(to)
+	ctx, reservation, err := payer.open(ctx)
 	if err != nil {
 		return nil, req.failure(ctx, err)
 	}
@@ -133,7 +134,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		return nil, req.failure(ctx, err)
 	}
 	c.noteAnswer(res)
-	res.reservation = reservation
+	res.reservation, res.regular = reservation, payer.Regular
 	if reached, ok := ctx.Value(reachedKey{}).(*netip.AddrPort); ok {
 		*reached = remoteOf(res.conn.socket)
 	}

@@ -26,8 +26,9 @@ type conn struct {
 	began  time.Time // of its latest call
 
 	// Guarded by the pool.
-	idleSince time.Time
-	place     *list.Element
+	idleSince  time.Time
+	place      *list.Element
+	sparePlace *list.Element // nil if it is reserved
 }
 
 func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {

@@ -25,10 +25,12 @@ const (
 	suspectAfter = 4 * time.Second
 	// minSweepInterval lets one sweep close many connections.
 	minSweepInterval = time.Second
+	// spareShare is the inverse of the share of a full pool that regular peers must leave to others, whose calls often come in a row.
+	spareShare = 16
 )
 
-// pool holds the connections that are between calls. When it is full, it
-// closes the one that has waited longest.
+// pool holds the connections that are between calls. The latest to each regular peer (see [Payer]) is
+// reserved, and the rest are spare. [pool.leastMissed] says which is closed when it is full.
 type pool struct {
 	room    int
 	roomNow func() int // see [ClientOptions.IdleRoom]; may be nil
@@ -36,6 +38,7 @@ type pool struct {
 	mu     sync.Mutex
 	byPeer map[Peer][]*conn // oldest first
 	byAge  list.List        // of *conn, oldest first
+	spare  list.List        // of those that are not reserved, in the order in which to close them
 	sweep  *time.Timer      // pending while there are any
 	closed bool
 	wanted int // dials that wait for a connection to be closed
@@ -67,13 +70,13 @@ func (p *pool) remoteAddr(to Peer) net.Addr {
 }
 
 // put closes outside the lock, which every call needs.
-func (p *pool) put(c *conn) {
-	if surplus := p.keep(c); surplus != nil {
+func (p *pool) put(c *conn, regular bool) {
+	if surplus := p.keep(c, regular); surplus != nil {
 		surplus.close()
 	}
 }
 
-func (p *pool) keep(c *conn) (surplus *conn) {
+func (p *pool) keep(c *conn, regular bool) (surplus *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch conns := p.byPeer[c.to]; {
@@ -81,13 +84,20 @@ func (p *pool) keep(c *conn) (surplus *conn) {
 		return c
 	case len(conns) == maxIdlePerPeer:
 		surplus = p.remove(conns[0])
-	case p.byAge.Len() == p.room:
-		surplus = p.remove(p.oldest())
 	case p.byPeer == nil:
 		p.byPeer = map[Peer][]*conn{}
 	}
-	c.idleSince, c.place = time.Now(), p.byAge.PushBack(c)
+	if conns := p.byPeer[c.to]; len(conns) > 0 && conns[len(conns)-1].sparePlace == nil {
+		replaced := conns[len(conns)-1]
+		replaced.sparePlace = p.spare.PushBack(replaced)
+	}
+	if c.idleSince, c.place = time.Now(), p.byAge.PushBack(c); !regular {
+		c.sparePlace = p.spare.PushBack(c)
+	}
 	p.byPeer[c.to] = append(p.byPeer[c.to], c)
+	if p.byAge.Len() > p.room {
+		surplus = p.remove(p.leastMissed())
+	}
 	if p.sweep == nil {
 		p.sweep = time.AfterFunc(IdleTimeout, p.closeStale)
 	}
@@ -116,7 +126,7 @@ func (p *pool) closeUnused(to Peer, idle time.Duration) {
 	}
 }
 
-// shrink closes the connections that there is no room for just now, the oldest first.
+// shrink closes the connections that there is no room for just now.
 func (p *pool) shrink() {
 	if p.roomNow == nil {
 		return
@@ -124,7 +134,7 @@ func (p *pool) shrink() {
 	var surplus []*conn
 	p.mu.Lock()
 	for p.byAge.Len() > max(0, p.roomNow()) {
-		surplus = append(surplus, p.remove(p.oldest()))
+		surplus = append(surplus, p.remove(p.leastMissed()))
 	}
 	p.mu.Unlock()
 	for _, c := range surplus {
@@ -201,8 +211,24 @@ func (p *pool) close() {
 
 func (p *pool) oldest() *conn { return p.byAge.Front().Value.(*conn) }
 
+// leastMissed returns the connection to close for room: the one that has been spare for longest, or else the latest reserved one.
+// Regular peers are called in turn, so the oldest of theirs is needed next, and to close that would have every call dial.
+func (p *pool) leastMissed() *conn {
+	if p.spare.Len() > p.byAge.Len()/spareShare {
+		return p.spare.Front().Value.(*conn)
+	}
+	latest := p.byAge.Back()
+	for latest.Value.(*conn).sparePlace != nil {
+		latest = latest.Prev()
+	}
+	return latest.Value.(*conn)
+}
+
 func (p *pool) remove(c *conn) *conn {
-	p.byAge.Remove(c.place)
+	if p.byAge.Remove(c.place); c.sparePlace != nil {
+		p.spare.Remove(c.sparePlace)
+		c.sparePlace = nil
+	}
 	p.byPeer[c.to] = slices.DeleteFunc(p.byPeer[c.to], func(other *conn) bool { return other == c })
 	if len(p.byPeer[c.to]) == 0 {
 		delete(p.byPeer, c.to)

@@ -32,9 +32,9 @@ func WithRelay(ctx context.Context, via Peer) context.Context {
 }
 
 // ErrRelayed marks the failure of a call that went through a relay, and for which the peer may so not be at fault.
-var ErrRelayed = errors.New("through the relay")
+var ErrRelayed = errors.New("through the keeper")
 
-var errRerouted = errors.New("the peer is now called through a relay")
+var errRerouted = errors.New("the peer is now called through a keeper")
 
 // route delivers a request by the path that is set for its peer. If the peer gets a relay while
 // the call waits for it in vain, the request is sent again, so that the broken link fails no call.
@@ -142,7 +142,7 @@ func (c *Client) connectFor(ctx context.Context, to Peer) (net.Conn, error) {
 			return nil, err
 		}
 		shown = conn.socket.RemoteAddr()
-		c.idle.put(conn)
+		c.idle.put(conn, false)
 	}
 	return c.connect(ctx, "tcp", shown.String())
 }

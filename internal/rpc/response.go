@@ -23,6 +23,8 @@ type response struct {
 	unwatch     func() bool             // stops the end of ctx from closing conn
 	cancel      context.CancelCauseFunc // of ctx, if that is the response's own
 
+	regular bool // see [Payer]
+
 	status int
 	length int64 // -1 for a stream of unknown length
 	body   io.Reader
@@ -67,7 +69,7 @@ func (r *response) release(reusable bool) {
 		return
 	}
 	if r.unwatch() && reusable && r.conn.pool != nil {
-		r.conn.pool.put(r.conn)
+		r.conn.pool.put(r.conn, r.regular)
 	} else {
 		r.conn.abandon()
 	}

@@ -2,7 +2,7 @@
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](open.md) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|
@@ -80,7 +80,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
 | [B171](b171-late-answers-put-off-challenges.md) | a host that cannot keep up with its challenges, or feigns that, puts them off | **partly fixed** |
-| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it | **partly fixed** |
+| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it, and `stat` counts its slots as held | **partly fixed** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hid the age of a loss, so `status` did not warn | fixed |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
@@ -668,7 +668,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2615](b2615-a-resume-starves-beside-a-writer.md) | `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers | fixed |
 | [B2616](b2616-a-resume-keeps-half-of-a-rename.md) | after `name resume`, a file that was renamed into a lost part of the listing is under neither key | fixed |
 | [B2618](b2618-a-put-that-timed-out-exited-1.md) | `put --name --timeout` of a folder exited 1 and gave no reason while the keepers were down | fixed |
-| [B2640](b2640-ls-with-no-keeper-is-slow.md) | with no keeper, `ls` is slower than in release 0.1.0, and fails under a short `--timeout` | **open** |
+| [B2640](b2640-ls-with-no-keeper-is-slow.md) | with no keeper, `ls` was slower than in release 0.1.0, and failed under a short `--timeout` | fixed |
 | [B2641](b2641-status-forgets-an-unlisted-file.md) | after a rollback, `status` at times neither counted nor named a file that only a lying keeper took, and that has one slot left | fixed |
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |
 | [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchallenged for longer than a period while keepers are cut off | **open** |
@@ -720,17 +720,46 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
-| [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | **open** |
-| [B3394](b3394-a-refused-store-ends-a-pause-late.md) | a refused store can end one pause after its half minute | **open** |
+| [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | fixed |
+| [B3394](b3394-a-refused-store-ends-a-pause-late.md) | a refused store could end one pause after its half minute | fixed |
 | [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
-| [B3492](b3492-relays-that-never-answer-can-cost-a-minute.md) | relays that never answer now and then cost a store over 20 seconds, and its test then fails | **open** |
-| [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brings an ended group back | **open** |
-| [B3660](b3660-temporary-files-fill-the-hosts-that-a-store-needs.md) | in a small or uneven network, temporary files can leave no room for a permanent one | **open** |
+| [B3492](b3492-relays-that-never-answer-can-cost-a-minute.md) | relays that never answered now and then cost a store over 20 seconds | fixed |
+| [B3630](b3630-a-wrong-date-brings-an-ended-group-back.md) | with wrong dates, a shelf in the trash brought an ended group back | fixed |
+| [B3660](b3660-temporary-files-fill-the-hosts-that-a-store-needs.md) | in a small or uneven network, temporary files can leave no room for a permanent one | fixed |
 | [B3690](b3690-a-sum-outlasted-its-epoch.md) | a sum that was held back until a new epoch still made its slots held | fixed |
 | [B3691](b3691-a-broken-sum-forced-proofs-for-free.md) | a host that stalled or broke off its sum got Merkle proofs past the keeper's pacing | fixed |
 | [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | under sums, hosts that force Merkle proofs can put off their own challenges | **open** |
 | [B3693](b3693-the-tagged-share-stays-under-one.md) | the tagged share stays under 1 while files are being stored | **open** |
-| [B3694](b3694-tags-alone-prove-a-sparse-file.md) | a host's tags alone often prove a file that is nearly all zeros | **open** |
+| [B3694](b3694-tags-alone-prove-a-sparse-file.md) | a host's tags alone often proved a file with long runs of zeros | fixed |
 | [B3710](b3710-a-temporary-slot-passed-verify-for-a-permanent-one.md) | a temporary slot passed `verify --proofs-only` for a permanent one | fixed |
+| [B3830](b3830-a-long-tmpdir-hid-a-running-host.md) | `host status` took a running host to be stopped, if both its folder's path and `TMPDIR` were long | fixed |
+| [B3831](b3831-terms-took-a-gateway-past-its-bound.md) | a gateway passed 512 MiB on an object of 10,000 parts again | fixed |
+| [B3832](b3832-status-forgot-an-old-host.md) | `status` forgot a host that is too old, once it had lost its seats and its keeper had restarted | fixed |
+| [B3860](b3860-a-thiefs-order-was-not-recorded.md) | the drill's thief ended a temporary shelf by an order that was not recorded | fixed |
+| [B3890](b3890-drills-delayed-the-network-after-hosts-had-timed-it.md) | drills add their round trip after hosts have timed the network, so long ones give figures that are too low | **partly fixed** |
+| [B3910](b3910-a-spent-round-reads-its-whole-queue.md) | with a few keepers and hundreds of thousands of lost shelves, a storm healed more slowly than its hosts could | fixed |
+| [B3930](b3930-status-missed-a-host-that-is-too-old.md) | `status` once gave no warning of a running host that is too old | fixed |
+| [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | **open** |
+| [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files can be slower than in release 0.1 | **open** |
+| [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | in one run of the aged model, about one good host's shelves were moved | **open** |
+| [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
+| [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a repair is late if a recovery scan takes its full 20 minutes, and the free hosts lie or are slow | **open** |
+| [B3972](b3972-a-lost-catalog-forgets-a-hosts-downtime.md) | a lost catalog forgets that a host is mostly down, so its slots are repaired late | **open** |
+| [B3973](b3973-a-seat-goes-from-one-mostly-down-host-to-another.md) | when most hosts are mostly down, a seat can go from one of them to another | **open** |
+| [B3974](b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md) | a host that becomes very slow while all keepers are cut off from it can lose its seats | **open** |
+| [B3975](b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md) | two hostile hosts can fail a store, if one refuses its shelf and the other takes its place | **open** |
+| [B3976](b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md) | a liar whose ban waits keeps its slot of a file that a stolen key acknowledged, so that slot is not repaired | **open** |
+| [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before a guest that has not, so a repair can be late | **open** |
+| [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md) | liars whose bans wait for the admin can keep shelves moving without end | **open** |
+| [B3979](b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md) | the warning of a late repair can lapse as the lost host is declared gone | **open** |
+| [B3980](b3980-the-judge-dates-a-restart-by-its-end.md) | the drill's judge blames a host that was down for over an hour for keeping a vanished client's slot | **open** |
+| [B3981](b3981-the-judge-takes-a-silent-stray-for-the-holder.md) | the drill's judge takes a silent host with a stray shelf for a seat's holder | **open** |
+| [B3982](b3982-a-thiefs-order-that-half-failed-is-not-recorded.md) | the drill does not record a thief's order that a host carried out, but answered with an error | **open** |
+| [B3983](b3983-one-lucky-store-is-the-judges-witness.md) | the drill's judge takes one store that got through for a sign that the swarm had hosts for any | **open** |
+| [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a trickler's successor died at once | **open** |
+| [B4011](b4011-a-starved-drill-dates-repairs-late.md) | a starved drill dates repairs late, and then blames `status` | **open** |
+| [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | **open** |
+| [B4041](b4041-usage-omits-the-allowance.md) | `usage` does not show the allowance for temporary files | **open** |
+| [B4042](b4042-the-package-lacks-files-that-its-guides-name.md) | the Debian package lacked the README, and the alert rules that its guides link to | fixed |

@@ -18,7 +18,7 @@ The host's record in the catalog names the groups behind its count of lies, and 
 Up to three group IDs in the record of a host that has lied. A host that lies about only one or two shelves is never banned; it loses those shelves.
 
 ## Tests
-`TestLiesAboutOneShelfCountOnce` in `internal/keeper`.
+`TestLiesAboutOneShelfCountOnce` in `internal/keeper/tests/proofs`.
 
 ## Attacked
 A second model undid the fix and saw its test fail, and found no way round it by reading.

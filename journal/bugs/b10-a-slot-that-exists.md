@@ -32,7 +32,7 @@ While only one of several keepers answers, no trash goes. Trash that may be a la
 There are two new calls, and new fields in inventories and rebuild orders.
 
 ## Tests
-In `internal/keeper`: `TestSlotsInTheTrashAreRead`, `TestAFileIsRebuiltFromTheTrash`, `TestAShelfThatHasLostItsSeatIsRead`, `TestTheTrashOutlastsAShortGroup`,
+In `internal/keeper/tests/trash`: `TestSlotsInTheTrashAreRead`, `TestAFileIsRebuiltFromTheTrash`, `TestAShelfThatHasLostItsSeatIsRead`, `TestTheTrashOutlastsAShortGroup`,
 `TestARebuildUnderWayIsRead`, `TestABannedHostsLeftoverShelfIsRead`,
 `TestAnOpenGroupIsRecoveredFromTheTrash`, `TestAHostIsToldWhenTheSwarmCountsOnItsTrash`, `TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo`, `TestKSlotsThatAreSplitBetweenTwoCopiesGiveTheFileBack` and `TestTwoCopiesOfOneRootAreRebuiltFromEachOther`.
 Also `TestTheKeepersAreAskedAgainBeforeTheTrashGivesUpRoom` in `host`, `TestAnAnswerFitsItsLimitHoweverManySourcesAGroupHas` in `lookup`, `TestAShelfThatHasJustLostItsSeatStaysASource` in `repair`, and `TestAShelfThatIsNeededKeepsItsRoomInTheTrash` in `shelf`.

@@ -19,4 +19,4 @@ A keeper's read probes wait for a place of their own, and nothing ends them but 
 The budget is also [in parts](../a-keepers-calls-at-the-target.md#the-budget-of-calls), so that moves cannot crowd out pings and challenges. The same storm then took no seat, and recorded no offence.
 
 ## Tests
-`TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing` in `internal/keeper`.
+`TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing` in `internal/keeper/tests/proofs`.

@@ -18,7 +18,7 @@ A shelf still keeps its room, even from a rebuild, while its own seat is in doub
 the trash. A swarm with no other room needs more: `host status` says that the trash is needed, and `status` warns of the old loss.
 
 ## Tests
-In `internal/keeper`: `TestTrashThatNoSeatLacksGivesWayToARebuild`, which failed before, and `TestASecondCopyOfOneOfTheLastSlotsKeepsItsRoom`, which fails without the k other seats.
+In `internal/keeper/tests/trash`: `TestTrashThatNoSeatLacksGivesWayToARebuild`, which failed before, and `TestASecondCopyOfOneOfTheLastSlotsKeepsItsRoom`, which fails without the k other seats.
 In `shelf`: `TestAUsefulShelfOutlastsItsWeekAndIsTheLastToGiveWay`.
 
 ## Attacked

@@ -26,5 +26,5 @@ A duplicate whose copy is on a host that only this client cannot reach now alway
 If a client vanishes, or k hosts restart while it is still sending, they keep the try as before.
 
 ## Tests
-In `internal/keeper`: `TestATryThatAClientGaveUpLeavesNoCopyThoughAllHostsRestart`, `TestACopyIsPassedOverOnlyOnceTheClientsOwnChallengeHasFailed` and `TestSendersThatFinishTogetherMakeOneCopy`.
+In `internal/keeper/tests/store`: `TestATryThatAClientGaveUpLeavesNoCopyThoughAllHostsRestart`, `TestACopyIsPassedOverOnlyOnceTheClientsOwnChallengeHasFailed` and `TestSendersThatFinishTogetherMakeOneCopy`.
 In `internal/host`: `TestOnlyItsOwnOperatorDiscardsAnUpload`, and two cases of `TestNoOrderOrUploadHarmsAProvedSlot`.

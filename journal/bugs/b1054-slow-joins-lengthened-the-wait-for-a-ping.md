@@ -13,4 +13,4 @@ So any stranger could set it.
 A keeper waits three seconds at most.
 
 ## Tests
-`TestSlowJoinsDoNotLengthenAStoresWaitForASilentHost` in `internal/keeper` fails without the fix.
+`TestSlowJoinsDoNotLengthenAStoresWaitForASilentHost` in `internal/keeper/tests/store` fails without the fix.

@@ -25,9 +25,9 @@ hosts to be late by one grace, and not by the whole scan, to get junk into a lis
 A host that is leaving keeps its seats until the scan ends.
 
 ## Tests
-`TestRepairWaitsForARecoveryScanForOneGraceAtMost` in `keeper/scan_test.go`, with newcomers, mute strangers and restarts, and `TestNoDropIsOrderedDuringARecoveryScan` in `keeper/handover`.
+`TestRepairWaitsForARecoveryScanForOneGraceAtMost` in `keeper/tests/recovery/repair_during_scan_test.go`, with newcomers, mute strangers and restarts, and `TestNoDropIsOrderedDuringARecoveryScan` in `keeper/handover`.
 For what the attack found, `TestAHolderThatIsHeardDuringTheScanKeepsItsSeatThoughItsGroupSeemedBelowK` and `TestRepairGoesOnDuringAScanWhoeverDies` in
-`keeper/scan_test.go`, and `TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan` in `keeper/repair`.
+`keeper/tests/recovery/repair_during_scan_test.go`, and `TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan` in `keeper/repair`.
 
 ## Attacked
 A second model read the fix, undid it to see its test fail, and lost and restored catalogs under load with hosts away. Every file was repaired.

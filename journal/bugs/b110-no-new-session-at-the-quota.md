@@ -20,7 +20,7 @@ While several keepers have read-only sessions, each challenges every host. A dat
 Nothing is stored or repaired at the quota, as before: `status` says so, and the admin restarts the members.
 
 ## Tests
-`TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses` and `TestAtTheQuotaOfEtcdEveryKeeperThatLostItsSessionCountsLosses` in `internal/keeper`.
+`TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses` and `TestAtTheQuotaOfEtcdEveryKeeperThatLostItsSessionCountsLosses` in `internal/keeper/tests/keepers`.
 `TestACatalogThatIsTrulyFullGivesSessionsAfterARestart` in `keeper/catalog/quorum` fills a real etcd.
 
 ## Attacked

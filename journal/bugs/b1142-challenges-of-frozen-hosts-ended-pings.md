@@ -14,4 +14,4 @@ Its limits on connections came to all of its descriptors, and left out its calls
 Pings have a budget of their own, which ends none within two beats. The limits leave 1,300 descriptors over.
 
 ## Tests
-`TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing` in `internal/keeper`.
+`TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing` in `internal/keeper/tests/proofs`.

@@ -17,7 +17,7 @@ While a seat that has lost its whole shelf is waiting, the keeper also tries a s
 Up to 16 more files are read at each check of such a group, until its seats are filled.
 
 ## Tests
-`TestAFileThatHasKSlotsAgainIsRebuiltThoughAnotherOfItsGroupStaysLost` in `internal/keeper` failed 8 runs of 10 without the fix. Seed 94 passes with it.
+`TestAFileThatHasKSlotsAgainIsRebuiltThoughAnotherOfItsGroupStaysLost` in `internal/keeper/tests/repair` failed 8 runs of 10 without the fix. Seed 94 passes with it.
 
 ## Attacked
 A second model gave the file a hole and not a lost seat, with no free host, in four orders of events. Each time the hole was filled once the file had k slots again.

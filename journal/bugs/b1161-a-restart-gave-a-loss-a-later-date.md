@@ -15,4 +15,4 @@ The first write comes after 45 seconds (`DowntimeUnsaved` in `keeper/judge`). A 
 Two more writes to the catalog for a silence of between 45 and 150 seconds, and one more for a longer one.
 
 ## Tests
-`TestASilenceKeepsItsDateIfTheKeeperRestartsSoonAfterItBegins` in `internal/keeper`.
+`TestASilenceKeepsItsDateIfTheKeeperRestartsSoonAfterItBegins` in `internal/keeper/tests/proofs`.

@@ -16,4 +16,4 @@ The clock still runs then, so that dead hosts are given up. To stop it by that m
 Hosts that answer only probers ([B730](b730-hosts-that-answer-only-probers.md)) can put off their own verdict during a large loss. A shelf whose proof is overdue is replaced all the same.
 
 ## Tests
-`TestHostsThatAreDownDoNotHideThatAKeeperIsCutOffFromOthers` in `internal/keeper`.
+`TestHostsThatAreDownDoNotHideThatAKeeperIsCutOffFromOthers` in `internal/keeper/tests/members`.

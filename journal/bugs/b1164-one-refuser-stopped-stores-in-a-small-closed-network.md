@@ -19,6 +19,6 @@ On Linux a host whose disk is read-only also offers no room, so `status` no long
 An operator that can make hosts refuse can have them drawn last, but only where there was no other host for the seat.
 
 ## Tests
-`TestAGroupIsOpenedThoughNoSpareHostMayTakeARefusersSeat` and `TestAGroupIsOpenedThoughMostInvitedHostsRefuse` in `internal/keeper`.
+`TestAGroupIsOpenedThoughNoSpareHostMayTakeARefusersSeat` and `TestAGroupIsOpenedThoughMostInvitedHostsRefuse` in `internal/keeper/tests/store`.
 
 The case with eight read-only disks, which showed the bug in about one run of four, has since been run ten times on real processes. All 40 stores were acknowledged.

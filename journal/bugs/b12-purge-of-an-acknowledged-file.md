@@ -37,8 +37,8 @@ says `unavailable`. A group's record has two new keys.
 ## Tests
 `TestAPurgeThatHasBecomeUnsafeIsNotPassedOn` in `keeper/trash`, and `TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord` in `keeper/recovery`.
 For late hosts, `TestAFileWhoseWholeGroupComesAfterTheWordIsRepairedInFull` in `keeper/recovery`. For the trash, `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`, and `host/shelf/purged_test.go`.
-For the last stray, `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`.
-For rescues, `keeper/rescue_test.go`, `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and the last three of `keeper/recovery/unlisted_test.go`.
+For the last stray, `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper/tests/recovery`.
+For rescues, `keeper/tests/recovery/rescue_test.go`, `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper/tests/recovery`, and the last three of `keeper/recovery/unlisted_test.go`.
 
 ## Attacked
 A second model ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file

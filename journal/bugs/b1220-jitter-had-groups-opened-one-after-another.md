@@ -15,5 +15,5 @@ A client still avoids a host that it finds silent itself.
 We did not choose to settle for an open group whenever one had just been opened. A host that left in those seconds would then stall every store.
 
 ## Tests
-`TestHostsThatJitterCostFewGroupsAndASilentOneIsStillPassedOver`, in `internal/keeper`. One keeper opened 12 to 16 groups in 40 s without the fix, and five at most with it.
+`TestHostsThatJitterCostFewGroupsAndASilentOneIsStillPassedOver`, in `internal/keeper/tests/store`. One keeper opened 12 to 16 groups in 40 s without the fix, and five at most with it.
 In a like trial with five offers a second, their p90 fell from 1.8 and 3.2 s to under 0.1 s. Fake time never showed a median of 8 s, and the large storm has not been run again.

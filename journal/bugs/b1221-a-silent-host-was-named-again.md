@@ -13,4 +13,4 @@ The keeper then named it again while its own ping was still out, and the client 
 Before it names a host that the operator would avoid, the keeper waits for the pings that it has sent to those hosts. Other stores do not wait meanwhile.
 
 ## Tests
-`TestHostsThatTheClientFoundSilentFirstAreNotNamedAgain`, in `internal/keeper`, failed five times in six without the fix.
+`TestHostsThatTheClientFoundSilentFirstAreNotNamedAgain`, in `internal/keeper/tests/store`, failed five times in six without the fix.

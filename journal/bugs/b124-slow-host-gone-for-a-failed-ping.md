@@ -22,7 +22,7 @@ When it first turns slow, it has only those that are sent early enough to be ans
 A host that accepts pings and answers none has up to 11 open, not 4.
 
 ## Tests
-`TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper`. Both of its cases failed before their fixes.
+`TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper/tests/long`. Both of its cases failed before their fixes.
 
 ## Attacked
 A model that tested repair, and wrote none of the code, saw the test fail with each half of the fix taken out. Hosts whose links came and went, and so answered late, were not declared gone for silence, but see [B241](b241-outages-count-as-failed-reads.md).

@@ -21,7 +21,7 @@ A rebuild order and a host's saved state each have a new field. Such a host need
 over until one of those seats moves ([B344](b344-two-hosts-wait-for-each-other.md)). A host that loses its saved state forgets which shelf came second.
 
 ## Tests
-`TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper`, `TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone` in `internal/host`, and
+`TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper/tests/repair`, `TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone` in `internal/host`, and
 `TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged` in `e2e`.
 
 ## Attacked

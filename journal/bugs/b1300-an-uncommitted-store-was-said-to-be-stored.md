@@ -12,4 +12,4 @@ A client challenges some hosts before it asks for the commit. A failure there sh
 It now says "host Y did not prove its slot", and names the keeper only if that had called the file stored (`client/upload/confirm.go`).
 
 ## Tests
-`TestAStoreThatWasNeverCommittedDoesNotSayThatAKeeperCalledItStored`, in `internal/keeper`.
+`TestAStoreThatWasNeverCommittedDoesNotSayThatAKeeperCalledItStored`, in `internal/keeper/tests/store`.

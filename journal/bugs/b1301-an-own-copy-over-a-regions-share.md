@@ -14,4 +14,4 @@ In a group that is one operator's own, it counts any region that is over its sha
 Other groups keep the higher bar. Shares change as hosts come and go, a late repair may exceed one, and no good shelf is moved out of a region. So in a large swarm that warning would never end.
 
 ## Tests
-`TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions`, in `internal/keeper`, now also waits for the warning.
+`TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions`, in `internal/keeper/tests/store`, now also waits for the warning.

@@ -13,4 +13,4 @@ The drill stores about a group's worth at each keeper before its flood, so it wa
 While no host has such a shelf, the link is the median of the machines (`placement.DownLink`). Whoever has most of the machines can then slow each keeper to a ticket a second, until a group is sealed.
 
 ## Tests
-`TestAFloodWaitsForTheLinksBeforeAnyGroupIsSealed`, in `internal/keeper`. Without the fix, all 30 of its offers get their tickets at once.
+`TestAFloodWaitsForTheLinksBeforeAnyGroupIsSealed`, in `internal/keeper/tests/store`. Without the fix, all 30 of its offers get their tickets at once.

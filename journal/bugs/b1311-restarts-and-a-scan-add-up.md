@@ -21,4 +21,4 @@ The scan is as long as it was. A shorter one would take seats from slow hosts th
 The break is measured by the wall clock. One that is wrong costs the old delay or, if it hides a long break, joins two confirmed silences into one. So does a return that lies wholly within a break of under 75 s ([B2051](b2051-two-silences-are-taken-for-one.md)). Neither blames the host.
 
 ## Tests
-`TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` and `TestTwoSilencesWithAnUnseenReturnBetweenThemAreNotTakenForOne` in `internal/keeper`.
+`TestRestartsOfTheKeeperDoNotPutOffTheVerdictOnADeadHost` and `TestTwoSilencesWithAnUnseenReturnBetweenThemAreNotTakenForOne` in `internal/keeper/tests/repair`.

@@ -17,4 +17,4 @@ If it went by the last proof, nearly every storm would raise the alert of a late
 Any repair that has not ended 7½ minutes after its host left brings this warning, so most storms do.
 
 ## Tests
-`TestStatusWarnsThatAGoneHostsSlotsMayHaveBeenLostForADeadline` in `internal/keeper`.
+`TestStatusWarnsThatAGoneHostsSlotsMayHaveBeenLostForADeadline` in `internal/keeper/tests/repair`.

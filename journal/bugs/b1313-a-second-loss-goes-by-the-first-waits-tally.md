@@ -15,4 +15,4 @@ Stores went by the seats of the last complete catalog, which a tally keeps until
 They go by the [witnesses](../witnesses-of-each-write.md), who are replaced during a wait too. The tally passes them on to the next catalog.
 
 ## Tests
-`TestARestartInARecoveryDoesNotMakeStoresWaitForHostsThatWereReplaced` in `internal/keeper`.
+`TestARestartInARecoveryDoesNotMakeStoresWaitForHostsThatWereReplaced` in `internal/keeper/tests/witnesses`.

@@ -23,7 +23,7 @@ Four bytes a record, and a catalog from before this change counts as damaged. A 
 Damage to another kind of record while etcd runs is only logged, and lasts until that member restarts.
 
 ## Tests
-`keeper/damage_test.go`. The first runs real etcd.
+`keeper/tests/recovery/damaged_catalog_test.go`, `keeper/tests/realtime/etcd_test.go`. The first runs real etcd.
 
 ## Attacked
 A second model undid each of the three parts, and saw its test fail. The first case, run again on real processes, held.

@@ -16,4 +16,4 @@ A first attempt let an invited host's shelf count under any code, and was taken 
 and if that shelf was heard first after a lost catalog, the group kept the false code. It also did nothing for an open network.
 
 ## Tests
-`TestOverrulingForgetsNoCode` in `cli`, `TestASetThatHasLostACodeGetsItBack` in `admin`, and `TestShelvesOfACodeThatTheSetLacksAreWarnedOfUntilItIsBack` in `keeper`. The finder's script now holds.
+`TestOverrulingForgetsNoCode` in `cli`, `TestASetThatHasLostACodeGetsItBack` in `admin`, and `TestShelvesOfACodeThatTheSetLacksAreWarnedOfUntilItIsBack` in `keeper/tests/recovery`. The finder's script now holds.

@@ -12,7 +12,7 @@ A version points at the listing's tree, and a copy at its source's bytes, withou
 Before each version, `put --name` reads all of the listing that a restore of each new path would. That costs one call to a keeper for each version, and those nodes.
 
 ## Tests
-`TestNoFileIsRemovedIntoANameWhoseListingIsLost` in `internal/keeper` fails without the fix.
+`TestNoFileIsRemovedIntoANameWhoseListingIsLost` in `internal/keeper/tests/names` fails without the fix.
 
 ## In the S3 front
 `Name.Apply` has the hosts prove any content that its client did not upload, so a copy of a lost object gets 503. A copy now waits for those proofs: `TestInterruptedWrites`.

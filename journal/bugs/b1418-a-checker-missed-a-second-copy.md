@@ -21,4 +21,4 @@ On real processes, `holdfast inspect` read every disk straight after each acknow
 The original records were not at hand, so that this explains each of the 23 is inferred. The product was not changed.
 
 ## Tests
-`TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain` in `keeper` covers the store.
+`TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain` in `keeper/tests/store` covers the store.

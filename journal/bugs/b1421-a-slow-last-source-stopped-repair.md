@@ -25,4 +25,4 @@ At first the next seat began as soon as the first shelf was finished. It then re
 - Keepers do not share a source out among themselves, so each may have one rebuild on it.
 
 ## Tests
-`TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow` and `TestARebuildThatAdvancesIsNotGivenUp` in `internal/keeper`.
+`TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow` and `TestARebuildThatAdvancesIsNotGivenUp` in `internal/keeper/tests/repair`.

@@ -19,4 +19,4 @@ A stray serves nobody while it is handed over. A successor that has all the slot
 A handover that its keeper's restart cuts off still begins again, a period later.
 
 ## Tests
-`TestAShelfIsHandedOverToASuccessorThatProvesSlowly` in `internal/keeper`, and `TestAHandoverIsCalledOffWhenItsGroupLosesASeat` in `handover`.
+`TestAShelfIsHandedOverToASuccessorThatProvesSlowly` in `internal/keeper/tests/repair`, and `TestAHandoverIsCalledOffWhenItsGroupLosesASeat` in `handover`.

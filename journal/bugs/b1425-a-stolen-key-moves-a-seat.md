@@ -24,5 +24,5 @@ So the fix must be in what a keeper believes of one host's mark, against its wit
 And after a true restore the seat would stay with an old holder on its own word, though it had lost the seat for a lie, and the true holder would be robbed. It was not kept.
 
 ## Tests
-`TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper` is expected to fail. Without the label its restart moves no seat.
+`TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper/tests/members` is expected to fail. Without the label its restart moves no seat.
 The judge has no excuse for this, so a seed with `thief-orders` and a keeper's restart can fail again.

@@ -29,7 +29,7 @@ Two later runs had four cores of a machine with a load of over 100:
   From 550 to 1,300 reads were open then, and almost none ended in the seven seconds after the hosts woke. We could not tell a queue in the client from want of processor.
   That run also broke `repaired` (by 0.3 s), `counted` and `overload` once each, which we did not trace. The last was a store whose connection to the gateway closed with no answer.
 
-Seeds 181001, 181002 and 181005 showed the like in [the last check](../the-last-check.md#the-drill).
+Seeds 181001, 181002 and 181005 showed the like in [the last check](../the-last-check.md#the-drill). So did 9400102, 9400107 and 9400116 in [the check of release 0.2](../checking-release-0.2.md#the-drill).
 
 ## The first run, staged again
 On real processes, with 30 hosts, the default code and a deadline of 120 s, we overwrote the shelves of 16 hosts. Three others had `--up 2mbit`, and lost some of their packets each way. Six files of up to 3 MB were read through the gateway for 130 s.

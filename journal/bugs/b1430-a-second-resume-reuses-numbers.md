@@ -18,4 +18,4 @@ An entry has a fixed length, so a long number takes the bits that its size and s
 A new kind of entry, protocol 3, and `uint64` in the Go package. A reader with no keeper asks for up to 4,294 more IDs. A forgotten resume may now lie above the head, and is then read as `NAME@N.ROOT`.
 
 ## Tests
-`TestAResumeDoesNotTakeTheNumbersOfAForgottenOne` and `TestAResumedNameIsFoundWithNoKeeper` in `internal/keeper`, and `number_test.go` in `internal/format/slot`.
+`TestAResumeDoesNotTakeTheNumbersOfAForgottenOne` and `TestAResumedNameIsFoundWithNoKeeper` in `internal/keeper/tests/names`, and `number_test.go` in `internal/format/slot`.

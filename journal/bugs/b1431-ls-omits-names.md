@@ -12,4 +12,4 @@ The list asked the shelves only in a lost catalog, and what a read found there w
 The list asks after any start from disks, which costs one reading of the packing lists. A found version is saved in the head, and `status` warns.
 
 ## Tests
-`TestANameThatABriefRollbackForgotIsListedAndRemembered` in `internal/keeper`.
+`TestANameThatABriefRollbackForgotIsListedAndRemembered` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ A head was also believed while etcd had not restarted since its write.
 One function counts losses, and a head is believed only under its own. Names now need their resume right after `end-wait --yes` or `purge --absent`.
 
 ## Tests
-`TestAPlainRestartChangesNoAnswer` in `internal/keeper`.
+`TestAPlainRestartChangesNoAnswer` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ Its mark, of an earlier generation of the lost catalog, counted as a second loss
 A mark from before a generation that is known to be lost is no news.
 
 ## Tests
-`TestAHostThatComesLateDoesNotUndoARecovery` in `internal/keeper`.
+`TestAHostThatComesLateDoesNotUndoARecovery` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ A write must read the head, and a resume acted only on a lost catalog.
 A resume reads the whole listing, and passes over a version once the keepers call it or a node lost. While its hosts may only be restarting, the resume is `unavailable`.
 
 ## Tests
-`TestANameWhoseLatestVersionIsLostCanBeResumed` in `internal/keeper`.
+`TestANameWhoseLatestVersionIsLostCanBeResumed` in `internal/keeper/tests/names`.

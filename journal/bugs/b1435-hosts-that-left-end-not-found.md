@@ -12,4 +12,4 @@ In a swarm with no seats, every host that had not been given up was a witness, l
 Only hosts in good standing are [witnesses](../witnesses-of-each-write.md). `host leave` waits until the host is none, and `status` is `sure` only while they answer.
 
 ## Tests
-`TestHostsThatLeaveAnEmptySwarmDoNotEndNotFound` in `internal/keeper`.
+`TestHostsThatLeaveAnEmptySwarmDoNotEndNotFound` in `internal/keeper/tests/witnesses`.

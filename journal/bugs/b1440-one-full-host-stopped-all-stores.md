@@ -16,4 +16,4 @@ Load and an operator's word loosen nothing. `status` warns of the limits that ar
 Such groups are less widely spread. Seats on one machine move apart when there is room again, and those in one region do not.
 
 ## Tests
-`TestAFullHostThatEveryGroupWouldNeedStopsNoStore` in `keeper` fails without the fix. `TestFullHostsLetNoMachineTakeAFileWithIt` guards the bound.
+`TestAFullHostThatEveryGroupWouldNeedStopsNoStore` in `keeper/tests/store` fails without the fix. `TestFullHostsLetNoMachineTakeAFileWithIt` guards the bound.

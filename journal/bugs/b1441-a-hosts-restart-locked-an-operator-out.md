@@ -15,4 +15,4 @@ It is charged only with a ticket. To bound the records that failed tries leave, 
 Stores that need that host resume up to a beat later.
 
 ## Tests
-`TestAnOperatorIsNotChargedForGroupsThatAHostFailedToOpen` in `keeper` fails without the fix.
+`TestAnOperatorIsNotChargedForGroupsThatAHostFailedToOpen` in `keeper/tests/store` fails without the fix.

@@ -20,4 +20,4 @@ Two calls to each keeper and one more read of the head, for such a batch. Other 
 A commit that was already under way can still overtake the first in the queue, once. Keepers of protocol 2 have no queue.
 
 ## Tests
-`TestASlowWriterGetsItsTurnBesideASteadyOne`, `TestAStuckWriterLosesItsTurn` and `TestALargeBatchPaysForNoLostRace` in `internal/keeper`.
+`TestASlowWriterGetsItsTurnBesideASteadyOne`, `TestAStuckWriterLosesItsTurn` and `TestALargeBatchPaysForNoLostRace` in `internal/keeper/tests/names`.

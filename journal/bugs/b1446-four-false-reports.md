@@ -17,4 +17,4 @@ Models that tested the keepers, and checked a record of requests, found these on
 A probe of `/readyz` may take one read of etcd. Just after a quorum is lost, its 503 can take three seconds.
 
 ## Tests
-`truereports_test.go` and `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted`, in `keeper`.
+`keeper/tests/status/keepers_test.go`, and `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted`, in `keeper/tests/reads`.

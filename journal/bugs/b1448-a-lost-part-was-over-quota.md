@@ -12,4 +12,4 @@ An offer counts the bytes that follow it, so that a file over the quota uses non
 After such a refusal, the client looks up the next part and the last. If the swarm has either, it looks up the rest, and offers again without those that are known. A refusal now costs two parts' reads.
 
 ## Tests
-`TestALostPartNeedsOnlyItsOwnRoomInTheQuota` in `internal/keeper`.
+`TestALostPartNeedsOnlyItsOwnRoomInTheQuota` in `internal/keeper/tests/store`.

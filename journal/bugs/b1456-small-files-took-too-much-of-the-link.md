@@ -13,4 +13,4 @@ The files of one pack are restored together. Every byte that arrives on a connec
 To hold back the connections themselves would make hosts seem slow. The same restore then put 4.2 Mbit/s on the loopback, which counts packets' headers and both directions too.
 
 ## Tests
-`TestTheFilesOfOnePackAreRestoredTogether` in `internal/keeper`, and `TestTinyFilesKeepToTheRate` in `client`.
+`TestTheFilesOfOnePackAreRestoredTogether` in `internal/keeper/tests/names`, and `TestTinyFilesKeepToTheRate` in `client`.

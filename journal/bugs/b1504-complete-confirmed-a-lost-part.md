@@ -19,4 +19,4 @@ The wait is now met as Amazon meets it. After ten seconds, the Complete of an up
 Hosts read all of an upload once more at its Complete. A caller that uses no S3 library must read the body of such an answer, as it must at Amazon.
 
 ## Tests
-`TestInterruptedWrites/copy_of_a_lost_object` and `TestACompleteOutlastsItsCallersTimeout` in `s3`. `TestAJoinedContentWithALostPartIsNotWritten` and `TestALargeJoinedContentWithALostPartIsNotWritten` in `internal/keeper`.
+`TestInterruptedWrites/copy_of_a_lost_object` and `TestACompleteOutlastsItsCallersTimeout` in `s3`. `TestAJoinedContentWithALostPartIsNotWritten` and `TestALargeJoinedContentWithALostPartIsNotWritten` in `internal/keeper/tests/names`.

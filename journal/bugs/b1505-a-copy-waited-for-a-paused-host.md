@@ -12,4 +12,4 @@ The proof of a copy's source waited for every holder, though it needs only k.
 It waits for no more than k.
 
 ## Tests
-`TestACopyDoesNotWaitForASilentHolder` in `internal/keeper`.
+`TestACopyDoesNotWaitForASilentHolder` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ A copy's proof of its source also looked for hidden damage, which means reading 
 Only `verify` does that.
 
 ## Tests
-`TestACopyDownloadsNoSlotOfAHostThatGivesNoFingerprint` in `internal/keeper`.
+`TestACopyDownloadsNoSlotOfAHostThatGivesNoFingerprint` in `internal/keeper/tests/proofs`.

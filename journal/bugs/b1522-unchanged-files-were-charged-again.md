@@ -20,7 +20,7 @@ A large file is proved before any store, so it makes no difference whether the k
 While hosts come and go, a `put` of many unchanged files will often exit 5. A large file that has changed, and kept its size, is read once more.
 
 ## Tests
-`TestUnchangedFilesAreNotSentAgainForOneAbsentHost`, `TestUnchangedFilesUnderRepairAreKeptAndHoldUpNoOthers` and `TestAnUnchangedFileThatCannotBeReadIsSentAgain` in `internal/keeper`.
+`TestUnchangedFilesAreNotSentAgainForOneAbsentHost`, `TestUnchangedFilesUnderRepairAreKeptAndHoldUpNoOthers` and `TestAnUnchangedFileThatCannotBeReadIsSentAgain` in `internal/keeper/tests/names`.
 
 ## What is left
 A pipe cannot be tried again later ([B2199](b2199-a-piped-put-stored-an-empty-file.md)), and a `put` with no name, or under a new path, knows of no earlier store. These are sent again, and nothing is lost.

@@ -15,4 +15,4 @@ The wait for one answer ends after half of the time that is left, if other hosts
 A host that needs over half of the timeout counts as silent, so such a run exits 1 and not 0.
 
 ## Tests
-`TestOneSilentHolderLeavesTimeToVerifyAFile` in `internal/keeper`.
+`TestOneSilentHolderLeavesTimeToVerifyAFile` in `internal/keeper/tests/names`.

@@ -19,4 +19,4 @@ The host's record now has its whole `judge.Spell`: the date of the first of a ru
 Up to three more writes to the catalog for an outage of over 150 s.
 
 ## Tests
-`TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting` and `TestALossAgesWhileTheOnlyHostIsMostlyDownAndTheKeeperKeepsRestarting` in `internal/keeper`.
+`TestALossAgesWhileNoHostAnswersAndTheKeeperKeepsRestarting` and `TestALossAgesWhileTheOnlyHostIsMostlyDownAndTheKeeperKeepsRestarting` in `internal/keeper/tests/repair`.

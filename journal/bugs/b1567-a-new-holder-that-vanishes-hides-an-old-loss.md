@@ -15,4 +15,4 @@ Every repair of a lost shelf keeps its date in the group's record. The loss is o
 About 25 bytes in the record of a group that has been repaired. Each repair removes the dates that are a deadline old.
 
 ## Tests
-`TestALossKeepsItsDateIfItsNewHolderVanishesAtOnce` in `internal/keeper`.
+`TestALossKeepsItsDateIfItsNewHolderVanishesAtOnce` in `internal/keeper/tests/repair`.

@@ -12,4 +12,4 @@ The list did not consider unheard hosts.
 Until `end-wait`, while k or more hosts are unheard, the names that were found come with an error.
 
 ## Tests
-`TestAListOfNamesIsAnErrorWhileHostsMayHaveOthers` in `internal/keeper`.
+`TestAListOfNamesIsAnErrorWhileHostsMayHaveOthers` in `internal/keeper/tests/names`.

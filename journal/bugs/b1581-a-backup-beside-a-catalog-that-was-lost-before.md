@@ -12,4 +12,4 @@ A lost catalog counted a new loss only if it had restarted since the last. But a
 A later generation's mark is a new loss if the host had already shown this catalog its shelves.
 
 ## Tests
-`TestANameThatABackupHasWrittenNeedsAResumeThoughTheCatalogWasLostBefore` in `internal/keeper`.
+`TestANameThatABackupHasWrittenNeedsAResumeThoughTheCatalogWasLostBefore` in `internal/keeper/tests/witnesses`.

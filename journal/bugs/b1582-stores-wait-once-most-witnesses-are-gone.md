@@ -17,7 +17,7 @@ But a keeper that had been replaced acknowledged a file (`TestAReplacedKeeperAck
 With exactly half gone, stores go on and names wait ([B1692](b1692-guests-do-not-keep-names-going.md)).
 
 ## Tests
-`TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper` has the expected failure, and so has `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin`.
+`TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper/tests` has the expected failure, and so has `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin`.
 The other tests that had been changed for it [have their old steps back](../taking-back-excuses.md#the-tests-that-the-witnesses-had-loosened).
 
 ## What to do

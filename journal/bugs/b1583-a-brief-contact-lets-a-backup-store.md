@@ -13,4 +13,4 @@ Keepers that fear a rival have half of the [witnesses](../witnesses-of-each-writ
 The fear ends with the wait for hosts. From then on only the mark that each store saves guards against a rival, whose answers may be four beats old.
 
 ## Tests
-`TestABackupStoresNothingUntilItsWitnessesHaveHadItsMarkForAWhile` in `internal/keeper`.
+`TestABackupStoresNothingUntilItsWitnessesHaveHadItsMarkForAWhile` in `internal/keeper/tests/witnesses`.

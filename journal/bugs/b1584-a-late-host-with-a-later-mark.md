@@ -13,4 +13,4 @@ A tally says when its catalog last went back. A mark is no new loss if its host'
 Either alone would do in most cases, but clocks can be wrong, and a backup's witnesses may have been replaced on the admin's word.
 
 ## Tests
-`TestALateHostThatAloneHeardOfTheLastGenerationsDoesNotUndoARecovery` in `internal/keeper`.
+`TestALateHostThatAloneHeardOfTheLastGenerationsDoesNotUndoARecovery` in `internal/keeper/tests/names`.

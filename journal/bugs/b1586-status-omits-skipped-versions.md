@@ -12,4 +12,4 @@ Keepers looked for such versions only in a catalog that had been lost or restart
 They always look.
 
 ## Tests
-`TestANameWhoseLatestVersionIsLostCanBeResumed` in `internal/keeper`.
+`TestANameWhoseLatestVersionIsLostCanBeResumed` in `internal/keeper/tests/names`.

@@ -19,10 +19,10 @@ A witness checks one more signature for each batch of stores. The file that it s
 A page holds 200 operators, so beyond about 10,000 in all the smallest users are left out.
 
 ## Tests
-`TestAQuotaOutlastsTheCatalog` in `internal/keeper`. The drill's excuse for this bug, and its option `--known`, are gone.
+`TestAQuotaOutlastsTheCatalog` in `internal/keeper/tests/recovery`. The drill's excuse for this bug, and its option `--known`, are gone.
 
 ## What is left
 A model that wrote none of the fix reopened this. An operator that its page leaves out loses its count, and any quota that was set later than its key (P62).
 Pages without a limit were tried, and passed the test. But with its page padded to as many as 50,000 lines, the witnesses saved no mark, which would stop all stores.
 A line has up to 66 bytes, and a ping 2 MB. Pages would need calls and files of their own.
-Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper`.
+Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper/tests/recovery`.

@@ -12,7 +12,7 @@ The host has no offence recorded, and keeps each shelf until it has challenged a
 ## Why it is no limit
 It was called one, since keepers see the same whether their network is broken, or those hosts have deleted their slots and answer only other hosts' pings. In the second case P4 wants the slots rebuilt.
 A second model found that they see the same only because a prober is asked for nothing but a ping. It could carry a challenge as well. A proof is checked against the file's root, so a prober cannot forge one, and a host without its slot cannot give one.
-Whether such a host serves readers could be asked of its group's other hosts, as `audit/witnesses.go` does already.
+Whether such a host serves readers could be asked of its group's other hosts, as `audit/probers.go` does already.
 
 Where no host in the keepers' reach can reach it either, a host cannot be told from a dead one, and must be replaced.
 
@@ -22,4 +22,4 @@ But with two keepers cut off from most hosts, an honest host got offences for st
 To excuse those reads would let a host that serves no reader keep its seats for good. So it was not kept.
 
 ## Tests
-In `internal/keeper`, `TestAHostThatOnlyOtherHostsCanReachKeepsItsSeat` is expected to fail. `TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing` shows that nothing worse happens.
+In `internal/keeper/tests/members`, `TestAHostThatOnlyOtherHostsCanReachKeepsItsSeat` is expected to fail. `TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing` shows that nothing worse happens.

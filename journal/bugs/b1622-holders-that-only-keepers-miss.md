@@ -20,4 +20,4 @@ Otherwise, and until they have answered, it says `unavailable`. Their word chang
 Five calls for each gone host in 30 s, until its shelves have moved. Liars that hold most seats can make a lost file `unavailable`, and so can a keeper of 0.1.0 that looks after its hosts.
 
 ## Tests
-`TestAShelfIsRebuiltFromHoldersThatOnlyOtherHostsReach` in `internal/keeper`.
+`TestAShelfIsRebuiltFromHoldersThatOnlyOtherHostsReach` in `internal/keeper/tests/members`.

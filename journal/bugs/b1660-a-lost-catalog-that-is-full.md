@@ -16,4 +16,4 @@ At first it did so only for unknown files. Seed 50588 then still failed, since i
 In that state a look-up makes one call to each such host. One look-up does so at a time.
 
 ## Tests
-`TestALostCatalogThatIsFullStillSaysWhereAFileIs` in `internal/keeper`, and both seeds.
+`TestALostCatalogThatIsFullStillSaysWhereAFileIs` in `internal/keeper/tests/recovery`, and both seeds.

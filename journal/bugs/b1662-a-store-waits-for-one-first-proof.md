@@ -11,4 +11,4 @@ A fault may cost time (P9), and P123 asks that one silent host fails no store an
 A second model suspected that a store with no deadline would fail, since its patience is half a minute too (P198). It does not: on fake time it was acknowledged after 30.07 s.
 
 ## Tests
-`TestAHostThatGoesSilentBeforeItsFirstProofFailsNoStore` in `internal/keeper`.
+`TestAHostThatGoesSilentBeforeItsFirstProofFailsNoStore` in `internal/keeper/tests/store`.

@@ -13,7 +13,7 @@ We turned off the code that looks for whole files, so that every large file is s
 and the two tests of that failed. That breaks P26 and P110 where they now hold, so the code stays. To hold back 4 GiB would break P119.
 
 ## Tests
-Expected failure: `TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream` in `internal/keeper`.
+Expected failure: `TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream` in `internal/keeper/tests/store`.
 
 ## Known issue
 Give `put` the file's path. The second copy costs room and quota, and harms nothing.

@@ -16,7 +16,7 @@ But six simulator seeds of six broke `repaired` under `host-mostly-down`, with s
 Its shelves are now [standbys](../standbys.md), so it can get a seat back later with no transfer. It still loses the seat first.
 
 ## Tests
-Expected failure: `TestAHostThatIsAlwaysBackWithinTheGraceKeepsItsSeat` in `internal/keeper`.
+Expected failure: `TestAHostThatIsAlwaysBackWithinTheGraceKeepsItsSeat` in `internal/keeper/tests/members`.
 
 ## Known issue
 The host is not banned, and gets new shelves once it stays up.

@@ -24,4 +24,4 @@ Keeping wins. `status` counts such slots as `slots_unlisted`, and the admin's `p
 We first made this argument for every restart. A second model showed that it holds only for a kill.
 
 ## Tests
-`TestAVanishedClientsSlotIsFreedThoughItsHostRestarts` in `internal/keeper` failed without the fix. `TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot` and `TestAPurgeFreesTheVanishedClientsSlotThatAKillHasKept` are the two histories.
+`TestAVanishedClientsSlotIsFreedThoughItsHostRestarts` in `internal/keeper/tests/store` failed without the fix. `TestAHostThatIsRestoredToBeforeAProofKeepsTheSlot` and `TestAPurgeFreesTheVanishedClientsSlotThatAKillHasKept` are the two histories.

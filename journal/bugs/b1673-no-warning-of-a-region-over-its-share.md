@@ -14,4 +14,4 @@ A move under a looser limit on regions than the ideal marks the group's record. 
 We first warned of every group over a share. That was not kept: shares follow the swarm, so groups that were placed rightly would raise it whenever a region shrank. A store under looser limits has its own warning, while those last.
 
 ## Tests
-`TestStatusWarnsOfARegionThatARepairPutOverItsShare` in `internal/keeper`.
+`TestStatusWarnsOfARegionThatARepairPutOverItsShare` in `internal/keeper/tests/long`.

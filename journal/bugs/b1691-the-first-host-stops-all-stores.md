@@ -14,4 +14,4 @@ That is the cause of [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md),
 The first list waits until it would have n hosts, the catalog is founded, or a store needs it. From then on B1582 applies.
 
 ## Tests
-`TestAHostThatJoinsFirstAndStopsHoldsUpNoStore` in `internal/keeper`.
+`TestAHostThatJoinsFirstAndStopsHoldsUpNoStore` in `internal/keeper/tests/witnesses`.

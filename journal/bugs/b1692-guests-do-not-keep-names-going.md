@@ -34,7 +34,7 @@ That is [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) again, so it w
 Only new keepers that refuse names for good without a majority, whatever the admin says, would make the rule safe. A network could then not outlive half of its hosts.
 
 ## Tests
-`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper` is the expected failure. `TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest` has the history that a fix must not get wrong.
+`TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper/tests` is the expected failure. `TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest` has the history that a fix must not get wrong.
 
 ## Known issue
 If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.

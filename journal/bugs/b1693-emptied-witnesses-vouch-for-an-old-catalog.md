@@ -17,4 +17,4 @@ A witness with no tally and no old shelf is not heard. It is given a tally only 
 After a restart of all keepers, a witness with an empty disk counts as away. If too few others are left, names wait for `end-wait --yes`.
 
 ## Tests
-`TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog` in `internal/keeper`.
+`TestWitnessesWithEmptyDisksDoNotVouchForAnOldCatalog` in `internal/keeper/tests/witnesses`.

@@ -20,7 +20,7 @@ More writes to the catalog for hosts that are late. While no keeper stays for it
 The other way round, a staller that also answers no ping within a keeper's life cannot be told from a slow host, and keeps its seats until one keeper stays for a grace. `status` warns that its proofs are overdue.
 
 ## Tests
-`TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting` and `TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting` in `internal/keeper`.
+`TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting` and `TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting` in `internal/keeper/tests/proofs`.
 `TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting` guards the other side.
 
 ## Attacked

@@ -12,4 +12,4 @@ Found by a model that reviewed the known bugs, on fake time. The old keeper had 
 Both need a quorum of the [witnesses](../witnesses-of-each-write.md), which has the cost. An old keeper that still has that quorum is [B21](b21-second-catalog.md).
 
 ## Tests
-`TestAReplacedKeeperGivesNoOldVersionForTheLatest` and `TestOnlyOneOfTwoCatalogsCreatesAKey` in `internal/keeper`.
+`TestAReplacedKeeperGivesNoOldVersionForTheLatest` and `TestOnlyOneOfTwoCatalogsCreatesAKey` in `internal/keeper/tests/names`.

@@ -11,7 +11,8 @@ Each run took hundreds of cores, so no test shows this.
 The first was probably etcd waiting behind its own keeper's tasks. In the second a worker had fewer idle connections than hosts, and spent 39% of its time dialling.
 
 ## Fix
-Each keeper tries the members in an order of its own, and [members stay in reserve](../members-in-reserve.md). Nothing has been done about the connections.
+Each keeper tries the members in an order of its own, and [members stay in reserve](../members-in-reserve.md). A worker now keeps a connection to each of its own hosts.
+In [three more storms](../where-the-keepers-time-goes.md#the-question-again), begun after the first proofs, the p99 was 7 to 15 s and the longest store took 44 s. A storm during first proofs has not been run again.
 
 ## Known issue
-In so large a network, give each plain keeper well under 3,000 hosts, and expect slow stores until a storm has healed.
+In so large a network, expect stores to take seconds until a storm has healed, and perhaps minutes just after a lost catalog.

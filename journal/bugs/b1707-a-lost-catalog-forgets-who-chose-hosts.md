@@ -17,4 +17,4 @@ Labels and seals name the operator that had a say, and a recovery takes that fro
 If the catalog is lost between a swap and the seal, only the new host's label tells of the swap.
 
 ## Tests
-`TestALostCatalogSharesNoCopyWhoseHostsAnOperatorChose` and `TestNoLabelGivesAHostTheAgeThatItEarnedAsAGuest` in `internal/keeper`.
+`TestALostCatalogSharesNoCopyWhoseHostsAnOperatorChose` and `TestNoLabelGivesAHostTheAgeThatItEarnedAsAGuest` in `internal/keeper/tests/recovery`.

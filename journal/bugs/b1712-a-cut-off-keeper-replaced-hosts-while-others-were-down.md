@@ -14,4 +14,4 @@ The keeper withheld its verdict on those hosts, but their open challenges still 
 A host whose own link drops large packets still counts as silent, and loses its seats, since no reader could use them.
 
 ## Tests
-`TestHostsThatAKeeperIsCutOffFromKeepTheirSeatsWhileOthersAreDown` in `internal/keeper`, which fails at 779d6422.
+`TestHostsThatAKeeperIsCutOffFromKeepTheirSeatsWhileOthersAreDown` in `internal/keeper/tests/members`, which fails at 779d6422.

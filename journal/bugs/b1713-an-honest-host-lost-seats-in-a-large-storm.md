@@ -18,7 +18,7 @@ No excuse with an end is likely to do. The host must keep room on its link for t
 We also had a host take a sample of its delay that runs out of time for a long queue. The simulated storm was the same in every figure, for the reason above. With no case to judge it by, it was not kept.
 
 ## Tests
-Expected failure: `TestASlowHostWhoseLinkRebuildsHaveFilledKeepsItsSeat` in `internal/keeper`.
+Expected failure: `TestASlowHostWhoseLinkRebuildsHaveFilledKeepsItsSeat` in `internal/keeper/tests/repair`.
 
 ## Known issue
 While a loss of far over 5% of the hosts is repaired, a slow, sound host that the repairs overload can have shelves moved. No file is at risk from that.

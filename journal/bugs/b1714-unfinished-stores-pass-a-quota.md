@@ -23,7 +23,7 @@ Near its quota, an operator that gives up on one file and offers another waits f
 A quota is still not exact. Copies that those further tries leave are charged only at their seal ([B42](b42-spoiled-stores.md)), and a keeper knows only of its own tickets, until it restarts.
 
 ## Tests
-In `keeper`, `TestStoresThatAreNeverCommittedStayWithinAQuota` and `TestOneFileCannotBeLeftUnfinishedWithoutEnd` failed without the fix. `TestAFailedStoreDeniesNoneThatFitsTheQuota` has the honest operator.
+In `keeper/tests/store`, `TestStoresThatAreNeverCommittedStayWithinAQuota` and `TestOneFileCannotBeLeftUnfinishedWithoutEnd` failed without the fix. `TestAFailedStoreDeniesNoneThatFitsTheQuota` has the honest operator.
 The second also has the expected failure. On real processes, a `put` of 100 MiB was killed under a quota of 150, and another file of that size was then stored.
 
 ## Known issue

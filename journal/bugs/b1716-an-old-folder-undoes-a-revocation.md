@@ -18,4 +18,4 @@ To refuse the later set was rejected: an admin who had lost the newer folder and
 Hellos, gossip and a host's saved state have one more field, which is empty unless this has happened.
 
 ## Tests
-`TestAnAnnouncedSetUndoesNoRevocation` and `TestASetInAKeepersSettingsUndoesNoRevocation` in `keeper`, and `TestAnOlderCopyLearnsOfTheRevocationThatItsLaterSetLacks` in `app/cli`.
+`TestAnAnnouncedSetUndoesNoRevocation` and `TestASetInAKeepersSettingsUndoesNoRevocation` in `keeper/tests/keys`, and `TestAnOlderCopyLearnsOfTheRevocationThatItsLaterSetLacks` in `app/cli`.

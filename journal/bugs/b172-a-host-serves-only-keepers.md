@@ -1,6 +1,6 @@
-# B172: a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it
+# B172: a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it, and `stat` counts its slots as held
 
-Status: partly fixed. Effect: repair.
+Status: partly fixed. Effect: misleading.
 
 ## How it showed
 On fake time, a host refused every read but those from its keeper's address, and had its seat a deadline later. This is what is left of [B36](b36-stallers.md)'s hosts that starve their readers.
@@ -15,9 +15,9 @@ But with 13 hosts at 2 of 12, of which n−k only *said* that their reads failed
 Liars could so evict honest hosts until they held the group, which loses files. The old bug loses none while at most n−k hosts are hostile. So it was not kept.
 
 ## Fix
-Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/witnesses.go`). It counts as withheld if over n−k of them fail, and can read from another host ([B1690](b1690-hosts-cut-from-each-other-are-dismissed.md)).
+Once a host has failed a routine probe, each read of a check that it serves to the keeper is also made by the group's other hosts (`audit/probers.go`). It counts as withheld if over n−k of them fail, and can read from another host ([B1690](b1690-hosts-cut-from-each-other-are-dismissed.md)).
 One of those is then honest, or liars could destroy the group anyway. The rest is as for any host that fails its readers: it has the grace, loses the shelf, and is dismissed at the third.
-Witnesses are not asked if the keeper's own read took over 50 s. Without that, slow hosts lost shelves in simulator seeds 48, 140 and 277.
+Probers are not asked if the keeper's own read took over 50 s. Without that, slow hosts lost shelves in simulator seeds 48, 140 and 277.
 
 ## Cost
 A false report costs an honest host one more short read, and n if a second liar is drawn. A host that only keepers can reach for over a grace is dismissed for a day, though its firewall may be an honest mistake. `unban` ends that.
@@ -31,7 +31,7 @@ It was not kept, since a copy with no seat is not audited ([B1670](b1670-a-mostl
 Standbys [do not make it safe](../standbys.md#what-standbys-do-not-end) to move a seat on hearsay, since a standby is handed over and may be gone in a day.
 
 ## Tests
-In `internal/keeper`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
+In `internal/keeper/tests/proofs`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
 On real processes the file behind the firewalls now stays readable.
 
 ## Known issue

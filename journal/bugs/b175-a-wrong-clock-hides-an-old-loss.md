@@ -36,7 +36,7 @@ Up to 131,072 dates in a keeper's memory. While there is a loss, it writes a fil
 
 ## Tests
 In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` and `TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce`. In `recovery`, `TestAHostsWordOutlastsItByAWeek`.
-In `keeper`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. For time with no keeper, `TestALossIsWarnedOfByAKeeperThatSeesItLate` and `TestStatusWarnsOfALossFromBeforeATimeWithNoKeeper`, neither on real processes.
+In `keeper/tests/repair`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. For time with no keeper, `TestALossIsWarnedOfByAKeeperThatSeesItLate` and `TestStatusWarnsOfALossFromBeforeATimeWithNoKeeper`, neither on real processes.
 
 ## Attacked
 A model that wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.

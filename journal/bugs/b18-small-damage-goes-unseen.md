@@ -1,6 +1,6 @@
 # B18: small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole`
 
-Status: partly fixed. Effect: repair.
+Status: partly fixed. Effect: misleading.
 
 ## How it showed
 The same 4 KiB was overwritten in one more slot of a file every deadline and a half. No slot was repaired, `status` stayed green, and after n−k+1

@@ -15,4 +15,4 @@ It also asks while so many hosts are unheard that other keepers could be working
 A script that ends such a wait must add `--yes`.
 
 ## Tests
-`TestEndingTheWaitAsksFirstWhileOtherKeepersMayHaveTheHosts` in `keeper`.
+`TestEndingTheWaitAsksFirstWhileOtherKeepersMayHaveTheHosts` in `keeper/tests/recovery`.

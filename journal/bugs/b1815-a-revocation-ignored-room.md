@@ -15,4 +15,4 @@ Keepers report how many more shelves each host could take. `invitation revoke` a
 A few bytes for each host in a status. The check goes by the mean shelf, and leaves out the room that is kept for repairs, so it can miss a narrow case. Keepers of 0.1.0 report no room.
 
 ## Tests
-`TestACensusSaysWhenStoresWouldStop` in `app/admin`, and `TestStatusSaysWhichHostsHaveRoom` in `internal/keeper`.
+`TestACensusSaysWhenStoresWouldStop` in `app/admin`, and `TestStatusSaysWhichHostsHaveRoom` in `internal/keeper/tests/status`.

@@ -20,7 +20,7 @@ After 20 minutes of restarts, a host that takes over a minute to show its shelve
 Its shelf is then handed over as usual. A second loss of the catalog within a deadline of the first starts rebuilds without the grace's wait, if the first wait was not over.
 
 ## Tests
-`TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt` in `keeper/scan_test.go`. Both cases fail without the fix. Seed 656 passed with it.
+`TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt` in `keeper/tests/recovery/repair_during_scan_test.go`. Both cases fail without the fix. Seed 656 passed with it.
 
 ## Attacked
 A model that tested repair, and wrote none of the code, used processes: a lone keeper's disk was put back to an older copy, a host was killed, and the keeper was then killed every two thirds of a grace. Every file was whole again after 4.3 graces,

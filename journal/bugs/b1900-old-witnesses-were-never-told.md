@@ -16,4 +16,4 @@ The catalog keeps the former list until half of it has been told. Meanwhile a st
 One more write to the catalog for each change of witnesses.
 
 ## Tests
-`TestNewWitnessesDoNotStandInForOldOnesThatWereNeverTold` in `internal/keeper`.
+`TestNewWitnessesDoNotStandInForOldOnesThatWereNeverTold` in `internal/keeper/tests/witnesses`.

@@ -13,4 +13,4 @@ A revoked witness is still asked, and told, until it has been replaced. That tak
 Revoked hosts that refuse to answer are like any that have gone at once ([B1582](b1582-stores-wait-once-most-witnesses-are-gone.md)).
 
 ## Tests
-`TestRevokingMostWitnessesAtOnceEndsNeitherNamesNorNotFound` in `internal/keeper`.
+`TestRevokingMostWitnessesAtOnceEndsNeitherNamesNorNotFound` in `internal/keeper/tests/witnesses`.

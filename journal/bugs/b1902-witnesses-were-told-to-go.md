@@ -15,4 +15,4 @@ A leave is safe only once the keepers have the host as leaving or given up, and 
 A host with no seat takes a beat or two to leave. One that is stopped must be started, or wait out the grace.
 
 ## Tests
-`TestALeaveIsSafeOnlyOnceTheKeepersKnowOfIt` in `app/volunteer`, and `TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper`.
+`TestALeaveIsSafeOnlyOnceTheKeepersKnowOfIt` in `app/volunteer`, and `TestNothingIsAcknowledgedWithoutTheWitnesses` in `internal/keeper/tests/witnesses`.

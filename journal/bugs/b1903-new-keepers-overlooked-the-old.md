@@ -16,4 +16,4 @@ The first fix held them for a grace under any later set. That stopped a new netw
 After all keepers have been replaced, stores wait for `end-wait`.
 
 ## Tests
-`TestNewKeepersLearnOfTheOldFromAHostThatComesAfterTheirScan` and `TestANewNetworkStoresAfterARestartUnderALaterSet` in `internal/keeper`.
+`TestNewKeepersLearnOfTheOldFromAHostThatComesAfterTheirScan` and `TestANewNetworkStoresAfterARestartUnderALaterSet` in `internal/keeper/tests`.

@@ -15,4 +15,4 @@ A host's record has how many seats its recent outages cost it. Only its drops be
 For two days after a host's return, as many of a thief's drops there can go uncounted. A thief who writes to the catalog can raise that number, as it could already take a host over and report for it.
 
 ## Tests
-`TestDropsAfterOutagesAreNoSurge` in `internal/keeper`.
+`TestDropsAfterOutagesAreNoSurge` in `internal/keeper/tests/trash`.

@@ -12,4 +12,4 @@ The wait after a restart is for the hosts that had seats, and a revoked host can
 It does not wait for those, unless the catalog is known to have gone back. The witnesses still have to show that the keepers' disks are not old.
 
 ## Tests
-`TestKeepersThatRestartDoNotWaitForRevokedHosts` in `internal/keeper`.
+`TestKeepersThatRestartDoNotWaitForRevokedHosts` in `internal/keeper/tests/witnesses`.

@@ -17,4 +17,4 @@ A witness is given a new tally only while enough others vouch for the catalog, o
 A new host counts from its second ping. If too many witnesses lose that file at once, names wait for `end-wait --yes`, even though their shelves are sound.
 
 ## Tests
-`TestWitnessesThatHaveShelvesAndNoMemoryDoNotVouchForAnOldCatalog` and `TestAWitnessThatComesBackEmptyDoesNotMakeAReplacedKeeperSure` in `internal/keeper`.
+`TestWitnessesThatHaveShelvesAndNoMemoryDoNotVouchForAnOldCatalog` and `TestAWitnessThatComesBackEmptyDoesNotMakeAReplacedKeeperSure` in `internal/keeper/tests/witnesses`.

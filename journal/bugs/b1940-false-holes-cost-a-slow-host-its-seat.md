@@ -17,4 +17,4 @@ A model that wrote none of that found that the challenge ended with its keeper: 
 So a keeper also challenges for its holes each host that leaves its first ping unanswered. That costs one challenge for each such shelf.
 
 ## Tests
-In `internal/keeper`, `TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles` and `TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles`.
+In `internal/keeper/tests/repair`, `TestASlowHostKeepsItsSeatWhenAnOldCatalogListsItsNewerFiles` and `TestASlowHostKeepsItsSeatThoughTheKeeperRestartsAfterListingItsFiles`.

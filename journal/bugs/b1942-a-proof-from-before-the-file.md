@@ -12,4 +12,4 @@ The last proof of a shelf was taken for that of each slot on it. Only the dead k
 While a group can gain files, a host's keeper remembers which slots its last proof covered. For any other `stat` gives no `last_proof`, and a bound in `proved_after`.
 
 ## Tests
-`TestStatGivesNoLastProofFromBeforeTheFileWasStored` in `internal/keeper`. Without the fix it failed in two runs of three, since either keeper may take the store.
+`TestStatGivesNoLastProofFromBeforeTheFileWasStored` in `internal/keeper/tests/reads`. Without the fix it failed in two runs of three, since either keeper may take the store.

@@ -18,4 +18,4 @@ A host that offers room and refuses on purpose shows in `status` for a beat afte
 One small write a beat on a host whose folder is failing.
 
 ## Tests
-`TestStatusKnowsThatHostsCannotMakeShelves` in `internal/keeper`.
+`TestStatusKnowsThatHostsCannotMakeShelves` in `internal/keeper/tests/store`.

@@ -12,4 +12,4 @@ The keeper passed over named hosts to which the order did not apply, as it does 
 If a named host is neither banned nor waiting, the keeper changes nothing, and the command exits 2. `unban` of a healthy host still exits 0, since the host is then as the admin asked.
 
 ## Tests
-`TestBanningAHostWhoseBanDoesNotWaitFails` in `internal/keeper`.
+`TestBanningAHostWhoseBanDoesNotWaitFails` in `internal/keeper/tests/proofs`.

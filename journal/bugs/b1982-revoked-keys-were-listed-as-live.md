@@ -15,4 +15,4 @@ A keeper whose catalog has hosts, or has been lost, lists no operator until some
 `operator list` and `operator quota` exit 4 if no host has answered since the keepers started.
 
 ## Tests
-`TestARestoredKeeperListsNoOperatorUntilItKnowsWhoIsRevoked` in `internal/keeper`.
+`TestARestoredKeeperListsNoOperatorUntilItKnowsWhoIsRevoked` in `internal/keeper/tests/keys`.

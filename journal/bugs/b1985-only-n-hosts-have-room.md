@@ -16,12 +16,12 @@ P28 says that stores are taken once n hosts have joined, and with just n hosts n
 To refuse only when there are more than n would let any guest stop the stores of a network of n hosts, by joining with no room. The lost slots are rebuilt when a host with room joins.
 
 ## Tests
-`TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored` in `internal/keeper`.
+`TestStatusWarnsOnceOnlyNHostsHaveRoomForWhatIsStored` in `internal/keeper/tests/repair`.
 
 ## Why that argument fails
 A second model reopened this. Keepers could refuse only where over n hosts are invited, which gives a guest no say. And P28 already gives way to P54 in a swarm that is short of room.
 The argument holds only for a network of just n hosts.
-Expected failure: `TestALossIsRepairedThoughAllButNHostsAreSmall` in `internal/keeper`. With no small host, the same steps left no slot lost.
+Expected failure: `TestALossIsRepairedThoughAllButNHostsAreSmall` in `internal/keeper/tests/repair`. With no small host, the same steps left no slot lost.
 
 ## The refusal that was tried
 With over n invited hosts, `Admit` refused a store once the hosts outside the n largest could not hold a shelf of one more group. The expected failure still showed the bug, in three runs of three.

@@ -24,7 +24,7 @@ keepers, and until the admin acts after a lost catalog. At the target about 14 h
 Stores, and reads of stored files, are as before. The generation's record has a new field, and `status` three. What cannot be fixed is [B55](b55-the-admins-word.md).
 
 ## Tests
-`keeper/word_test.go`. All but the expected failures fail if look-ups ignore the word.
+`keeper/tests/recovery/end_wait_test.go`. All but the expected failures fail if look-ups ignore the word.
 
 ## Attacked
 A second model restored keepers on real processes, with and without `--restored` and with a host and a keeper away, and ran 30 random histories of restores, losses and cuts on fake time, with no false `not_found`.

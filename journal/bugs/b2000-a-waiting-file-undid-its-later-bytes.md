@@ -13,4 +13,4 @@ At each try of the version, a file fails if it has changed and its key has been 
 To fail every file that has changed since it was read would never store one that is rewritten every few seconds.
 
 ## Tests
-`TestAFileThatWaitedForItsVersionDoesNotUndoItsLaterBytes` in `internal/keeper`.
+`TestAFileThatWaitedForItsVersionDoesNotUndoItsLaterBytes` in `internal/keeper/tests/names`.

@@ -13,4 +13,4 @@ A put that leaves a file out first *fences* the name (`Name.Confirm`): the keepe
 A fence waits its turn as a version does, so it starves no writer. It costs one write to the catalog for each such run. A writer of release 0.1.0 sends no count, and is stopped only if its offer came first.
 
 ## Tests
-`TestAnAbandonedWriteDoesNotUndoAPutOfUnchangedFiles` in `internal/keeper`.
+`TestAnAbandonedWriteDoesNotUndoAPutOfUnchangedFiles` in `internal/keeper/tests/names`.

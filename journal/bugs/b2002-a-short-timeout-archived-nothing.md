@@ -12,4 +12,4 @@ A version took 16 MiB of small files however slow the link was. The next run pac
 A run's first version takes 1 MiB, and each may take twice as much as the last, but no more than half the time that is left allows. A long run makes four more versions.
 
 ## Tests
-`TestAPutIntoANameGetsOnWithinAShortTimeout` in `internal/keeper`.
+`TestAPutIntoANameGetsOnWithinAShortTimeout` in `internal/keeper/tests/names`.

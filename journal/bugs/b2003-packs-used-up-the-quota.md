@@ -13,4 +13,4 @@ The first pack is offered alone, with the bytes that are to follow it, as a part
 A version with several packs takes the time of one more store. A large file can still take the last of the quota before its version; it stays stored, and is free at the next run.
 
 ## Tests
-`TestAPutIntoANameStoresWhatTheQuotaHasRoomFor` in `internal/keeper`.
+`TestAPutIntoANameStoresWhatTheQuotaHasRoomFor` in `internal/keeper/tests/names`.

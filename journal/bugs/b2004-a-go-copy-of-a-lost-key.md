@@ -12,4 +12,4 @@ Only a change's own content was proved, and a copy takes its content later.
 The source is proved when the copy is decided, unless it is the content that was proved already.
 
 ## Tests
-`TestACopyOfALostKeyIsRefused` in `internal/keeper`.
+`TestACopyOfALostKeyIsRefused` in `internal/keeper/tests/names`.

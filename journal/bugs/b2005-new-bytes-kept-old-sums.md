@@ -12,4 +12,4 @@ Only the MD5 was renewed, and only in an object that had itself been read from t
 New bytes inherit neither sum, from the object that was read or from the one that they replace. A date is still kept as it is given (P212).
 
 ## Tests
-`TestNewBytesDoNotInheritTheSumsOfTheOld` in `internal/keeper`.
+`TestNewBytesDoNotInheritTheSumsOfTheOld` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ Both kinds shared one queue, and a version waits in only one way.
 Each kind has its own queue, and the two take turns as any writers do. A program that mixes them makes more versions.
 
 ## Tests
-`TestAWriteWithNoDeadlineDoesNotWaitByAnothers` in `internal/keeper`.
+`TestAWriteWithNoDeadlineDoesNotWaitByAnothers` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ A caller that gave up before its batch did was not told the batch's version.
 Each write notes the version that it is decided for, before it is asked whether it is still wanted.
 
 ## Tests
-`TestAWriteThatIsGivenUpNamesTheVersionThatMayHaveIt` in `internal/keeper`.
+`TestAWriteThatIsGivenUpNamesTheVersionThatMayHaveIt` in `internal/keeper/tests/names`.

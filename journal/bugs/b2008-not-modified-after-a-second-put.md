@@ -20,7 +20,7 @@ A row grows by up to 12 bytes. Release 0.1.0 skips the new fields, and drops the
 So a model that tested the fix still got the 304 where 0.1.0 had written within that second. Such a row is the same as that of a key which was written once, and which must get 304.
 
 ## Tests
-`TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper`.
+`TestAFrontAtItsBounds/two_writes_by_a_program_in_one_second` in `s3`, whose four cases all failed before, and `TestAPutIntoANameMarksADateThatItsKeyHasHadBefore` in `internal/keeper/tests/names`.
 
 ## Rows that 0.1.0 wrote
 We took it that no reader could mend that case. A model that wrote none of the fix reopened it: earlier versions are kept, and show the key's earlier row. To read them is only a cost.
@@ -32,4 +32,4 @@ At that pace, some thousands of versions outlast a client's timeout, and each an
 To retire 0.1.0 does not end it, since its rows stay. So every new row now says when it was written, and a row with neither date gets no 304 by date: a needless 200 costs only traffic.
 That adds 6 bytes to a row. Rows of ba470c3f that were written within the second of their date look the same as 0.1.0's, and get the 200 too. `If-None-Match` works for all.
 P187 had no scope. It gained: "an object that ba470c3f or an earlier release wrote may get 200 where `If-Modified-Since` allows 304."
-The test is `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper`.
+The test is `TestADateThatAnOldWriterGaveAKeyTwiceIsKnownToBeShared` in `internal/keeper/tests/names`.

@@ -17,7 +17,7 @@ Before a file is called lost, the keeper challenges its slots on the lost shelve
 A `stat` of such a file makes up to n calls more, and waits a quarter of a call's timeout at most. A host that is slower than that still has its slot shown as lost.
 
 ## Tests
-`TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves` in `internal/keeper`.
+`TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves` in `internal/keeper/tests/reads`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, one of three files was overwritten on three of its four hosts. In two runs it ended as `lost`, and its neighbours, one of them empty, were never called so.

@@ -13,4 +13,4 @@ Only a head that is surely the latest gets a checkpoint, which binds only the ke
 The fix of that takes this last step back: such a version is refused as in doubt, and is read by the root that the error gives, until the new key resumes the name from it. P89 has that scope.
 
 ## Tests
-`TestARevocationAfterARestoreVoidsNoVersion` in `internal/keeper`. It demanded the bare numbers at once. It now demands each version by its root, and by its number after the resume, with and without a keeper.
+`TestARevocationAfterARestoreVoidsNoVersion` in `internal/keeper/tests/names`. It demanded the bare numbers at once. It now demands each version by its root, and by its number after the resume, with and without a keeper.

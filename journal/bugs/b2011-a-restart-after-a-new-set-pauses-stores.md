@@ -14,4 +14,4 @@ Only former members can run a rival, and only if they can have a quorum. New mem
 So the set alone says whether there may be a rival (`Set.LeavesQuorum`). The same rule mends [B2050](b2050-new-keepers-that-meet-only-new-hosts.md), and most of [B1669](b1669-replacing-a-member-stops-stores.md).
 
 ## Tests
-`TestANewNetworkStoresAfterARestartUnderALaterSet` in `internal/keeper`, and `TestOnlyFormerMembersThatAreNotWaitedForCanKeepAQuorum` in `format/identity`.
+`TestANewNetworkStoresAfterARestartUnderALaterSet` in `internal/keeper/tests/keys`, and `TestOnlyFormerMembersThatAreNotWaitedForCanKeepAQuorum` in `format/identity`.

@@ -18,4 +18,4 @@ We did not let such a shelf take the seat in the scan: it would fence out the tr
 A liar with an old shelf gets one try at its vacant seat. The seat does not wait for a host that refuses.
 
 ## Tests
-`TestAVacantSeatGoesBackToAShelfThatHasLostItsAssignment` in `internal/keeper`.
+`TestAVacantSeatGoesBackToAShelfThatHasLostItsAssignment` in `internal/keeper/tests/members`.

@@ -26,7 +26,7 @@ may not know of every file. In each of those cases `purge` promises to take noth
 A new call, for each such shelf, to each keeper, once in a grace. A host of the previous release keeps the shelf as before, and so does any host while one keeper is of that release.
 
 ## Tests
-`TestAShelfIsShedThoughItHasHolesThatNobodyCanFill` in `internal/keeper/seats`. `TestALoweredSpaceFreesAShelfOfAGroupWithALostFile` and `TestALoweredSpaceKeepsTrashThatHasASlotWhichItsSeatLacks` in `internal/keeper`.
+`TestAShelfIsShedThoughItHasHolesThatNobodyCanFill` in `internal/keeper/seats`. `TestALoweredSpaceFreesAShelfOfAGroupWithALostFile` and `TestALoweredSpaceKeepsTrashThatHasASlotWhichItsSeatLacks` in `internal/keeper/tests/repair`.
 On real processes, a host that lowered `--space` to 1 MiB freed its shelf of such a group, and the previous release kept it.
 
 ## Attacked

@@ -21,7 +21,7 @@ A swarm of twenty like hosts or more holds about 9% less in the same space (380 
 Stores also wait while the trash or lost shelves take up that room. The rule goes by the hosts' own word.
 
 ## Tests
-`TestASwarmThatIsFullCanStillReplaceAHost` in `internal/keeper`, and `TestStoresLeaveRoomForRepairs` in `internal/keeper/view`.
+`TestASwarmThatIsFullCanStillReplaceAHost` in `internal/keeper/tests/repair`, and `TestStoresLeaveRoomForRepairs` in `internal/keeper/view`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, 14 hosts of 40 MiB were filled until `put` was refused, and one was killed. After files of one size, sent one by one or by 35 clients at once, it healed in 6 s.

@@ -16,4 +16,4 @@ Charges and quotas go to the witnesses that are listed, and make no list.
 A quota that is set while there are no witnesses is only in the catalog until there are. A new network has stored nothing by then.
 
 ## Tests
-`TestAQuotaThatIsSetWhileTheFirstHostIsAloneHoldsUpNoStore` in `internal/keeper`.
+`TestAQuotaThatIsSetWhileTheFirstHostIsAloneHoldsUpNoStore` in `internal/keeper/tests/store`.

@@ -15,7 +15,7 @@ It confirms a quota as it does a store, once half of the witnesses have saved it
 `operator quota` is `unavailable` while they do not answer, though the keepers apply the quota.
 
 ## Tests
-`TestAQuotaIsConfirmedOnlyOnceTheWitnessesHaveIt` in `internal/keeper`.
+`TestAQuotaIsConfirmedOnlyOnceTheWitnessesHaveIt` in `internal/keeper/tests/store`.
 
 ## Reopened
 A model that wrote none of the fix found that a quota was still confirmed at once while a new network had no witnesses. The hosts that have joined now save it in their place, and with no host the command is `unavailable`

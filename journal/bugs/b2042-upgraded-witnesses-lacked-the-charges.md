@@ -17,4 +17,4 @@ If the reply shows a restart, the next call brings all pages.
 An idle witness gets one more ping in each deadline. One that loses its disk in an idle network lacks the pages for up to about that long.
 
 ## Tests
-`TestWitnessesThatRestartWithoutTheChargesAreGivenThemAgain` in `internal/keeper`.
+`TestWitnessesThatRestartWithoutTheChargesAreGivenThemAgain` in `internal/keeper/tests/store`.

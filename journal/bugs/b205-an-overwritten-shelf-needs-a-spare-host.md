@@ -18,7 +18,7 @@ Writing straight over them was tried first, and broke the rule that a host destr
 The bytes stay in the trash for up to a week, and count towards `--space`.
 
 ## Tests
-`TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` in `internal/keeper`, which was the expected failure. In `shelf`, `TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild`
+`TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` in `internal/keeper/tests/repair`, which was the expected failure. In `shelf`, `TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild`
 and `TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed`.
 The first case was run again on real processes, with zeros and with random bytes: the slot was whole within 9 s in both, and without the fix it was lost for all 72 s in both.
 

@@ -24,5 +24,5 @@ An empty copy of a keeper's folder, with no change of members, sees what a new n
 A network needs `end-wait` before its first store if, before its first start, its members were changed, or 0.1.0 signed a second set.
 
 ## Tests
-`TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied` and `TestNewKeepersUnderASetOfRelease010HaveNoFileDenied` in `internal/keeper`.
+`TestNewKeepersThatMeetOnlyNewHostsHaveNoFileDenied` and `TestNewKeepersUnderASetOfRelease010HaveNoFileDenied` in `internal/keeper/tests/witnesses`.
 `TestAnEmptyCatalogFearsARivalUnlessTheMembersAreKnownNeverToHaveChanged` in `app/admin`.

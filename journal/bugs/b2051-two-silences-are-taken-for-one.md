@@ -20,4 +20,4 @@ A dead host looks the same to those keepers, and a late repair is worse than a n
 One restart of a dead host's keeper can again delay its repair by up to a grace.
 
 ## Tests
-In `internal/keeper`, `TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper`. Expected failure: `TestTwoSilencesAreNotJoinedAcrossTheKeepersSecondBreak`.
+In `internal/keeper/tests/repair`, `TestTwoSilencesAreNotJoinedAcrossAShortBreakOfTheKeeper`. Expected failure: `TestTwoSilencesAreNotJoinedAcrossTheKeepersSecondBreak`.

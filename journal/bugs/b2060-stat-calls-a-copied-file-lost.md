@@ -21,4 +21,4 @@ A `stat` of a file that seems lost sends a challenge for each spare of its lost 
 After a keeper starts, a file that is lost can be `unavailable` until the silent hosts are gone, or for 20 minutes beside a keeper of 0.1.0. A name that resumes past a lost version waits as long.
 
 ## Tests
-`internal/keeper/statcopies_test.go`. Its earlier expected failure kept the copies' hosts off for a whole deadline. `lost` is then the right answer, as it would be for holders.
+`internal/keeper/tests/reads/stat_copies_test.go`. Its earlier expected failure kept the copies' hosts off for a whole deadline. `lost` is then the right answer, as it would be for holders.

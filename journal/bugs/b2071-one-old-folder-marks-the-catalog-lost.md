@@ -30,4 +30,4 @@ Copy `keeper.toml` again before you start such a folder.
 
 ## Tests
 `TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e`, and `TestAKeeperDoesNotUseTheCatalogOfOtherMembers` in `catalog/quorum`.
-Expected failure: `TestAnOldFolderThatMeetsOneStaleHostLosesNoCatalog` in `internal/keeper`.
+Expected failure: `TestAnOldFolderThatMeetsOneStaleHostLosesNoCatalog` in `internal/keeper/tests/witnesses`.

@@ -27,7 +27,7 @@ We called the rest a limit for that reason. A second model found, by reading, th
 But it does take versions after `end-wait --yes`. [A rule that lets names go on](b1692-guests-do-not-keep-names-going.md#the-narrower-rule) was built, gave an old version as the latest, and was not kept.
 
 ## Tests
-`TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper`. `TestStatusAsksForTheAdminIfHalfOfTheHostsReturnLateAndEmpty` has the expected failure.
+`TestNamesGoOnAfterHalfOfTheHostsReturnAtOnce` in `internal/keeper/tests/witnesses`. `TestStatusAsksForTheAdminIfHalfOfTheHostsReturnLateAndEmpty` has the expected failure.
 
 ## What to do
 Replace fewer than half of the hosts' disks at a time. Otherwise run `end-wait --yes`, and resume the names.

@@ -46,7 +46,7 @@ Even with every host in reach, stores are refused for the first 35 s after a res
 The same wait follows a catalog that is lost under the same keys. The check's `catalog-twice` 82009 broke P28 by it, with 39 of 60 seats on paused hosts.
 
 ## Tests
-`internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
+`internal/keeper/tests/witnesses/rival_catalogs_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
 `TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failure: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`.
 
 ## Attacked

@@ -18,4 +18,4 @@ A host refuses at once while a write of its state has lasted longer than a call 
 Stores can wait for about a minute, until such witnesses are replaced. A change of the list takes one more round of calls.
 
 ## Tests
-`TestWritesGoOnThoughTheDisksOfMostWitnessesHang` and `TestWritesGoOnAsSoonAsTheDisksOfAllWitnessesDo` in `internal/keeper`.
+`TestWritesGoOnThoughTheDisksOfMostWitnessesHang` and `TestWritesGoOnAsSoonAsTheDisksOfAllWitnessesDo` in `internal/keeper/tests/witnesses`.

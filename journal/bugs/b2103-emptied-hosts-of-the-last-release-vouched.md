@@ -12,4 +12,4 @@ That fix went by a flag in each answer, which the release does not send.
 A host of protocol 2 counts only once it has shown a tally since it last started, or been given one.
 
 ## Tests
-Hosts of protocol 2 are now refused, and the fix is deleted. `TestAWitnessThatComesBackEmptyMakesNoKeeperSure` in `internal/keeper` has the same story with current hosts.
+Hosts of protocol 2 are now refused, and the fix is deleted. `TestAWitnessThatComesBackEmptyMakesNoKeeperSure` in `internal/keeper/tests/witnesses` has the same story with current hosts.

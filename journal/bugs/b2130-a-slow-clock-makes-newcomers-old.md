@@ -15,4 +15,4 @@ Ages go by [the catalog's clock](../one-clock.md), into which no date goes. A fi
 Hosts do not age while no keeper works. If the catalog is lost, a label that ba470c3f or an earlier release signed still gives its host's age by a date, as it has nothing else.
 
 ## Tests
-`TestNoDateMakesAHostOldOrKeepsItNew` in `keeper/members`, `TestNewKeysDoNotAgeWhileNoKeeperRuns` in `keeper`, and `TestHostsKeepTheirAgesAndOffencesThroughTheUpgrade` in `catalog`.
+`TestNoDateMakesAHostOldOrKeepsItNew` in `keeper/members`, `TestNewKeysDoNotAgeWhileNoKeeperRuns` in `keeper/tests/long`, and `TestHostsKeepTheirAgesAndOffencesThroughTheUpgrade` in `catalog`.

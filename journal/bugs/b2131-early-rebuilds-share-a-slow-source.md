@@ -16,7 +16,7 @@ At first they were resumed at once, as their hosts' statuses still showed the or
 Up to half of each of those rebuilds is wasted.
 
 ## Tests
-`TestRebuildsThatAreLeftWithASlowSourceTakeTurns` in `internal/keeper`.
+`TestRebuildsThatAreLeftWithASlowSourceTakeTurns` in `internal/keeper/tests/repair`.
 
 ## What is left
 A model that tested the fix found that it did nothing if the slow source was the only host that stated its link. The planner's typical link was that of the holders that answer, and of the two that were left, the slow one set it.
@@ -37,4 +37,4 @@ On real processes, with 2 of 6, six free hosts, a deadline of 90 s and four hold
 
 0.1.0 is late in the first case too, and took 41 and 53 s in the last. To take turns whenever the k-th fastest source is slow mended only the last case, in one run of each.
 
-`TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper` is expected to fail. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt.
+`TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper/tests/repair` is expected to fail. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt.

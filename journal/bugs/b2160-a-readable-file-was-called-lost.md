@@ -12,4 +12,4 @@ A model that compared the documents with the promises noted it under [B840](b840
 If no copy is genuine, `stat` reports on one that gave the content. That is `repairing` at best, with `genuine` false, and the command says to store the file again. `verify` still fails it.
 
 ## Tests
-`TestAFileThatCanBeReadFromAWronglyEncodedCopyIsNotCalledLost` in `internal/keeper`.
+`TestAFileThatCanBeReadFromAWronglyEncodedCopyIsNotCalledLost` in `internal/keeper/tests/store`.

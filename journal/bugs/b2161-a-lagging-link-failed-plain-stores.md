@@ -12,4 +12,4 @@ The keeper took late pings and 16 waiting offers for a flood, and gave out one t
 That pause is undone, and B1705 was mended in another way. [The journal](../a-flood-of-stores.md#why-the-pause-was-undone) has the cost, and two milder forms that were tried.
 
 ## Tests
-`TestOneBusyClientIsNotTakenForAFloodWhileTheKeepersLinkLags` in `internal/keeper`.
+`TestOneBusyClientIsNotTakenForAFloodWhileTheKeepersLinkLags` in `internal/keeper/tests/store`.

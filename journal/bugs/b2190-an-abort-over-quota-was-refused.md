@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A model that tested S3 gave the lead, and a test on real processes showed it. The upload stayed in the front's memory for a day.
+A model that tested S3 gave the clue, and a test on real processes showed it. The upload stayed in the front's memory for a day.
 
 ## Cause
 Every failure of a version's store counted as unsure. An Abort settles that with an empty version, which the quota refused too.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A model that tested S3 gave the lead. The guide says that a write which may have taken effect gets 503.
+A model that tested S3 gave the clue. The guide says that a write which may have taken effect gets 503.
 
 ## Cause
 The client's error for a cancelled call has no kind, and so counted as an internal one.

@@ -12,4 +12,4 @@ The object was dated when its version was made.
 It is dated from just before the file is read, as an S3 upload is from its start.
 
 ## Tests
-`TestAPutIntoANameDatesAFileFromBeforeItWasRead` in `internal/keeper`.
+`TestAPutIntoANameDatesAFileFromBeforeItWasRead` in `internal/keeper/tests/names`.

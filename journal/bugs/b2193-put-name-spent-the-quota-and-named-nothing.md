@@ -13,4 +13,4 @@ Each such store must leave 256 KiB free, and room for the rows that wait (`clien
 The cost is that `put --name` fills the last 256 KiB of a quota only with small files.
 
 ## Tests
-`TestAPutIntoANameKeepsRoomToNameWhatItStores` in `internal/keeper`.
+`TestAPutIntoANameKeepsRoomToNameWhatItStores` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ The file's hash was compared with the sum of the object's pieces.
 A file is compared piece by piece before it is sent, as `get` does it.
 
 ## Tests
-`TestAPutIntoANameKnowsAFileThatWasUploadedInParts` in `internal/keeper`.
+`TestAPutIntoANameKnowsAFileThatWasUploadedInParts` in `internal/keeper/tests/names`.

@@ -12,4 +12,4 @@ A name or a key that could not be read counted as new, and a pack that no keeper
 None of these says anything of a file. The read is tried again for as long as `--timeout` allows, and otherwise the file fails.
 
 ## Tests
-`TestAPutThatBeginsWhileTheKeeperRestartsKnowsItsUnchangedFiles` in `internal/keeper`.
+`TestAPutThatBeginsWhileTheKeeperRestartsKnowsItsUnchangedFiles` in `internal/keeper/tests/names`.

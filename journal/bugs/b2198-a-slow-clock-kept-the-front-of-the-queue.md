@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A model gave the lead from reading, and a test of the queue showed it. It was not run on real processes.
+A model gave the clue from reading, and a test of the queue showed it. It was not run on real processes.
 
 ## Cause
 Turns went by the writers' clocks, so that all keepers would agree on their order.

@@ -12,4 +12,4 @@ A small stream with the bytes that its key had was put off for the repair, and t
 A stream is never put off.
 
 ## Tests
-`TestAPipedFileIsNotPutOffForARepair` in `internal/keeper`.
+`TestAPipedFileIsNotPutOffForARepair` in `internal/keeper/tests/names`.

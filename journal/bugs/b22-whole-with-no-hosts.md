@@ -30,8 +30,8 @@ So does the first `stat` of a file that was stored with another config, or each 
 It exits 4 if that read fails. The file of roots grows by 33 bytes with each `put`.
 
 ## Tests
-`internal/keeper/whole_test.go`, `TestASlotWhoseProofIsOverdueIsNotHeld` in `keeper/lookup`, and `TestHEADAsksTheSwarmThoughTheFileIsCached` in `app/gateway`.
-`TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted` is in `internal/keeper`.
+`internal/keeper/tests/reads/stat_whole_test.go`, `TestASlotWhoseProofIsOverdueIsNotHeld` in `keeper/lookup`, and `TestHEADAsksTheSwarmThoughTheFileIsCached` in `app/gateway`.
+`TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted` is in `internal/keeper/tests/reads`.
 So is `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse`. The file of roots is tested in `client/verify/roots_test.go`.
 
 ## Attacked

@@ -13,4 +13,4 @@ Its store proves it, as before. The keepers are asked first whether it lacks slo
 It has since been proved by itself again, but with no stripe, and with no wait for a host that the keepers have missed ([B1522](b1522-unchanged-files-were-charged-again.md)).
 
 ## Tests
-`TestAnUnchangedLargeFileIsNotDownloaded` in `internal/keeper`.
+`TestAnUnchangedLargeFileIsNotDownloaded` in `internal/keeper/tests/names`.

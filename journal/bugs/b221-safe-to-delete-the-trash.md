@@ -16,7 +16,7 @@ Trash is safe to delete only on the word of keepers that have seen it. An unknow
 The owner of a host that the keepers have forgotten, and that has trash, is told to start it once more.
 
 ## Tests
-`TestWhatTheOwnerIsTold`, in `internal/app/volunteer`, and `TestAHostsTrashIsNeededUntilItHasBeenShown`, in `internal/keeper`.
+`TestWhatTheOwnerIsTold`, in `internal/app/volunteer`, and `TestAHostsTrashIsNeededUntilItHasBeenShown`, in `internal/keeper/tests/trash`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. With a backup of the catalog from before the store, the hosts were told to keep running, and were safe once the file was repaired. With one from during the store, or after a strike, they were called safe too soon: [B280](b280-the-trash-and-a-backup.md) and [B281](b281-struck-out-and-in-the-trash.md).

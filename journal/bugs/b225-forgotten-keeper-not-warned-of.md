@@ -16,7 +16,7 @@ They are those of the signed set (`fitness/absent.go`). One warning names all th
 A keeper that is added, and not started within a grace, is warned of too.
 
 ## Tests
-`TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten`, in `internal/keeper`.
+`TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten`, in `internal/keeper/tests/status`.
 
 ## Attacked
 A model that wrote none of the fix lost the catalog of a member and two plain keepers, on real processes, and started only one plain keeper again, whose disk then filled. `status` named the other, until it was started. All files were read.

@@ -14,5 +14,5 @@ That did nothing for hosts that were started apart, and a host that was added to
 
 **Cost.** About 15 bytes in each ping and status. Hosts on one disk that reach the keepers from different addresses are still counted apart, and so are those of two networks. `host status` shows the whole disk's room to each host.
 
-**Tests.** `TestHostsThatShareADiskLeaveRoomForRepairs` in `keeper`, `TestHostsThatAreStartedApartOfferTheirDisksRoomOnce` in `e2e`, and `TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs` in `shelf`.
+**Tests.** `TestHostsThatShareADiskLeaveRoomForRepairs` in `keeper/tests/repair`, `TestHostsThatAreStartedApartOfferTheirDisksRoomOnce` in `e2e`, and `TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs` in `shelf`.
 The one in `e2e` used to add up what each host says with no keeper. It now takes the keepers' count, against the same limit.

@@ -18,4 +18,4 @@ If the timeout falls during a look-up, the message wrongly says to check the con
 
 **Since then** each row has its pack's root, for 35 bytes more, so no machine needs a saved one. Only a pack that an earlier release listed is still read, once for each config that can save its root.
 
-**Tests.** In `internal/keeper`: `TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes`, `TestTheProofsOfUnchangedFilesCountTowardsTheRate` and `TestUnchangedSmallFilesAreNotDownloaded`.
+**Tests.** In `internal/keeper/tests/names`: `TestAPutWithATimeoutStoresNewFilesBeforeItProvesUnchangedOnes`, `TestTheProofsOfUnchangedFilesCountTowardsTheRate` and `TestUnchangedSmallFilesAreNotDownloaded`.

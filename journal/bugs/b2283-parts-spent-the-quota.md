@@ -17,4 +17,4 @@ No quota is reserved, so other stores can use up what a large file was going to 
 To refuse it by its length was tried and undone: a stream cannot be read ahead, so a changed file whose other parts the swarm had got 403, though it fitted.
 
 ## Tests
-`TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` in `internal/keeper`. Beside it, `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` and `TestAnotherStoreLeavesAFileInPartsItsQuota` are expected to fail.
+`TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` in `internal/keeper/tests/store`. Beside it, `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` and `TestAnotherStoreLeavesAFileInPartsItsQuota` are expected to fail.

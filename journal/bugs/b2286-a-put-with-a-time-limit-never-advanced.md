@@ -20,4 +20,4 @@ With a limit that was just enough, it named 3 files of 8 where 0.1.0 named all (
 Give a longer `--timeout`, or fewer files.
 
 ## Tests
-`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper` is expected to fail.
+`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store` is expected to fail.

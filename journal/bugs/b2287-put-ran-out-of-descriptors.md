@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-A model that tested the clients gave the lead. Of 300 small files, 243 failed with "too many open files". With a limit of 100 none did.
+A model that tested the clients gave the clue. Of 300 small files, 243 failed with "too many open files". With a limit of 100 none did.
 
 ## Cause
 The client keeps its connections to half of so low a limit, but `put` still opened 32 files at once, and their folders.

@@ -17,7 +17,7 @@ Changes to the saved catalog are written only once the index has been synced aft
 While the index cannot be synced, the saved catalog stays as it was. A keeper that then starts without a quorum gives older hints.
 
 ## Tests
-`TestAKeeperWhoseDiskFillsForgetsNoFileAtARestart` in `keeper/diskfull_test.go` fails without the fix. The first case, on real processes, failed in 3 runs of 3, and passed in 2 of 2 with it.
+`TestAKeeperWhoseDiskFillsForgetsNoFileAtARestart` in `keeper/tests/keepers/failing_disks_test.go` fails without the fix. The first case, on real processes, failed in 3 runs of 3, and passed in 2 of 2 with it.
 
 ## Attacked
 A model that wrote none of the fix filled the disks of real keepers before and during stores and restarts, and found B300, B301 and B304.

@@ -19,7 +19,7 @@ Those reads can raise a complaint of a shelf that has one which the catalog refu
 More read probes of a host while its keeper alone misses it. A prober that lies can make one such silence count, or keep it from counting until the next read.
 
 ## Tests
-`TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking` in `internal/keeper`. Both cases fail without the fix. With processes, no seat moved in two runs with one keeper and two with three.
+`TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking` in `internal/keeper/tests/members`. Both cases fail without the fix. With processes, no seat moved in two runs with one keeper and two with three.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, two of three keepers had their connections to three hosts reset for 0.4 of a grace, with 0.15 between, for three deadlines. No seat moved.

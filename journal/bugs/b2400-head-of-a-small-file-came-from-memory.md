@@ -23,4 +23,4 @@ rclone now gets no index page ([B2613](b2613-rclone-sync-deletes-what-cannot-be-
 Each `HEAD` of a small file reads the one or two stripes that have it, as that of a large file reads its last.
 
 ## Test
-`TestTheGatewayAsksHostsForAHeadOfASmallFile` in `internal/keeper`.
+`TestTheGatewayAsksHostsForAHeadOfASmallFile` in `internal/keeper/tests/names`.

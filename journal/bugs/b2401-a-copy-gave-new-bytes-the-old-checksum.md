@@ -12,4 +12,4 @@ The copy took its source's present bytes and MD5, but kept the caller's `Checksu
 If the source has other bytes than the change came with, the checksum is dropped, unless the source has it too.
 
 ## Test
-`TestACopyKeepsItsChecksumOnlyIfItsSourceIsUnchanged` in `internal/keeper`.
+`TestACopyKeepsItsChecksumOnlyIfItsSourceIsUnchanged` in `internal/keeper/tests/names`.

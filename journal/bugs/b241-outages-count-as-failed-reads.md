@@ -19,7 +19,7 @@ A host that is silent for over two thirds of the time gets no further read, or i
 A check of a host that hangs up can take six beats longer. One that goes silent whenever it is read from makes each check longer by up to four of those silences. A hostile host that answers pings and reads for a third of the time keeps its seats, if its silences are too short to be downtime: under 75 s, with no ping refused.
 
 ## Tests
-`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. With the fix no seat moved in four runs.
+`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper/tests/members` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. With the fix no seat moved in four runs.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, three hosts of twelve were frozen for 0.4 of a grace and ran for 0.45, for three deadlines. No seat moved. But 117 shelves went to the trash, in a swarm of 40, and `status` warned of that. That was not traced.

@@ -17,7 +17,7 @@ The limit is once in a deadline (`members/standing.go`). The host's downtime is 
 A host's record has a new field. A hostile host can make a change of keeper, which begins its grace again, once in each deadline. A host that is cut off from its new keeper within that deadline still lost its seats after two graces: see [B320](b320-cut-off-from-a-new-keeper.md).
 
 ## Tests
-`TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt` in `internal/keeper` fails without the fix. With processes, the host kept its seats in two runs.
+`TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt` in `internal/keeper/tests/members` fails without the fix. With processes, the host kept its seats in two runs.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, a host was cut off from each of three keepers in turn, and from the first again, for three graces each and over a deadline apart. It was passed on twice, and no seat moved.

@@ -22,5 +22,5 @@ An idle front or gateway makes a small call or two to a keeper every ten seconds
 
 ## Tests
 The expected failure could never have passed, since its client was set to ask no host. It now has the usual client, and hosts have a minute to hear of the keeper.
-`TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` and `TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt` in `internal/keeper`, which failed without their fixes, and `TestAHostCannotMisleadAClientAboutKeepers` in `internal/client/core`.
+`TestAnIdleFrontOrGatewayLearnsOfAnAddedKeeper` and `TestAFrontOrGatewayThatHasMissedAnAddedKeeperLearnsOfIt` in `internal/keeper/tests/keepers`, which failed without their fixes, and `TestAHostCannotMisleadAClientAboutKeepers` in `internal/client/core`.
 On real processes, in one run of the second finder's script, all seven fronts and gateways went on after the first keeper was removed, and after their own restart. That was before hosts were asked.

@@ -13,7 +13,7 @@ An old copy now [takes the newest set](../an-old-folder-takes-the-newest-set.md)
 To go on asking is a small change, and has not been made. Such an overrule may be a mistake, and the keeper would then take the catalog over at once. To undo that loses the catalog ([B2300](b2300-overrule-lost-the-catalog.md)), which should be mended first.
 
 ## Tests
-Expected failure: `TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack` in `internal/keeper`.
+Expected failure: `TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack` in `internal/keeper/tests/keys`.
 
 ## Known issue
 Restart that keeper.

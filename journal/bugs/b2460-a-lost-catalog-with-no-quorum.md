@@ -22,4 +22,4 @@ Nor does it ask hosts that return only after it has lost its session. A model th
 `Join` in `keeper/members` then notes nothing of a host that is not enrolled. No fix was tried.
 
 ## Tests
-`TestALostCatalogWithNoQuorumStillSaysWhereAFileIs` in `internal/keeper`. Expected failures: `TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum` and `TestALostCatalogFindsAFileOnHostsThatReturnAfterItsSessionHasEnded`.
+`TestALostCatalogWithNoQuorumStillSaysWhereAFileIs` in `internal/keeper/tests/recovery`. Expected failures: `TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum` and `TestALostCatalogFindsAFileOnHostsThatReturnAfterItsSessionHasEnded`.

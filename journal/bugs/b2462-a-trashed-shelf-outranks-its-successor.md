@@ -15,7 +15,7 @@ No fix was built. To bring the shelf back with no assignment would also take the
 The host would have to tell a keeper that the shelf has been handed over, and keep that through a restart. That changes its format.
 
 ## Tests
-Expected failure: `TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor` in `internal/keeper`. With both assignments in one generation, the successor keeps its seat.
+Expected failure: `TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor` in `internal/keeper/tests/members`. With both assignments in one generation, the successor keeps its seat.
 
 ## Known issue
 The host keeps its shelf until it has challenged the one that has the seat. Never start a backup of the keepers beside them ([B21](b21-second-catalog.md)).

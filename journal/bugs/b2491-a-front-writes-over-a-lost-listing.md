@@ -15,4 +15,4 @@ A front keeps nodes in memory, so it does not find that one is lost. The resume 
 S3 cannot say that a page has a gap, so a page that crosses one is 503 until the gap closes or is mended. Such a key is read there by its name.
 
 ## Tests
-`TestAWriteIntoAGapIsListedUnlessItNeedsWhatTheKeyHad` in `internal/keeper`, and `TestAListingThatCrossesAGapIsNeverShort` in `s3/cmd/holdfast-s3`.
+`TestAWriteIntoAGapIsListedUnlessItNeedsWhatTheKeyHad` in `internal/keeper/tests/names`, and `TestAListingThatCrossesAGapIsNeverShort` in `s3/cmd/holdfast-s3`.

@@ -20,4 +20,4 @@ With the top node lost too, it kept 2 keys of 4,503. It also caused [B2615](b261
 With the top node lost, the gap is nearly the whole name until its owner fills it from an earlier version.
 
 ## Tests
-`keeper/names_lostlisting_test.go`, `keeper/names_mend_test.go`, `listing/gap_test.go` and `e2e/names_gap_test.go`.
+`keeper/tests/names/lost_listing_test.go`, `keeper/tests/names/filling_gaps_test.go`, `listing/gap_test.go` and `e2e/names_gap_test.go`.

@@ -16,7 +16,7 @@ Status: partly fixed. Effect: requests.
 1. A search that found too few hosts is repeated for three seconds, or for half a minute if the caller has a deadline (`client/locate/search.go`).
 2. With a deadline, a restore goes through the list in rounds, in which no file waits for keepers, until all are done or the time is up (`bulk/restore.go`).
 3. A look-up can name a root, and `get --list` asks by the root in its list, as does `Client.FindStored`. No false entry can have the true root.
-4. Once an ID has more than eight copies, under several roots, a keeper reads them until one is genuine, and marks that in its group's record (`intake/rivals.go`). Look-ups name that root, and
+4. Once an ID has more than eight copies, under several roots, a keeper reads them until one is genuine, and marks that in its group's record (`intake/contests.go`). Look-ups name that root, and
    `get`, `stat` and `verify` try it first. A file that is stored after its rivals is read at once, in a queue for its operator alone. One that came before them is among the first nine, which are read when the next is offered.
 
 ## What is left

@@ -44,7 +44,7 @@ A host with the last slots of a file that is truly lost must be revoked too, unl
 A revoked key keeps the power to have unlisted files recorded, and junk that it left on honest hosts stays beyond `purge`, as it was before the revocation.
 
 ## Tests
-`TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
+`TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper/tests/keys`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
 A second model checked the tests that now lose the catalog twice. That of a file that was struck out still fails if such a file is never listed again.
 
 ## Attacked

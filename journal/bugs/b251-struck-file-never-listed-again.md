@@ -18,7 +18,7 @@ A revoked host's shelves of such a group are challenged once a period, together 
 k revoked hosts with old labels can still add what they prove to such a group.
 
 ## Tests
-`TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn` in `keeper`.
+`TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn` in `keeper/tests/keys`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. A file whose slots came back in the trash, of revoked hosts or others, was not listed again: [B281](b281-struck-out-and-in-the-trash.md).

@@ -16,7 +16,7 @@ A challenge that only asks what exists goes to a revoked host too (`Passed` in `
 To revoke a thief's hosts no longer makes junk absent while they go on proving it.
 
 ## Tests
-`TestAFileThatRevokedHostsProveIsNotStruckOut` in `keeper`.
+`TestAFileThatRevokedHostsProveIsNotStruckOut` in `keeper/tests/keys`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. Four hosts were killed and revoked just as they took over 30 files, while `purge --absent --yes` ran again and again. The shelves that had just gone to the trash counted, nothing was struck out, and all were repaired.

@@ -17,7 +17,7 @@ Where the keepers have no such tally they know of no silent host, as with `end-w
 After a lost catalog, hosts that are gone for good must be revoked before junk with vacant seats can be struck out.
 
 ## Tests
-`TestAFileIsNotStruckOutWhileHostsOfALostCatalogAreAway` in `keeper`.
+`TestAFileIsNotStruckOutWhileHostsOfALostCatalogAreAway` in `keeper/tests/keys`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. After a lost catalog the three dead hosts of a file were named, and it stayed listed until they were revoked. Hosts that have only trash are in no tally, so it was then struck out: [B281](b281-struck-out-and-in-the-trash.md).

@@ -16,4 +16,4 @@ A host checks every slot that it sums for a keeper. If one fails, it gives no fi
 On a busy machine, the fingerprint of a slot of a 32 MiB file took 8 to 9 ms, where it took 3 to 6.
 
 ## Tests
-`TestAHostWhoseDiskFailsDuringAStoreGivesNoFalseFingerprint` in `internal/keeper` failed without the fix. On real processes no host was named, where three were.
+`TestAHostWhoseDiskFailsDuringAStoreGivesNoFalseFingerprint` in `internal/keeper/tests/store` failed without the fix. On real processes no host was named, where three were.

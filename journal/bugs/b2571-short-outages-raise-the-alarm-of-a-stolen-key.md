@@ -27,5 +27,5 @@ and one who follows its drops with 32 harmless ones on each host before a keeper
 A file of up to 60 KB is written at each handover, and the keeper makes one small call. `drop_surge` and the alert `DropSurge` keep their names.
 
 ## Tests
-In `keeper`: `TestDropsAfterShortOutagesAreNoSurge`, `TestATheftIsWarnedOfAfterItsRepairAndARestartUntilTheAdminActs`, `TestATheftWhileNoKeeperRanIsWarnedOfThoughItsHostsHaveRestarted` and `TestADropThatARestoredCatalogHasForgottenIsNoTheft`.
+In `keeper/tests/trash`: `TestDropsAfterShortOutagesAreNoSurge`, `TestATheftIsWarnedOfAfterItsRepairAndARestartUntilTheAdminActs`, `TestATheftWhileNoKeeperRanIsWarnedOfThoughItsHostsHaveRestarted` and `TestADropThatARestoredCatalogHasForgottenIsNoTheft`.
 In `keeper/trash`: `TestOnlyAKeepersOrderToDropASeatedShelfIsEvidenceOfATheft`. On real processes: `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash`.

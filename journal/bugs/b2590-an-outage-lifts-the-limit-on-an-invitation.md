@@ -19,4 +19,4 @@ No file was lost. That would also take the loss of the first invitation's holder
 That step at the upgrade. And stores are `busy` while an outage leaves a side with fewer hosts than seats.
 
 ## Tests
-`internal/keeper/sides_test.go`.
+`internal/keeper/tests/members/sides_test.go`.

@@ -24,7 +24,7 @@ That is not all of it. Those 30 proofs need only about 6 s at 128 kbit/s, and on
 It was found late, and no fix has been tried. More time for a host that calls itself slow would also be more time for one that stalls (P55). Challenging a shelf in parts might keep both promises, so this is no limit.
 
 ## Tests
-Expected failure: `TestAHostWhoseLinkNeedsOverAGraceForAShelfsProofsKeepsItsSeat` in `internal/keeper`. It has 40 kbit/s, and so shows only the cause that is known.
+Expected failure: `TestAHostWhoseLinkNeedsOverAGraceForAShelfsProofsKeepsItsSeat` in `internal/keeper/tests/repair`. It has 40 kbit/s, and so shows only the cause that is known.
 
 ## Known issue
 By arithmetic, a shelf with the most files needs about 0.35 Mbit/s of free uplink at the default deadline, and more at a shorter one.

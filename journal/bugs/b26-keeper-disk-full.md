@@ -20,7 +20,7 @@ A lone keeper refuses stores as `unavailable` while its disk is full. It finds t
 acknowledged in that time is safe, but is `unavailable` after a restart until the disk has room.
 
 ## Tests
-`internal/keeper/diskfull_test.go`.
+`internal/keeper/tests/keepers/failing_disks_test.go`.
 
 ## Attacked
 A second model ran the first case again, which held, and undid the fix to see its test fail. Nothing else was tried.

@@ -16,7 +16,7 @@ A shared group takes no more files half a deadline after a ticket in it first en
 Where small stores are abandoned all the time, each open shared group lasts half a deadline, so a keeper with one makes up to 96 groups a day.
 
 ## Tests
-`TestTheSlotsOfAVanishedClientAreFreedBesideATrickle` in `internal/keeper`, for both kinds of trickle.
+`TestTheSlotsOfAVanishedClientAreFreedBesideATrickle` in `internal/keeper/tests/store`, for both kinds of trickle.
 
 ## Attacked
 A model that wrote none of the fix killed three clients with half of their slots sent, beside a trickle of stores, on real processes. A host kept restarting after one, and the keeper was restarted after another. The slots were freed within 21 s each time, at a deadline of 30 s.

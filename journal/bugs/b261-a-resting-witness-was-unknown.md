@@ -17,7 +17,7 @@ A keeper's greeting also names the keepers that rest (`members/join.go`). A clie
 The greeting has one more field.
 
 ## Tests
-`TestAKeeperThatRestsIsStillAWitness` in `internal/keeper`.
+`TestAKeeperThatRestsIsStillAWitness` in `internal/keeper/tests/keys`.
 
 ## Attacked
 A model that wrote none of the fix read it, and found nothing. On real processes a keeper that rested still gave the second word for `not_found`. A config from before a growth was not tried again.

@@ -16,4 +16,4 @@ A first fix gave such a pack five seconds to be proved, which a slow link did no
 While the keepers say that it lacks slots, the file is exit 5, though all of its hosts may answer the client.
 
 ## Test
-`TestAPackIsNotSentAgainForAHostThatOnlyTheKeeperCannotReach` in `internal/keeper`.
+`TestAPackIsNotSentAgainForAHostThatOnlyTheKeeperCannotReach` in `internal/keeper/tests/names`.

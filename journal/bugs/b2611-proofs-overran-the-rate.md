@@ -20,4 +20,4 @@ Proofs take their turn at the limiter, as reads do.
 The proofs of one pack still come together, about 85 kB under the default code, and look-ups reserve nothing. To pace each challenge was not tried: a host that is asked late could be given up as silent.
 
 ## Test
-`TestProofsThatBeginTogetherKeepToTheRate` in `internal/keeper`. Its check of the first second is expected to fail.
+`TestProofsThatBeginTogetherKeepToTheRate` in `internal/keeper/tests/names`. Its check of the first second is expected to fail.

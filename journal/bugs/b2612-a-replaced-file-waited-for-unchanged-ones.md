@@ -16,4 +16,4 @@ It must also hash to what the name has. In the rerun the first run stored it.
 With `--timeout`, each unchanged small file is read from disk once more.
 
 ## Test
-`TestAReplacedFileWithAnOldDateDoesNotWaitForUnchangedOnes` in `internal/keeper`.
+`TestAReplacedFileWithAnOldDateDoesNotWaitForUnchangedOnes` in `internal/keeper/tests/names`.

@@ -29,5 +29,5 @@ A listing by WebDAV deleted nothing, but rclone then missed a change of the same
 | `sync --http-no-head` | **stays old**, exit 0 | keeps all, exit 1 for a new file |
 
 ## Tests
-`TestRcloneGetsNoIndexPage` in `internal/keeper`. It replaces a test that wanted no page to list a file whose `HEAD` fails, which no gateway can promise.
+`TestRcloneGetsNoIndexPage` in `internal/keeper/tests/names`. It replaces a test that wanted no page to list a file whose `HEAD` fails, which no gateway can promise.
 `mirror from a server that dies` in `s3/clients` runs rclone at a gateway and at a front that are killed at their fifth request.

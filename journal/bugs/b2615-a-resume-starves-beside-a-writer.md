@@ -16,4 +16,4 @@ By reading, a resume walks every version back to a whole one, and begins again w
 `name mend` is conditional on the version that it showed, so the writers must be stopped for it. If they are not, it fails at once and says so.
 
 ## Test
-`TestAGapNeedsNoResumeBesideAWriterThatRemembersTheLostLeaf` in `internal/keeper`.
+`TestAGapNeedsNoResumeBesideAWriterThatRemembersTheLostLeaf` in `internal/keeper/tests/names`.

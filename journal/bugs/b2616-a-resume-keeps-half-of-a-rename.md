@@ -16,4 +16,4 @@ That fix keeps every change that the other nodes show, and so the deletion. By r
 Nothing tells a rename from a deletion, so if the owner mends the gap, the file is under neither key. The command says first that such keys become absent.
 
 ## Test
-`TestAFileThatWasRenamedIntoAGapIsNeverCalledAbsent` in `internal/keeper`.
+`TestAFileThatWasRenamedIntoAGapIsNeverCalledAbsent` in `internal/keeper/tests/names`.

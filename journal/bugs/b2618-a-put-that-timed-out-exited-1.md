@@ -12,4 +12,4 @@ The wait for the name used up the timeout. The walk of the folder then failed wi
 A walk that is out of time gives the name's failure if there is one, and otherwise says that the time is up, which is exit 4 too.
 
 ## Test
-`TestAPutOfAFolderThatWaitedInVainForAKeeperSaysSo` in `internal/keeper`.
+`TestAPutOfAFolderThatWaitedInVainForAKeeperSaysSo` in `internal/keeper/tests/names`.

@@ -27,7 +27,7 @@ from one stranger's keys. So an outage of five minutes would let those keys take
 A host's record has one more field (B393). After `end-wait`, a swarm that has fewer than k older holders left is as open to new keys as a new network.
 
 ## Tests
-`TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` in `internal/keeper`.
+`TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` in `internal/keeper/tests/long`.
 
 ## Attacked
 A model that wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.

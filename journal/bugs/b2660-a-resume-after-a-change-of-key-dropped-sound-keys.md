@@ -17,4 +17,4 @@ It first went through every lower version. A model that tested that got back the
 Since [a lost node is a gap](../a-lost-node-is-a-gap.md), a resume goes on from the damaged version itself, and takes nothing from any other.
 
 ## Test
-`TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf` and `TestAResumeFromADamagedVersionTakesNothingFromOneThatWasRejected` in `internal/keeper`.
+`TestAResumeAsksBeforeItKeepsWhatARevokedKeySignedBesideALostLeaf` and `TestAResumeFromADamagedVersionTakesNothingFromOneThatWasRejected` in `internal/keeper/tests/names`.

@@ -10,7 +10,7 @@ In [the last check of ba470c3f](../the-last-check.md), on real processes, in 6 o
 On fake time it shows just after a keeper's restart, and while the other of two keepers is down. Which of those the check met is not known.
 
 ## Tests
-Expected failure: `TestAnUnknownIDIsNotFoundWheneverStatusIsSure` in `internal/keeper`.
+Expected failure: `TestAnUnknownIDIsNotFoundWheneverStatusIsSure` in `internal/keeper/tests/recovery`.
 
 ## Known issue
 The answer is an explicit error about a file that does not exist. Ask again later.

@@ -16,7 +16,7 @@ group was recovered, and any loss that was found within a deadline of the catalo
 After a lost catalog, a loss that is truly new is warned of too, until it is repaired. The generation's record has a new field.
 
 ## Tests
-The last two in `keeper/deadgroup_test.go`.
+The last two in `keeper/tests/recovery/lost_groups_test.go`.
 
 ## Attacked
 A second model read the fix, and undid it to see both tests fail. Nothing else was tried.

@@ -17,7 +17,7 @@ Until then, the downtime in the catalog stands for the silence (`Silence` in `vi
 A host that was down lately, and has come back, counts as silent until it answers the new keeper's first ping.
 
 ## Tests
-`TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent` in `keeper`.
+`TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent` in `keeper/tests/members`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, the only keeper was killed every 0.8 of a grace while a holder was dead and no host was free. Of 1,364 answers to `status`, each that came two graces or more after the death counted the loss or had a warning.

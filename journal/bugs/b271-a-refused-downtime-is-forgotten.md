@@ -17,7 +17,7 @@ a keeper that starts. The host's next keeper carries on from it (`carryDowntime`
 One optional field each in a host's status, in gossip and in the file `complaints`. Older programs ignore them. A downtime that is still below the limit is lost as before.
 
 ## Tests
-`TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper` in `keeper`.
+`TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper` in `keeper/tests/members`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. It was only read: no catalog was filled on real processes. Its date went by the old clock after a step, as in [B312](b312-silences-dated-by-an-old-clock.md).

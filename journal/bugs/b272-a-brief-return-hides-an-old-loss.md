@@ -18,7 +18,7 @@ One more field in gossip. The warning lasts for a quarter of a grace after such 
 if that is over half a grace, so it forgets a spell of which no silence was ever confirmed.
 
 ## Tests
-`TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence` in `keeper`.
+`TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence` in `keeper/tests/members`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, five hosts of six were away for over a deadline while the sixth was mostly down. When they were back, `status` warned of a loss as old as its first silence. A grace after it had come to stay, there was no warning.

@@ -16,7 +16,7 @@ A host whose saved downtime is within a grace of the limit is given no new seat,
 If such a host is the only one free, repair waits until it has answered for five to eight minutes. One absence, however long, does not bring a host to that downtime, unless its keepers keep restarting.
 
 ## Tests
-`TestALostSlotIsNotRebuiltOnAHostThatIsMostlyDown` in `keeper`.
+`TestALostSlotIsNotRebuiltOnAHostThatIsMostlyDown` in `keeper/tests/members`.
 
 ## Attacked
 By a model that tested repair, and wrote none of the fix. On real processes, a mostly-down host that had room got no seat in eight returns, and got one 5 s after it stayed. One that was full got a seat at once: [B311](b311-a-full-host-that-is-mostly-down.md).

@@ -19,7 +19,7 @@ One read probe, of under a megabyte, for each move to such a host, unless it is 
 A host that withholds only some stripes may pass, and is then found again by its readers, as before.
 
 ## Tests
-`TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders` in `keeper`. The seed passes with the fix, and its trace shows such moves being refused.
+`TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders` in `keeper/tests/proofs`. The seed passes with the fix, and its trace shows such moves being refused.
 
 ## Attacked
 By a model that wrote none of it, on real processes. An honest host with one failed read on its record was the only free one for groups with files of 0 bytes to 3 MiB. A holder was killed, and all were whole again in 13 s, at a deadline of 60 s.

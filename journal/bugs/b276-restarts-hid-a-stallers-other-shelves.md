@@ -16,7 +16,7 @@ A keeper that takes a host over dates its last stall from the offence in the cat
 A slow, honest host that was blamed for a stall within two graces may get up to 64 challenges at once from a new keeper, which has yet to see that it is loaded.
 
 ## Tests
-`TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting` in `keeper`. With the fix, the seed's slowest repair takes 15½ minutes.
+`TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting` in `keeper/tests/proofs`. With the fix, the seed's slowest repair takes 15½ minutes.
 
 ## Attacked
 By a model that wrote none of it, on real processes. An honest host with 70 shelves and a fresh stall on its record ran a quarter of the time, while its keeper restarted every 7 s, at a deadline of 60 s. It got no further offence, was never gone, and every file ended whole.

@@ -24,7 +24,7 @@ A keeper that never lives for one answer of a host cannot use it at all.
 If a slow host hangs in a move, that is noticed up to a grace later. The seat's steps start other hosts meanwhile, as before. A move to a slow host takes one more write, and perhaps a needless challenge.
 
 ## Tests
-`TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper`.
+`TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper/tests/proofs`.
 
 ## Attacked
 Briefly, by a model that wrote none of it, on real processes at a deadline of 60 s. The only free host ran for 0.1 s in every 4 s, and a dead holder's seat moved in 15 s, twice. With two such hosts, one of which

@@ -12,4 +12,4 @@ A keeper could call them, and nothing asked whether a reader could.
 In a public network [such a host counts as leaving](../hosts-at-private-addresses.md), and its slots as suspect. A public network that depends on such hosts refuses stores until it has others, or its admin makes it private.
 
 ## Tests
-Those in `internal/keeper/private_test.go`, and `TestTheAdminSignsWhetherHostsNeedPublicAddresses` in `e2e`.
+Those in `internal/keeper/tests/members/private_addresses_test.go`, and `TestTheAdminSignsWhetherHostsNeedPublicAddresses` in `e2e`.

@@ -19,7 +19,7 @@ Each return costs one read probe, of under a megabyte. A slow host stays gone fo
 A host that serves the stripe that is drawn, and withholds others, is found by routine probes, like one that never left.
 
 ## Tests
-`TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper`, for a host that trickles and one that garbles. Both fail without the fix.
+`TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper/tests/proofs`, for a host that trickles and one that garbles. Both fail without the fix.
 A second model checked the changed test. Both cases fail with the fix undone.
 
 ## Attacked

@@ -18,7 +18,7 @@ Until then, the trash of a group that seems empty is not safe to delete (`report
 That inventory describes every shelf in the trash, with its list, and reads a stripe of each file that the catalog lacks. The owner of a stopped host that has trash of an empty group may be told to start it once more.
 
 ## Tests
-`TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty` in `keeper`.
+`TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty` in `keeper/tests/trash`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. With a backup that listed one of the group's ten files, and the four hosts back one at a time, all ten were repaired, the empty one too.

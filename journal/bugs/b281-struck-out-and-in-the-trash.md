@@ -18,7 +18,7 @@ While too few shelves have the file, it is recorded and warned of, and the shelf
 Such a shelf is read once a period. If its file is truly lost it stays in the trash, and holds up `host leave`, until the file is stored again: as it would have without the strike.
 
 ## Tests
-`TestAFileThatWasStruckOutIsListedAgainFromTheTrash` in `keeper`.
+`TestAFileThatWasStruckOutIsListedAgainFromTheTrash` in `keeper/tests/trash`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes with three or four keepers. Thirteen files were struck out after a lost catalog, and two leaving hosts then came back in turn with them in their trash.

@@ -14,7 +14,7 @@ Two liars were enough to confirm the silences, which ends the doubt.
 A confirmation could be made to need probers with a good part of all seats. But a keeper that has truly lost most of its hosts would then wait out its doubt, so that must be measured first. See also [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md).
 
 ## Tests
-`TestAKeeperThatIsCutOffFromMostHostsBelievesNoFewLiarsAboutThem` in `internal/keeper` is an expected failure. The keeper reaches three of a file's eight holders.
+`TestAKeeperThatIsCutOffFromMostHostsBelievesNoFewLiarsAboutThem` in `internal/keeper/tests/members` is an expected failure. The keeper reaches three of a file's eight holders.
 If two of them say that they miss every host, a sound one is gone within three graces, in 30 runs of 30. With no liar it is in none.
 The test replaces the seed's saved plan, which showed under only two schedules of sixteen.
 

@@ -20,5 +20,5 @@ P28's scope has gained "In a closed network that was upgraded they then also wai
 Until then, repair keeps the old limit only once three invitations have been heard, as at ba470c3f.
 
 ## Tests
-`TestALostCatalogDoesNotStandInForTheAdminsWordOnSides` in `internal/keeper`, and `TestTheReleasedNetworkIsOpenUntilItsHostsAreInvited` in `e2e`.
+`TestALostCatalogDoesNotStandInForTheAdminsWordOnSides` in `internal/keeper/tests/members`, and `TestTheReleasedNetworkIsOpenUntilItsHostsAreInvited` in `e2e`.
 Three tests of witnesses that store after a lost catalog now begin with a new network's set, and the archive of 779d6422 is now signed `--none`, as the changelog says.

@@ -19,5 +19,5 @@ On real processes, the same network rebuilt the slot in 13 s, and `stat` said `r
 A shelf that such a host rebuilds moves a second time, once a host with a public address has room.
 
 ## Tests
-`TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt`, `TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers`, `TestAHostAtAPrivateAddressMendsItsOwnShelf` and `TestAPrivateAddressIsTheLastResortOfARepair` in `internal/keeper`.
+`TestALostSlotIsRebuiltAtAPrivateAddressIfNoOtherHostCanTakeIt`, `TestALostSlotIsRebuiltInsideIfNoHostOutsideCanReadTheOthers`, `TestAHostAtAPrivateAddressMendsItsOwnShelf` and `TestAPrivateAddressIsTheLastResortOfARepair` in `internal/keeper/tests/members`.
 `TestNoDropIsOrderedForASuccessorThatIsOutOfReach` in `internal/keeper/handover`, and `TestHostsThatAreOutOfReachComeAfterGuestsAndGetNoGoodShelf` in `internal/keeper/repair/planner`.

@@ -14,4 +14,4 @@ The refusal also goes by `History.Lost`. By the code, that is true after files w
 Reads and repairs go on, and the store's error names the command. Run `holdfast invitation sides --dir network --none`, which is a step of the upgrade.
 
 ## Tests
-`TestAnUpgradedNetworkWithOneInvitationStoresAfterALostCatalog` in `internal/keeper` is expected to fail.
+`TestAnUpgradedNetworkWithOneInvitationStoresAfterALostCatalog` in `internal/keeper/tests/members` is expected to fail.

@@ -20,4 +20,4 @@ To move all of such a host's shelves would have repair feed itself.
 An honest host whose own traffic starves its readers twice in an hour loses all its seats, even if it recovers in between.
 
 ## Tests
-`TestASuspendedHostHasAllItsShelvesMoved` in `internal/keeper`, and `TestWhatFailedReadsCostAHost` in `judge`.
+`TestASuspendedHostHasAllItsShelvesMoved` in `internal/keeper/tests/repair`, and `TestWhatFailedReadsCostAHost` in `judge`.

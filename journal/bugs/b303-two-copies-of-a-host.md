@@ -16,7 +16,7 @@ Before a keeper follows a host to a new address, it pings the old one, unless th
 A host that has moved may wait for one more ping. If the first copy is down when the second starts, the second becomes the host, and what it lacks is rebuilt, as for any host with an old disk.
 
 ## Tests
-`TestACopyOfAHostJoinsOnlyOnceTheHostHasStopped` in `internal/keeper` fails without the fix. With it, the address never changed in the first case, and all 48 files passed `verify`.
+`TestACopyOfAHostJoinsOnlyOnceTheHostHasStopped` in `internal/keeper/tests/members` fails without the fix. With it, the address never changed in the first case, and all 48 files passed `verify`.
 
 ## Attacked
 The model that finished this fix started copies of a paused host and of a stopped one, brought both first copies back, moved a third host, and restarted all three keepers, under stores. Each address changed once, and all 45 files passed `verify`.

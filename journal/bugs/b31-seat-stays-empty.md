@@ -42,7 +42,7 @@ In seed 420 at 6f841ff single liars were given hundreds of rebuilds. Fewer than 
 tried them again about once a grace. No honest host was kept waiting, so that stays; a step starts only one host that has failed the seat before.
 
 ## Tests
-`seat_clock_test.go` in `internal/keeper` has the first cases, with real nodes. In `planner`, `TestNMinusKLiarsCostASeatThreeSteps` has many liars, in a storm and on the last
+`keeper/tests/repair/slow_rebuilders_test.go` has the first cases, with real nodes. In `planner`, `TestNMinusKLiarsCostASeatThreeSteps` has many liars, in a storm and on the last
 sources too, and `clock_test.go` has the rules above. `TestManyExtraRepairsLeaveFirstOnesMostOfTheLink` in `link` and `TestAnExtraRebuildKeepsNoFirstOneAway` in `rebuild` have the hosts' part.
 
 ## Attacked

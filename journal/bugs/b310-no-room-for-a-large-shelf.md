@@ -17,7 +17,7 @@ Each host holds less by up to one such shelf: about 512 MiB with a 4 GiB file at
 A shelf that has been purged counts until the keeper restarts. A file that just n hosts have room for is still taken, as it is in a swarm of n hosts.
 
 ## Tests
-`TestASwarmThatIsFullCanStillMoveItsLargestShelf` in `internal/keeper`.
+`TestASwarmThatIsFullCanStillMoveItsLargestShelf` in `internal/keeper/tests/repair`.
 
 ## Attacked
 By a model that tested fixes, and wrote none of it. On real processes, 8 hosts of 40 MiB took three files with slots of 8 MiB, and then small ones until `put` was refused. A host with two of the large shelves was killed, and all healed in 6 s.

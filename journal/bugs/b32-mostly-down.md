@@ -27,7 +27,7 @@ A host that is down for much more than half the time loses its seats, though it 
 Routine probes come every 5 to 10 minutes, not every 10, which is a third more of them. A host's record has a new field, and a complaint a changed one.
 
 ## Tests
-In `internal/keeper`: `TestHostsThatAreMostlyDownLoseTheirSeats`, `TestAHostileHostThatIsMostlySilentLosesItsSeat`, `TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat`,
+In `internal/keeper/tests/members`: `TestHostsThatAreMostlyDownLoseTheirSeats`, `TestAHostileHostThatIsMostlySilentLosesItsSeat`, `TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat`,
 `TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. In `judge`: `TestAHostThatIsMostlyDownIsGoneUntilItStays`,
 `TestASlowHostIsNeverDown` and `TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime`.
 

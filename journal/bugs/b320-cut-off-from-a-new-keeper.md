@@ -21,7 +21,7 @@ kept its seat past the deadline both times. So a host may now also be passed on 
 A hostile host can change keepers every half grace, if it proves every shelf each time. That is a write to the catalog and a round of challenges, which it could already cause by restarting.
 
 ## Tests
-In `internal/keeper`, `TestAHostIsPassedOnAgainSoonAfterItWasPassed` fails without the fix. `TestAHostCannotEscapeAVerdictByChangingKeepers` has a case for each condition, which fails without it.
+In `internal/keeper/tests/members`, `TestAHostIsPassedOnAgainSoonAfterItWasPassed` fails without the fix. `TestAHostCannotEscapeAVerdictByChangingKeepers` has a case for each condition, which fails without it.
 `TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce` shows the second cut. [The check's results](../runs-of-the-check.md#the-last-series) have the runs of `laggards` with the fix.
 
 ## Attacked

@@ -31,4 +31,4 @@ That is the error of `ClockLag`. A reply shows a wrong clock's lag only to withi
 The first script's logs cannot show that its six dates were these. It is not mended: to err only early would date every proof back by a whole wait for keepers, whenever one is a millisecond fast.
 
 ## Tests
-`TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.
+`TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper/tests/reads`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.

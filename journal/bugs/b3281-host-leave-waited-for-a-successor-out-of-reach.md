@@ -19,4 +19,4 @@ A host that cannot call the second successor either goes on naming it, and fails
 Two other designs were dropped, by reading. The mark that `untrash` uses forbids the handover until the seat has moved, so with no free host a short outage would block a leave for good.
 Preferring another machine for the first draw does not help where the placement limits admit only the neighbour, nor against a firewall.
 
-The tests are in `keeper/seconddraw_test.go`. The drill's judge has no excuse for such a move, and needs none: the only fault that cuts two hosts apart, `relay-cut`, lasts at most a twentieth of a deadline.
+The tests are in `keeper/tests/repair/successors_test.go`. The drill's judge has no excuse for such a move, and needs none: the only fault that cuts two hosts apart, `relay-cut`, lasts at most a twentieth of a deadline.

@@ -1,12 +1,12 @@
-# B3394: a refused store can end one pause after its half minute
+# B3394: a refused store could end one pause after its half minute
 
-Status: open. Effect: requests. Not reproduced.
+Status: fixed.
 
 ## How it showed
-`TestAStoreWaitsOutAnOverloadForItsLimitThoughItsClientsOtherStoresAreTaken` saw it, and its bound was then raised to one and a half limits. That should be undone with the fix.
+`TestAStoreWaitsOutAnOverloadForItsLimitThoughItsClientsOtherStoresAreTaken` saw it. Its bound was raised for a while, and is back at what it was.
 
 ## What was tried
-To cut the last pause short brought the store back before the keeper's `Retry-After`, which `TestResolve` forbids. A fix would give up at the limit without another offer.
+To cut the last pause short brought the store back before the keeper's `Retry-After`, which `TestResolve` forbids.
 
-## Known issue
-With no `--timeout`, `put` can wait some seconds longer for a busy swarm than the half minute that P118 promises.
+## Fix
+The last pause ends at the limit. The store then makes a last offer, or none if the keeper has asked for longer.

@@ -18,7 +18,7 @@ Some shelves are rebuilt twice at once. In one run each of the case above, the l
 The extra traffic in an ordinary storm has not been measured.
 
 ## Tests
-`TestASlowRebuildGetsASecondHostBeforeItsTurnIsOver` in `internal/keeper`.
+`TestASlowRebuildGetsASecondHostBeforeItsTurnIsOver` in `internal/keeper/tests/repair`.
 
 ## Attacked
 A second model undid the fix and saw its test fail. In one more run of the first case the last slot healed at 0.59 deadlines, and no sound slot was taken.

@@ -16,7 +16,7 @@ A repair in place names the shelf that is in its way, as any other move does (`i
 None.
 
 ## Tests
-`TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree` in `keeper`. On real processes the same case heals in 2 s.
+`TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree` in `keeper/tests/repair`. On real processes the same case heals in 2 s.
 
 ## Attacked
 By a model that wrote none of it, on real processes. The first case healed in 1 s. Then two runs of random churn, 48 steps in all, at 2 of 4 on five hosts: a host died, and up to two others got back a disk from any earlier step.

@@ -16,7 +16,7 @@ Both go by whether the dismissal is still in force (`reviewStanding` in `members
 A host that starves its readers, and whose seats nobody could take, counts as good again after a day, until it has failed three more reads. During the day, such a swarm still takes no stores unless the admin runs `unban`.
 
 ## Tests
-`TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats` in `keeper`.
+`TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats` in `keeper/tests/proofs`.
 
 ## Attacked
 By a model that wrote none of it, on real processes. The first case passed: the host was good again after its day. One break: the fix also holds a host that earned its dismissal while it was leaving, and `unban` did not lift that

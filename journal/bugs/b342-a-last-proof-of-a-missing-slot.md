@@ -16,7 +16,7 @@ Such a slot has no last proof, and `stat` prints `not known` (`slotsOf` in `look
 None.
 
 ## Tests
-`TestStatDatesNoProofOfASlotThatItsShelfLacks` in `keeper`.
+`TestStatDatesNoProofOfASlotThatItsShelfLacks` in `keeper/tests/repair`.
 
 ## Attacked
 By a model that wrote none of it, on real processes. The first case passed. Then `stat` was asked about 1,000 times in two minutes, while the holders of a lost file's three missing slots were killed, paused and had their shelves deleted,

@@ -17,7 +17,7 @@ The run also ends once each of the host's shelves has been proved or given up fo
 A host that goes on stalling is good again once it has lost every shelf, where it used to be once they had all moved. It is the last choice for new shelves in either case.
 
 ## Tests
-`TestAHostThatStalledOnEveryShelfIsGoodAgainThoughItsSeatsCannotMove` in `keeper`.
+`TestAHostThatStalledOnEveryShelfIsGoodAgainThoughItsSeatsCannotMove` in `keeper/tests/members`.
 
 ## Attacked
 By a model that wrote none of it, on real processes. The first case passed. Then a disk with 20 shelves stayed away for 55 deadlines in a swarm of n hosts. `status` counted and warned of all 20 slots from the third second on, and `stat` called no file whole,

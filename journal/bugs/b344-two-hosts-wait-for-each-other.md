@@ -27,7 +27,7 @@ One more call after a failed handover, once in a grace for each seat, and up to 
 A host of the previous release that has only shelves which were made beside others is still no successor.
 
 ## Tests
-`TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`, `TestAHostIsASuccessorForTheOldestOfItsShelvesOfAGroupAndNoOther` in `host`, and `TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner`.
+`TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper/tests/repair`, `TestAHostIsASuccessorForTheOldestOfItsShelvesOfAGroupAndNoOther` in `host`, and `TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner`.
 On real processes, at 2 of 8, a ring of two was undone in 5 s; the previous release still had it two deadlines later. With `closesRing` switched off, so that more rings form,
 `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` passed 1,156 runs in a row, of which three had a ring to undo.
 The simulator's judge first took an undone ring for a robbery: [B620](b620-the-judge-took-an-exchange-for-a-robbery.md).

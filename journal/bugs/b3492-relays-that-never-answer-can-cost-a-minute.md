@@ -1,14 +1,18 @@
-# B3492: relays that never answer now and then cost a store over 20 seconds, and its test then fails
+# B3492: relays that never answered now and then cost a store over 20 seconds
 
-Status: open. Effect: requests. Not reproduced.
+Status: fixed.
 
 ## How it showed
-`TestBadRelaysCostOnlyTime/never` in `internal/client/scatter` stores 12 MiB while 8 of 12 hosts take stripes and never answer. It allows 20 s, and mostly takes 5, 9 or 14.
-It failed in 2 of 247 runs at 91871831, in 5 of 165 at c2e14ce1, and in 4 of 235 at 760e4063. Those took 20 to 25 s, and one 65 s. No test shows it at will.
+`TestBadRelaysCostOnlyTime/never` in `internal/client/scatter` stores 12 MiB while 8 of 12 hosts take stripes and never answer. It allows 20 s, and mostly took 5, 9 or 14.
+It failed in 2 of 247 runs at 91871831, in 5 of 165 at c2e14ce1, and in 4 of 235 at 760e4063. Those took 20 to 25 s, and one 65 s.
 
 ## Cause
-Not traced. We suspect `try.mayBeOurs`: when all stripes under way are with such relays, nothing overtakes them. The client then blames its own link, halves its limit, waits longer, and tries those relays again.
-An attempt at [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) that let fewer stripes overtake made 6 of 89 runs take up to four minutes.
+Only a later stripe that overtakes it tells a silent relay from a slow uplink. With none, the client waits four times as long, and halves its limit. But it chose relays by their load alone, and not by whether they had delivered.
+In a traced run of 19.8 s, the silent relays held all 16 turns on the uplink, which cost 9.5 s. At the end the last two stripes had their second tries at silent relays, which cost 5.3 s.
 
-## Known issue
-If most hosts of a group take stripes and never answer, a store can take a minute longer. It still ends, with the right bytes.
+## Fix
+While some relay has delivered, one that has not gets one stripe at a time, and no second try. Of those whose last stripe was overdue only one is tried at a time, and none with a ticket's last stripes. No time limit changed.
+The store then took 3.4 to 3.9 s in 200 runs.
+
+## Tests
+`TestRelaysThatNeverAnswerAreNotTakenForASlowUplink` in `internal/client/scatter`, which has no clock and no chance in it.

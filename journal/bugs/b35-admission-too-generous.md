@@ -17,7 +17,7 @@ A swarm holds about 38% less. 40,000 hosts on 100 Mbit/s are let hold 1.5 PB, an
 A swarm that is near its limit refuses stores from a loss on, as it then has fewer links. Storms at the new limit later took about the whole deadline: see [B734](b734-storms-heal-later-than-the-forecast.md).
 
 ## Tests
-`TestTheForecastIsForALossThatComesAllAtOnce` in `planner`, and `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo` in `internal/keeper`.
+`TestTheForecastIsForALossThatComesAllAtOnce` in `planner`, and `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo` in `internal/keeper/tests/store`.
 
 ## Attacked
 A second model undid the fix and saw its test fail, and checked the tests whose figures it changed. No storm was run.

@@ -35,7 +35,7 @@ Two other ways to the same end are open: [B171](b171-late-answers-put-off-challe
 - A seat's fault has two new fields in the catalog.
 
 ## Tests
-`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. In `internal/keeper`, `TestAStallerThatIsMostlySilentIsReplacedInTime`, `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`,
+`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. In `internal/keeper/tests/repair`, `TestAStallerThatIsMostlySilentIsReplacedInTime`, `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`,
 `TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. `TestOnlyTheKeepersOwnTroubleStopsTheWaitForAnAnswer` in `judge`.
 
 ## Attacked

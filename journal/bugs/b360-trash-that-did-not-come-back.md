@@ -21,7 +21,7 @@ After a lost catalog, `host leave` does not end while the host has trash of an u
 A leaving host that still runs 6f841ff goes on refusing. Its files are then unlisted until it is upgraded or the admin runs `untrash`, but it is not called safe while their group is unknown.
 
 ## Tests
-`TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving`, `TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack` and `TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf` in `keeper`.
+`TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving`, `TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack` and `TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf` in `keeper/tests/trash`.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. It held with the catalog lost, with hosts that returned ten seconds apart, and with 30 kills of the hosts and the keeper as they returned.

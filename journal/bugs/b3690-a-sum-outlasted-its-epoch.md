@@ -13,4 +13,4 @@ A challenge that allowed a sum is void if its epoch has ended by the time that i
 In the same trial 22 sums then dated no slot. The running total `proofs_summed` still counts such a sum.
 
 ## Tests
-`TestASumThatIsHeldBackIntoANewEpochCountsForNothing` in `internal/keeper`.
+`TestASumThatIsHeldBackIntoANewEpochCountsForNothing` in `internal/keeper/tests/proofs`.

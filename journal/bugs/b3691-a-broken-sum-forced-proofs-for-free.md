@@ -14,4 +14,4 @@ Merkle proofs that pass after such an attempt count as a sum left out, unless th
 In the same trial the two hosts then took 578 kbit/s, and `status` warned of them.
 
 ## Tests
-`TestHostsThatStallTheirSumsAreKeptWithinTheKeepersLink` in `internal/keeper`.
+`TestHostsThatStallTheirSumsAreKeptWithinTheKeepersLink` in `internal/keeper/tests/proofs`.

@@ -11,7 +11,7 @@ Such hosts go last, and get what the others' sums leave of the link. That protec
 To take their seats would let a sum blame (P383). With keepers enough for those hosts' Merkle proofs, nothing is late.
 
 ## Tests
-Expected failure: `TestAHostThatForcesMerkleProofsIsStillChallengedInEachPeriod` in `internal/keeper`.
+Expected failure: `TestAHostThatForcesMerkleProofsIsStillChallengedInEachPeriod` in `internal/keeper/tests/proofs`.
 
 ## Known issue
 Under sums, if many hosts answer with Merkle proofs and the keepers' links have no room for those, losses on those hosts are found late. `status` warns: add keepers.

@@ -10,7 +10,7 @@ Files of open groups count as not yet tagged, and a network that keeps storing n
 The share could leave out open groups. But tests and drills wait for 1 to know that new files have tags, so they would need another sign.
 
 ## Tests
-Expected failure: `TestTheTaggedShareReachesOneWhileFilesAreBeingStored` in `internal/keeper`.
+Expected failure: `TestTheTaggedShareReachesOneWhileFilesAreBeingStored` in `internal/keeper/tests/proofs`.
 
 ## Known issue
 Under sums, `tagged_share` stays just under 1 while files are being stored. An epoch's tagging is over once it stops rising there.

@@ -18,7 +18,7 @@ About two more writes to the catalog for each host that dies, and up to 20 under
 observed silence, and not one. Keepers that run for well under a minute at a time see too little of it to keep the deadline.
 
 ## Tests
-`TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting` in `internal/keeper`.
+`TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting` in `internal/keeper/tests/members`.
 
 ## Attacked
 A second model undid the fix and saw its test fail, and found no way round it by reading.

@@ -16,4 +16,4 @@ A host tells an operator which of the proved slots have a term (`api.Answer.Temp
 A few bytes for each temporary slot that is verified.
 
 ## Tests
-`TestAKeeperCannotPassATemporaryCopyOffAsPermanent` in `internal/keeper` fails without the fix.
+`TestAKeeperCannotPassATemporaryCopyOffAsPermanent` in `internal/keeper/tests/terms` fails without the fix.

@@ -20,7 +20,7 @@ After a restore or a lost catalog, each unsealed shelf in the trash comes back o
 Junk that a removed key sealed, and that is still in the trash, is kept again after a lost catalog. [B382](b382-unsealed-trash-on-an-earlier-version.md) is left.
 
 ## Tests
-`TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup`, `TestAFileThatARemovedKeySealedIsReadFromTrashThatDoesNotComeBack` and `TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper`.
+`TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup`, `TestAFileThatARemovedKeySealedIsReadFromTrashThatDoesNotComeBack` and `TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper/tests/trash`.
 
 ## Attacked
 By its author: in a rerun of each case above, and in one with 30 kills of the hosts and the keeper, every file was read. All were repaired but those under a revoked key ([B250](b250-revoked-while-hosts-were-away.md)).

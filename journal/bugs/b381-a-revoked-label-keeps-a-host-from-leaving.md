@@ -27,9 +27,9 @@ A host's account has a new field, and the volunteer's command must be of this ve
 A host that stays keeps them, and they take its room.
 
 ## Tests
-`TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` and `TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
+`TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` and `TestAnEmptyShelfUnderARevokedLabelLetsAnInvitedHostLeave` in `keeper/tests/trash`, and two cases in `volunteer`'s `report_test.go`.
 `TestAnEmptyShelfUnderARevokedLabelLetsAGuestLeave` failed without its fix, which `TestAShelfThatCannotNameItsFilesDoesNotPassForEmpty` keeps from going too far.
-Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
+Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper/tests/trash`.
 A second model checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked

@@ -17,4 +17,4 @@ Nor can it read the slots where they lie: a read names a file's offset and the s
 Since the fix of [B470](b470-trash-that-was-unreadable-at-first.md) the refusal is remembered: the shelf is asked for again, its host is not called safe to switch off, and `status` warns.
 
 ## Tests
-`TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper`: while hosts refuse to bring their trash back, the file is `unavailable`, and never `not_found`.
+`TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper/tests/trash`: while hosts refuse to bring their trash back, the file is `unavailable`, and never `not_found`.

@@ -28,7 +28,7 @@ The files of a trickle can be in an open group for six hours, where it was five 
 
 ## Tests
 `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` in `judge`, and `TestTheFirstGossipDecodesHoweverHighTheHostNumbers` in `members`.
-`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper`. It passes over the first four files, so its earlier form is kept as an expected failure, `TestTheFirstFilesOfATrickleShareAGroup`.
+`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper/tests/store`. It passes over the first four files, so its earlier form is kept as an expected failure, `TestTheFirstFilesOfATrickleShareAGroup`.
 
 ## Attacked
 A second model undid the bound on challenges and saw its test fail, and ran nothing else against it.

@@ -16,7 +16,7 @@ It also tests them when over a third of a group's hosts fail to open their shelv
 Up to 32 link tests after such a failure, one round at a time. The stores that first meet the fault wait until the keeper has given up its work.
 
 ## Tests
-`TestAKeeperThatReachesNoHostLeavesStoresToTheOthers` in `internal/keeper` fails without the fix. With it, every keeper gave up its work and all 108 stores were taken, in three runs of the first case, one of them with small files.
+`TestAKeeperThatReachesNoHostLeavesStoresToTheOthers` in `internal/keeper/tests/keepers` fails without the fix. With it, every keeper gave up its work and all 108 stores were taken, in three runs of the first case, one of them with small files.
 
 ## Attacked
 By another model, on real processes, with twelve hosts, three keepers and constant stores. Five hosts were killed, paused, paused on and off, or had full disks: no keeper gave up its work.

@@ -22,7 +22,7 @@ A keeper is `sure` without the list of a group that has over n−k hosts gone. I
 A group's record has a new field. The files of a group that is given up are `not_found`, as in [B55](b55-the-admins-word.md).
 
 ## Tests
-`keeper/deadgroup_test.go`, and `TestAWaitEndsThoughTheKeeperRestartsDuringIt` in `keeper/scan_test.go` for the first case.
+`keeper/tests/recovery/lost_groups_test.go`, and `TestAWaitEndsThoughTheKeeperRestartsDuringIt` in `keeper/tests/recovery/repair_during_scan_test.go` for the first case.
 
 ## Attacked
 A second model ran the first cases again, and lost and restored catalogs with hosts and keepers away. Every wait ended once the hosts were back, or at `end-wait`.

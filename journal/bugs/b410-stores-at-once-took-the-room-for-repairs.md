@@ -19,7 +19,7 @@ A ping has a new field. An earlier host ignores it, and a host that is told noth
 The figure follows the shelves that the swarm has. So it is too small until the first files of an empty swarm are committed, and until a shelf that is larger than all others is sealed.
 
 ## Tests
-`TestUploadsLeaveTheRoomThatIsKeptForRepairs` in `internal/host`. `TestStoresThatComeAtOnceLeaveRoomForRepairs` in `internal/keeper` failed in 6 runs of 10 without the fix, and in none of 20 with it.
+`TestUploadsLeaveTheRoomThatIsKeptForRepairs` in `internal/host`. `TestStoresThatComeAtOnceLeaveRoomForRepairs` in `internal/keeper/tests/repair` failed in 6 runs of 10 without the fix, and in none of 20 with it.
 
 ## Attacked
 By a model that tested fixes, and wrote none of this one. On real processes, the 60 clients put their files into an empty swarm, and in another run into one with three keepers. The fullest host was killed, and both healed in 6 s.

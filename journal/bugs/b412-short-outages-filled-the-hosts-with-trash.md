@@ -19,7 +19,7 @@ In a full swarm, a shelf that finds no other room waits until the grace is over,
 The outages still cost their traffic and their trash. Stores wait while that trash takes their room, and `status` warns of a surge of drops, which it says may be due to hosts that have just come back.
 
 ## Tests
-`TestShortOutagesLeaveRoomForRepairs` in `internal/keeper`.
+`TestShortOutagesLeaveRoomForRepairs` in `internal/keeper/tests/repair`.
 
 ## Attacked
 By a model that tested fixes, and wrote none of this one, on real processes. With shelves of 1 MiB and twelve freezes it healed in 5 s. With shelves of 256 KiB the overshoot broke P4:

@@ -33,7 +33,7 @@ though a later try within its timeout might have succeeded. An offer has one mor
 
 ## Tests
 `TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy`, `TestAStoreThatHostsKeepSpoilingLeavesFewCopies`, `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` and
-`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. So is `TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost`.
+`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper/tests/store`. So is `TestHostsThatKeepSpoilingAClientsStoresLeaveACopyEachAtMost`.
 `TestAHostThatSpoilsStoresCannotStopThemThroughTheLimitOnRegions` has the case of seed 358. `TestASpoiledStoreLeavesOneCopy` is an expected failure, and shows the limit.
 We first kept `busy` there, so that hostile hosts could not decide how widely a file is spread. But a late repair may exceed a region's share too, and the limits on machines, invitations and guests do not move.
 

@@ -16,7 +16,7 @@ The error matches `client.ErrSpoiled`, and `put` takes that as final.
 Such a file fails before its timeout, as it did when it was stored alone. A store that fails for another reason first still starts its count anew, as B42 now says.
 
 ## Tests
-`TestAStoreThatWasSpoiledIsNotMadeAgain` in `internal/app/bulk`, and `TestAStoreThatHostsKeepSpoilingLeavesFewCopies` in `internal/keeper`.
+`TestAStoreThatWasSpoiledIsNotMadeAgain` in `internal/app/bulk`, and `TestAStoreThatHostsKeepSpoilingLeavesFewCopies` in `internal/keeper/tests/store`.
 
 ## Attacked
 By a model that tested the fixes, and wrote none of them, mostly by reading: the error reaches `put` from a store alone, from a batch and after a timeout, and keeps its code. With `ErrSpoiled` taken out, the keeper's test fails.

@@ -28,10 +28,10 @@ A keeper with few descriptors closes idle connections sooner, and makes more han
 Members' messages have a new field each. A keeper that starts itself again drops its callers, and answers no look-up for a moment.
 
 ## Tests
-`TestCallersCannotUseUpAKeepersDescriptors` in `internal/keeper`, and `TestAMembersOldMachineIsKeptOutBesideItsReplacement` in `keeper/catalog/quorum`.
+`TestCallersCannotUseUpAKeepersDescriptors` in `internal/keeper/tests/keepers`, and `TestAMembersOldMachineIsKeptOutBesideItsReplacement` in `keeper/catalog/quorum`.
 `TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain` in `e2e` makes a real keeper's writes fail.
 A failed open takes the same path, and has no test on real processes: `TestAKeeperStartsAgainOnceItsEtcdHasRunOutOfDescriptors` in `fitness` has a real member fail so.
-`TestAStarvedKeeperDoesNoHarm` in `internal/keeper` delays all of a keeper's messages; it needed no fix.
+`TestAStarvedKeeperDoesNoHarm` in `internal/keeper/tests/keepers` delays all of a keeper's messages; it needed no fix.
 
 ## Attacked
 A second model read the first two fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.

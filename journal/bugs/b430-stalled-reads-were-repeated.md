@@ -17,7 +17,7 @@ Only the wait between two reads is taken off (`readWhileUp` in `audit/reads.go`)
 A host whose link keeps failing gets fewer repeated reads if they hang than if they fail at once.
 
 ## Tests
-`TestAHostThatStallsReadsAndIgnoresSomePingsIsReplacedInTime` in `internal/keeper` failed 10 times of 10 without the fix. With it the draft passed 8 times of 8, and B241's case moved no seat in one run with processes.
+`TestAHostThatStallsReadsAndIgnoresSomePingsIsReplacedInTime` in `internal/keeper/tests/members` failed 10 times of 10 without the fix. With it the draft passed 8 times of 8, and B241's case moved no seat in one run with processes.
 
 ## Attacked
 Not yet by anyone else. A host that also hangs up just before each read's limit was replaced after 23 to 25 minutes.

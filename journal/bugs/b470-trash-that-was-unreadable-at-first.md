@@ -26,7 +26,7 @@ After a restore, a file in the trash that can never be read keeps its room, and 
 Free keys can make the admin run `end-wait` once more after each restore.
 
 ## Tests
-In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
+In `keeper/tests/trash`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
 A second model checked the changed test. All three cases fail if a host's unread trash is ignored.
 
 ## Attacked

@@ -18,7 +18,7 @@ A revoked label makes no spare, so nothing records that the shelf was asked for.
 and is not asked for again if the host refused or could not read it then.
 
 ## Tests
-`TestAFileInUnsealedTrashUnderARevokedLabelIsFoundThoughABackupListsOthers` in `keeper`.
+`TestAFileInUnsealedTrashUnderARevokedLabelIsFoundThoughABackupListsOthers` in `keeper/tests/trash`.
 
 ## Attacked
 Only by its author. In six reruns, every file was read.

@@ -16,7 +16,7 @@ A move records the spare only if its host has shown its shelves in this generati
 On a host that has not, the old shelf becomes a source only at its inventory, which is already due.
 
 ## Tests
-`TestUnsealedTrashComesBackThoughItsSeatsHaveMovedFirst` in `keeper`.
+`TestUnsealedTrashComesBackThoughItsSeatsHaveMovedFirst` in `keeper/tests/trash`.
 
 ## Attacked
 Only by its author. In one run on real processes with 30 kills of the hosts and the keeper, every file was repaired.

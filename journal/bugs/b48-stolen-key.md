@@ -61,7 +61,7 @@ As for B10. Every `untrash` now moves each seat that has an old shelf, theft or 
 `unavailable` until the hosts are heard, and if k are away, until `end-wait`. Group records, inventory requests and gossip each have a new field.
 
 ## Tests
-In `internal/keeper`: `TestATheftHealsByItself`, `TestATheftThatHasHealedStillCountsTowardsTheAlarm`, `TestSeatsThatAKeyGaveToItsOwnHostsAreDrawnAnewAfterUntrash`,
+In `internal/keeper/tests`: `TestATheftHealsByItself`, `TestATheftThatHasHealedStillCountsTowardsTheAlarm`, `TestSeatsThatAKeyGaveToItsOwnHostsAreDrawnAnewAfterUntrash`,
 `TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval`, `TestARemovedKeyAddsNoGroupToTheCatalog`, `TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain` and
 `TestACatalogThatAKeyHasSpoiledIsRebuiltAfterItsRemoval`. In `e2e`: `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash`.
 Expected failure: `TestSeatsThatAKeyTookLongBeforeItsRemovalStayWithItsHosts`. At 0f04413 it also showed in simulator seeds 325, where the key's label moves an honest host's seat to another honest host, and 20, where a shelf that it had handed to a host with no seat is missed only at the next challenge. Their saved plans have since passed under eight schedules each, and were deleted.

@@ -28,7 +28,7 @@ After a lost catalog each shelf takes one more call, with two proofs. It is only
 A host that takes over four fifths of a grace for each call may now miss the end of the scan, and lose its seats. B12 has the cost of a rescue.
 
 ## Tests
-`TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and `TestAShelfTakesAVacantSeatOnlyOnceItHasProvedASlot` in `keeper/recovery`.
+`TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper/tests/recovery`, and `TestAShelfTakesAVacantSeatOnlyOnceItHasProvedASlot` in `keeper/recovery`.
 
 ## Attacked
 A second model found that a shelf which had taken a vacant seat unproved made `stat` say `whole`. That is mended under [B22](b22-whole-with-no-hosts.md).

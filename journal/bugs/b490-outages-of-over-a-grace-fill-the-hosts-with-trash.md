@@ -37,7 +37,7 @@ takes half of the deadline from the repair of every true loss.
 A swarm with many outages holds up to a fifth less.
 
 ## Tests
-`TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
+`TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper/tests/repair`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
 `TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure that shows the limit.
 
 ## Known issue

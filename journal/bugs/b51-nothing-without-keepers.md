@@ -27,9 +27,9 @@ Such a keeper also challenges every shelf and copy once a period, and has those 
 Each host keeps a page of about 5 KB, and 4 bytes of memory for each slot.
 
 ## Tests
-`TestAFileCanBeReadWhileEveryKeeperIsDown` in `internal/keeper`, and `TestFilesAreReadWithEveryKeeperGone` in `e2e`.
-`TestALostSlotIsRebuiltWithoutAQuorum`, `TestAShelfThatARunningHostDoesNotProveIsRebuiltWithoutAQuorum`, `TestAFileOutlivesMostOfItsHoldersWithoutAQuorum` and `TestAKeeperThatIsOnlyCutOffOrdersNoCopies` in `internal/keeper`.
-Expected failure: `TestALostSlotIsRebuiltWithNoKeeper`, in `internal/keeper`.
+`TestAFileCanBeReadWhileEveryKeeperIsDown` in `internal/keeper/tests/reads`, and `TestFilesAreReadWithEveryKeeperGone` in `e2e`.
+`TestALostSlotIsRebuiltWithoutAQuorum`, `TestAShelfThatARunningHostDoesNotProveIsRebuiltWithoutAQuorum`, `TestAFileOutlivesMostOfItsHoldersWithoutAQuorum` and `TestAKeeperThatIsOnlyCutOffOrdersNoCopies` in `internal/keeper/tests/repair`.
+Expected failure: `TestALostSlotIsRebuiltWithNoKeeper`, in `internal/keeper/tests/repair`.
 
 ## Known issue
 While every keeper is down, reads work, but nothing is stored or repaired: with a tenth of the hosts leaving each day, the first files would be lost after two or three days.

@@ -12,7 +12,7 @@ A slot is a public function of a public file. A proof shows that its host could 
 
 ## What was tried
 The answer is byte for byte an honest host's, so a keeper can only time it, or take its sources away. Both were built in front of real hosts and run on fake time, under 2-of-4 at the default deadline,
-with 80 ms between hosts (`internal/keeper/hollow_attempts_test.go`). Neither is in the product.
+with 80 ms between hosts (`internal/keeper/tests/proofs/hollow_host_timing_test.go`). Neither is in the product.
 
 | check | the hollow host | honest hosts and readers |
 |---|---|---|
@@ -52,7 +52,7 @@ What bounds the harm is the number of seats that one owner can have. Unless the 
 None.
 
 ## Tests
-Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`. The attempts are
+Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper/tests/proofs`. The attempts are
 `TestNoTimeLimitTellsAHollowHostFromADistantOne`, `TestHoldingBackCatchesAHollowHostOnlyByFailingReaders` and `TestADecoyCatchesOnlyAHostThatCannotTellItFromAFile`.
 A second model checked that `holdNothing` does what it did before it was split.
 

@@ -33,7 +33,7 @@ The table above holds for any code and any planner, since a new host must receiv
 None.
 
 ## Tests
-Expected failure: `TestALossThatLeavesKSlotsIsHealedWithinTheDeadlineHoweverLarge`, in `internal/keeper`.
+Expected failure: `TestALossThatLeavesKSlotsIsHealedWithinTheDeadlineHoweverLarge`, in `internal/keeper/tests/repair`.
 
 ## Known issue
 A full swarm admits only what it could heal in 30 minutes after losing 5% of its hosts. A larger loss takes longer, since the links cannot carry it: a fifth

@@ -20,7 +20,7 @@ A hostile host that withholds its shelves only while it is gone and silent is no
 Failed reads that end before a host is gone count as before, since it could otherwise hide from readers in short silences. Three of those still dismiss it, until a day has passed or the admin unbans it.
 
 ## Tests
-`TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed` in `keeper`. With the fix added to 3a3fd73 the seed passes.
+`TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed` in `keeper/tests/members`. With the fix added to 3a3fd73 the seed passes.
 
 ## Attacked
 By a model that did not write it. On real processes, a host that was paused nine tenths of the time for over two deadlines, under readers, was good again within seconds. But no failed read was recorded, so that run did not reach the fix.

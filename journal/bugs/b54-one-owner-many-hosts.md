@@ -23,7 +23,7 @@ In two ways. Each meets P1's words, as the hosts are distinct and have proved th
 Joining is free, and a node can tell keys and addresses apart, but not owners.
 
 ## Fix
-**A keeper's key.** A store is acknowledged only once a member other than the keeper that took it has that copy, on those hosts, in its own catalog (`intake/witness.go`).
+**A keeper's key.** A store is acknowledged only once a member other than the keeper that took it has that copy, on those hosts, in its own catalog (`intake/confirmcopy.go`).
 The client knows the members from the signed set. So a key that answers clients from a catalog of its own gets nothing acknowledged.
 
 That leaves two cases. The only member of a network has nobody to check it. And any keeper's key can write to etcd, so it can enter its hosts, their ages and the copy, and the witness then
@@ -65,7 +65,7 @@ and nothing tells those from the owner's. Beside such hosts both forms lost grou
 One more call for each store, or batch of small files, and mostly a read from etcd's quorum. An operator that can reach only one keeper cannot store, unless that is the only member.
 
 ## Tests
-`TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged` and `TestAKeeperIsWitnessOnlyToTheCopyThatItsCatalogHas` in `internal/keeper`.
+`TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged` and `TestAKeeperIsWitnessOnlyToTheCopyThatItsCatalogHas` in `internal/keeper/tests/keys`.
 Expected failures: `TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnItsOwnHosts` there, and `TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup` in `internal/keeper/placement`.
 
 ## Attacked

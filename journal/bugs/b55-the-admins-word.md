@@ -45,7 +45,7 @@ To want the word after every restart would end case 2, but a lone keeper would t
 After a loss, an ID that was never stored is `unavailable` for good.
 
 ## Tests
-In `internal/keeper`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
+In `internal/keeper/tests`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
 `TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows what is left, and is expected to fail.
 
 ## Attacked

@@ -28,7 +28,7 @@ A host whose keeper was out of reach too had no relay, which was [B771](b771-no-
 Reads that a keeper makes under a new key were not relayed, which was [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md).
 
 ## Tests
-The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
+The four tests in `internal/keeper/tests/keepers/relaying_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
 A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
 A second model saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
 A third model found that this second case has the broken link and both assertions of the test at 3a3fd73, and that the first case is kept. Both fail if the warning is altered.

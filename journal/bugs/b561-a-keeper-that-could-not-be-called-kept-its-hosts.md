@@ -38,4 +38,4 @@ That one run repaired its loss, but two keepers that cannot hear each other need
 In a test on simulated time, two keepers with closed ports kept their work in one run of five, with four hosts. By the code, that is when the only keeper that can be called has no host, so that none is heard to reach one.
 
 ## Replaced
-The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `keeper/tests/keepers/unreachable_keepers_test.go` in `internal/keeper/tests/keepers` cover these splits.

@@ -16,7 +16,7 @@ nor does a seat that is to be drawn anew after a stolen key.
 A duplicate may be acknowledged on hosts that have said that they will go. If one goes before its shelf has moved, that is a loss like any other.
 
 ## Tests
-`TestALeavingHolderStillCountsForADuplicate` in `keeper`, which also stops that holder and wants no acknowledgement.
+`TestALeavingHolderStillCountsForADuplicate` in `keeper/tests/store`, which also stops that holder and wants no acknowledgement.
 
 ## Attacked
 In the runs that [B571](b571-a-batch-stored-whole-files-again.md) describes, holders ran `host leave` just before a `put`, and some were also killed or had bytes of their slots flipped.

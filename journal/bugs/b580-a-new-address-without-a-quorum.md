@@ -19,7 +19,7 @@ The join still fails as `unavailable`. So the host tells every keeper, tells one
 A keeper without a quorum makes one call back for each change of address, and one for each try of a host that it cannot reach. No message has changed.
 
 ## Tests
-`TestHostsThatChangeTheirAddressesWithoutAQuorumAreReadFrom` in `keeper`. The case above now reads every file, on real processes.
+`TestHostsThatChangeTheirAddressesWithoutAQuorumAreReadFrom` in `keeper/tests/repair`. The case above now reads every file, on real processes.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. With one keeper of three left, and with two of five, all five hosts changed their addresses. The keepers were then restarted. The hosts swapped addresses,

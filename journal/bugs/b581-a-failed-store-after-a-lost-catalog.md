@@ -33,7 +33,7 @@ The runbook said that `purge` frees such a slot. It now gives the steps below. O
 None.
 
 ## Tests
-Expected failures: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog` and `TestWhatWasPurgedDoesNotComeBackForGoodAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
+Expected failures: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog` and `TestWhatWasPurgedDoesNotComeBackForGoodAfterALostCatalog`, in `internal/keeper/tests/recovery`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
 
 ## Attacked
 The runbook's steps were followed by a model that did not write them, on real processes. The host also had one of the last k slots of an acknowledged file, whose other hosts were off. `host leave` named both shelves, and the steps said to move all that it names.

@@ -18,7 +18,7 @@ One read of the host for each such shelf, each time that a leaving host is asked
 If it has a part of such a slot that repair cannot use, it is not called safe until the file is stored again.
 
 ## Tests
-`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` fails without the fix. In the model's case, `host leave` now exits 1 and says to keep the host running.
+`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper/tests/trash` fails without the fix. In the model's case, `host leave` now exits 1 and says to keep the host running.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. The stopped host was not called safe, and once started it was safe only after the file had healed.

@@ -16,7 +16,7 @@ One more field in the look-up; an earlier keeper ignores it, and can still misle
 So does a read that needs a second page of locations, or those under one root.
 
 ## Tests
-`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix, and `TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout` in `client` without its second part. In the model's case, all 24 runs of `verify` now pass.
+`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper/tests/reads` fails without the fix, and `TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout` in `client` without its second part. In the model's case, all 24 runs of `verify` now pass.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes, at deadlines of 1 and 30 minutes. Just after the cut and 15 s later, all 48 runs of `verify` passed. Against keepers of the previous release, 7 of 24 exited 4, as the cost says.

@@ -16,7 +16,7 @@ Any shelf in the trash that cannot be examined is noted, and an inventory that f
 A passing error also puts a shelf on that record, until the host's next inventory that succeeds. If k hosts go for good in between, the admin must run `end-wait` once more.
 
 ## Tests
-`TestUnreadTrashOfAnUnknownGroupWithholdsNotFound` in `keeper` fails without the fix. In the model's case the file is now `unavailable`, with the warning, and is read once the hosts can open their trash.
+`TestUnreadTrashOfAnUnknownGroupWithholdsNotFound` in `keeper/tests/trash` fails without the fix. In the model's case the file is now `unavailable`, with the warning, and is read once the hosts can open their trash.
 
 ## Attacked
 By a model that wrote none of it, on real processes. The file stayed `unavailable`, with the warning, after a catalog that was lost altogether. It also did when the hosts then went and the keeper was restarted.

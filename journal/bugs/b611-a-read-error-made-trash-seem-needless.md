@@ -17,7 +17,7 @@ One more field in a read. A host of an earlier version ignores it, and can still
 While a file is lost, a host whose trash has a lasting bad sector at that file's slot is not called safe.
 
 ## Tests
-`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` now has such errors, and fails without the fix. In the model's case `host leave` now exits 1, and the file heals.
+`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper/tests/trash` now has such errors, and fails without the fix. In the model's case `host leave` now exits 1, and the file heals.
 A second model checked that the test only gained a step. Both its cases fail if the read is not `Strict`.
 
 ## Attacked

@@ -26,7 +26,7 @@ The last two were thought through, and not written.
 Such junk stays listed, and holds up its group's repair, until the admin names it.
 
 ## Tests
-`TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` and `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut` in `internal/keeper`.
+`TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` and `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut` in `internal/keeper/tests/keys`.
 
 ## Attacked
 These runs were of the narrower guess.

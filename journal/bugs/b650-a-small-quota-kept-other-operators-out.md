@@ -18,7 +18,7 @@ At one keeper, an operator that has more under way than that keeper's share of w
 A folder of 513 files that filled 97% of a quota took about 4 s and not 2, in one run each.
 
 ## Tests
-`TestUnusedTicketsKeepNoMoreFromOthersThanTheirOperatorsQuota` in `keeper`.
+`TestUnusedTicketsKeepNoMoreFromOthersThanTheirOperatorsQuota` in `keeper/tests/store`.
 
 ## Attacked
 By a model, on real processes. Beside twelve slow `put`s of 13, 17 or 20 MB under a quota of 26 MB, the other operator stored its 24 MB each time.

@@ -19,7 +19,7 @@ The first fix kept one operator's tickets to five eighths of what the swarm coul
 In a nearly full swarm a store takes one more round trip, and may be refused after its upload.
 
 ## Tests
-`TestOneLargeUnusedTicketKeepsNobodyOut` and `TestAnOperatorThatOnlySaysThatItHasSentAFileKeepsNobodyOut` in `keeper` fail without the fix.
+`TestOneLargeUnusedTicketKeepsNobodyOut` and `TestAnOperatorThatOnlySaysThatItHasSentAFileKeepsNobodyOut` in `keeper/tests/store` fail without the fix.
 
 ## The first fix, attacked
 By a model that did not write it, on real processes, with three keepers and a swarm that was full at 50 MB. Beside one operator's 60 slow stores, another stored 20 MB. With those 60 split between two keys it stored nothing, in both of two runs.

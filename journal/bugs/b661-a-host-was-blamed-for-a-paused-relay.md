@@ -16,7 +16,7 @@ The error of a relayed call says so, and names the relay (`rpc.ErrRelayed`). Nei
 None. A host that drops a keeper's packets could already get no stall from it, and is judged by its own keeper. The move still fails after a grace, and is made again.
 
 ## Tests
-`TestAHostIsNotBlamedForAProofThatItsRelayHeldUp` in `internal/keeper` fails without the fix. On real processes the host stayed `good` in three runs, but in none did the pause catch a proof, which takes milliseconds.
+`TestAHostIsNotBlamedForAProofThatItsRelayHeldUp` in `internal/keeper/tests/keepers` fails without the fix. On real processes the host stayed `good` in three runs, but in none did the pause catch a proof, which takes milliseconds.
 
 ## Attacked
 A model paused the relay and mended the direct link, once, on real processes. Three orders to rebuild failed with errors that named the relay. The host stayed `good`, and the loss was repaired in 14 s.

@@ -20,7 +20,7 @@ The others do not give up their work if they are of the previous release, or if 
 It could use none of their hosts before either. Its warning is true, and the runbook names both causes.
 
 ## Tests
-`TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem` in `internal/keeper` fails without the fix. `TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled` is for the opposite mistake.
+`TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem` in `internal/keeper/tests/keepers` fails without the fix. `TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled` is for the opposite mistake.
 On real processes with the same cut, the loss was repaired in 12 and 15 s, of a deadline of 60.
 A second model found that this fix let one of B561's tests pass with that rule switched off. That test now also wants B561's warning, and fails without the rule.
 
@@ -29,4 +29,4 @@ By a model, on real processes. The keeper that had given up its work was restart
 Each loss was repaired in 8 to 12 s, and no paused keeper gave this reason for resting. But with two such keepers of three, repair stopped: [B700](b700-two-keepers-that-could-call-no-other-both-worked.md).
 
 ## Replaced
-The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `keeper/tests/keepers/unreachable_keepers_test.go` in `internal/keeper/tests/keepers` cover these splits.

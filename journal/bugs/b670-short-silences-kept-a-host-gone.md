@@ -19,7 +19,7 @@ A restart still makes it owe them all. It must still serve a read, and work off 
 A shelf that is proved during a return, and destroyed in a short silence before the return ends, is found at its next turn, as on a host that never left.
 
 ## Tests
-`TestAHostThatWasGoneIsGoodAgainThoughItHasShortSilences` in `keeper` fails without the fix. `TestAHostThatIsSilentForAGraceAsItReturnsOwesAllItsProofsAgain` guards the other half of the rule.
+`TestAHostThatWasGoneIsGoodAgainThoughItHasShortSilences` in `keeper/tests/members` fails without the fix. `TestAHostThatIsSilentForAGraceAsItReturnsOwesAllItsProofsAgain` guards the other half of the rule.
 In the model's case the host is now good within three pauses, and no slot counts as lost.
 
 ## Attacked

@@ -17,7 +17,7 @@ A host answers `unavailable` if an error of the disk kept it from opening a shel
 After a restore, trash with lasting bad sectors under both copies of its head keeps its room, and its host from leaving, until the volunteer deletes it. A host of an earlier version answers as before.
 
 ## Tests
-`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has two cases with such errors, which fail without the fix.
+`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper/tests/trash` has two cases with such errors, which fail without the fix.
 In the model's cases the file is now `unavailable`, and is read once the errors have passed.
 A second model read the changed test. It only gained two cases.
 

@@ -16,7 +16,7 @@ That read goes through the keeper's relay for the host, if it has one (`probe.Re
 None is known. A relay that holds the read up makes the move fail, as it can with the first proof.
 
 ## Tests
-`TestAHostBehindACutLinkThatHasFailedReadersIsSeatedIfItServesThem` in `internal/keeper` fails without the fix, and also checks that a host that still fails readers gets no seat.
+`TestAHostBehindACutLinkThatHasFailedReadersIsSeatedIfItServesThem` in `internal/keeper/tests/keepers` fails without the fix, and also checks that a host that still fails readers gets no seat.
 On real processes the loss was repaired in 19 s, of a deadline of 60.
 
 ## Attacked

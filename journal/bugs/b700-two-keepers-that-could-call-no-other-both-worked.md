@@ -26,4 +26,4 @@ A model that wrote none of the fix ran that case on real processes. If the free 
 and 13 of 18 files were still short of a slot after two deadlines (one run). They were repaired 3 s after the links were mended. That is [B772](b772-keepers-split-one-way-into-halves.md).
 
 ## Replaced
-The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `keeper/tests/keepers/unreachable_keepers_test.go` in `internal/keeper/tests/keepers` cover these splits.

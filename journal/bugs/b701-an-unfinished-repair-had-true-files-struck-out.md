@@ -17,7 +17,7 @@ Only the holder of a seat counts for that (`trash/absent.go`).
 Such junk stays listed until an unrevoked holder of one of its group's seats answers.
 
 ## Tests
-The fix of [B630](b630-true-file-beyond-a-lowered-shelf-size.md) has since removed the guess that this fix narrowed. `TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `internal/keeper` covers both.
+The fix of [B630](b630-true-file-beyond-a-lowered-shelf-size.md) has since removed the guess that this fix narrowed. `TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `internal/keeper/tests/keys` covers both.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. The revoked hosts were off for 40 s during the rebuild, and `purge --absent --yes` was then run 55 times. Nothing was struck out, and all seven files were read.

@@ -22,7 +22,7 @@ After a restore, a shelf with lasting bad sectors in a forgotten file's slot kee
 A description has a new field, which a host of an earlier version never sets, and takes one more read of the shelf's head and list.
 
 ## Tests
-`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has three more cases. The two with bad slots were seen to fail without the fix.
+`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper/tests/trash` has three more cases. The two with bad slots were seen to fail without the fix.
 On real processes the file is now `unavailable`, with the warning, and is read once the errors have passed.
 A second model found the old cases unchanged, and saw each of the three new ones fail when its part of the fix was undone.
 

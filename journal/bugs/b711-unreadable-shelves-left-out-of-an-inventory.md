@@ -19,7 +19,7 @@ The inventory and its request have a new field each. With a host or a keeper of 
 Once the catalog has gone back, such a host is unheard until the shelf can be read or is deleted, and k of them make the admin run `end-wait` once more.
 
 ## Tests
-`TestShelvesThatReturningHostsCannotOpenWithholdNotFound` in `keeper` fails without the fix.
+`TestShelvesThatReturningHostsCannotOpenWithholdNotFound` in `keeper/tests/trash` fails without the fix.
 In the model's case the file is now `unavailable`, with the warning, and is read once the shelves can be opened.
 
 ## Attacked

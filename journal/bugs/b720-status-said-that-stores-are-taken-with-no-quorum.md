@@ -16,7 +16,7 @@ In the same case the first `status` after the kill said so.
 With no quorum, `status` takes three seconds more from the start, as it did once the session had ended. The dashboard and the metrics are samples that wait for no quorum, and still go by the session.
 
 ## Tests
-`TestStatusSaysThatStoresAreRefusedAsSoonAsTheQuorumIsLost` in `keeper`.
+`TestStatusSaysThatStoresAreRefusedAsSoonAsTheQuorumIsLost` in `keeper/tests/status`.
 
 ## Attacked
 By a model that did not write it, on real processes at the default deadline. With each keeper of three paused or killed in turn, `status` never said that there was no quorum. With two paused, with all three cut apart,

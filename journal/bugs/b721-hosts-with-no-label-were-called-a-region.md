@@ -16,7 +16,7 @@ That warning leaves out hosts with no label (`report/crowding.go`). In the same 
 Hosts with no label that do fail together get no such warning. Placement still takes them for one region, which is the careful guess, so "too few machines or regions" is still shown while they are many.
 
 ## Tests
-`TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether` in `keeper`.
+`TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether` in `keeper/tests/long`.
 
 ## Attacked
 By a model that did not write it, on real processes at 2 of 6, with a file on six hosts and twelve others joining. With no label, or an empty one, the warning did not come. With one label on all six it still did.

@@ -23,5 +23,5 @@ Keepers that are all cut off from most hosts for over 21 minutes move those host
 Repair that is not urgent begins only then. By reading, hosts that erase a slot and hide only when its proof is due can make it late by up to a period.
 
 ## Tests
-In `internal/keeper`, `TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced`, with and without restarts, and `TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing`.
+In `internal/keeper/tests/members`, `TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced`, with and without restarts, and `TestKeepersThatAreCutOffFromMostHostsForHoursBanNobodyAndLoseNothing`.
 The simulator makes the long cut if it is given `--faults keeper-blind-hours`.

@@ -18,7 +18,7 @@ Outside a recovery such a file is partial, and no seat moves for it. We treated 
 and `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` failed. So it was not kept. To tell the two files apart needs a receipt on the shelves.
 
 ## Tests
-`TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper` is an expected failure.
+`TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper/tests/recovery` is an expected failure.
 A second model saw it show the bug in five runs of five, and not when nothing was withheld. The loop that it shares with an older test was moved unchanged.
 
 ## Known issue

@@ -22,7 +22,7 @@ a stolen keeper's key acknowledged, or took out of the catalog. Nothing on a she
 It needs a new record on every shelf, and a slot with no signature may be an old or a damaged one.
 
 ## Tests
-`TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
+`TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper/tests/recovery` is an expected failure. It also shows that revoking the host ends it.
 A second model saw it show the bug in five runs of five, and not without the false claim.
 
 ## Known issue

@@ -13,4 +13,4 @@ Others wait for a file's first sender for as long as sending should take, which 
 The time for which a ticket waits for its group is not counted. The keeper bounds that wait, so an operator that takes ticket after ticket holds up others for one turn and one such wait at most.
 
 ## Tests
-`TestACrowdsFileIsKeptOnceThoughItsGroupOpensSlowly` in `internal/keeper` was an expected failure, and now passes. `TestACrowdsFileIsKeptOnceIfItsGroupOpensSoon` is the control.
+`TestACrowdsFileIsKeptOnceThoughItsGroupOpensSlowly` in `internal/keeper/tests/store` was an expected failure, and now passes. `TestACrowdsFileIsKeptOnceIfItsGroupOpensSoon` is the control.

@@ -16,7 +16,7 @@ Such a shelf is recorded as a spare when its move ends, as the old holder's is a
 One write to the catalog for each move that is called off. If that write fails, or the keeper stops just then, the shelf waits for the inventory as before.
 
 ## Tests
-`TestARebuildThatWasCalledOffIsRead` in `internal/keeper`. The seed passes at 6c635dc with the fix turned on just before the holders' last return, so that the run is the same until then.
+`TestARebuildThatWasCalledOffIsRead` in `internal/keeper/tests/trash`. The seed passes at 6c635dc with the fix turned on just before the holders' last return, so that the run is the same until then.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes, at 2 of 4. Two holders were stopped until their shelves were being rebuilt, and came back within the grace. Then three holders were killed.

@@ -18,7 +18,7 @@ Fetching a list writes nothing to etcd, and the saved catalog has each list's ha
 Without a quorum, each silent holder that is asked costs a short timeout. A list that has grown since the saved catalog was written cannot be had, and is asked for again until there is a quorum.
 
 ## Tests
-`TestAKeeperWithoutAQuorumFillsItsDamagedIndexFromTheShelves` in `internal/keeper`. The seed passes at 6c635dc with the fix turned on at that start of the keeper, so that the run is the same until then.
+`TestAKeeperWithoutAQuorumFillsItsDamagedIndexFromTheShelves` in `internal/keeper/tests/repair`. The seed passes at 6c635dc with the fix turned on at that start of the keeper, so that the run is the same until then.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes. One of three members was started alone, with the first page of its index's rows overwritten, one host paused and another killed.

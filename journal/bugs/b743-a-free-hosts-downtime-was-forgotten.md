@@ -16,7 +16,7 @@ The downtime is saved in the same write as the verdict (`declareGone` in `keeper
 Such a host must stay for a while before it gets a seat, as it must when the catalog has not been full. A group that is down to k slots still takes it at once.
 
 ## Tests
-`TestAFreeHostThatWasMostlyDownUnderAFullCatalogGetsNoSeat` in `internal/keeper`. The seed passes at 6c635dc with the fix turned on just before the verdict, so that the run is the same until then.
+`TestAFreeHostThatWasMostlyDownUnderAFullCatalogGetsNoSeat` in `internal/keeper/tests/members`. The seed passes at 6c635dc with the fix turned on just before the verdict, so that the run is the same until then.
 It has not been run on real processes.
 
 ## Attacked

@@ -16,4 +16,4 @@ An empty group whose keeper has died is not sealed while k shelves are recorded 
 That they keep anything is only the hosts' word, so the wait ends after the recovery's second grace. Nothing is repaired in an empty group, so no repair waits for it.
 
 ## Tests
-`TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogFindsEmpty` in `internal/keeper` was an expected failure, and now passes. It has not been run on real processes.
+`TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogFindsEmpty` in `internal/keeper/tests/recovery` was an expected failure, and now passes. It has not been run on real processes.

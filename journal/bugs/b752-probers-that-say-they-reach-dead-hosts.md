@@ -16,4 +16,4 @@ In the seed the clock stood still for 510 of 1,840 seconds. Each such round also
 That of [B730](b730-hosts-that-answer-only-probers.md), at the same cost: whatever probers say, a silent host is gone after four graces and a quarter.
 
 ## Tests
-`TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem` in `internal/keeper`.
+`TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem` in `internal/keeper/tests/members`.

@@ -19,4 +19,4 @@ To refuse such a host the seat would cost a file at k slots a copy.
 About 30 bytes in the record, until the seat next moves. A host whose downtime the catalog has refused to save still gives the loss a new date.
 
 ## Tests
-`TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss` in `internal/keeper`.
+`TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss` in `internal/keeper/tests/members`.

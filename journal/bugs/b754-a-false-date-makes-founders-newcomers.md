@@ -20,4 +20,4 @@ While a catalog waits for hosts, newcomers get at most n−k seats of a group, s
 Nothing was built. To count only groups that have files would not stop a key that can store one. To ignore old dates would make founders of strangers after a lost catalog, where the old dates are the true ones.
 
 ## Tests
-`TestAGroupWithAFalseDateStopsNoStore` in `internal/keeper`.
+`TestAGroupWithAFalseDateStopsNoStore` in `internal/keeper/tests/long`.

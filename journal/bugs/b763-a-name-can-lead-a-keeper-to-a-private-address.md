@@ -24,4 +24,4 @@ An old record whose name led to a private address has no limit until its host ne
 
 ## Tests
 `TestAKeeperDoesNotFollowANameToAPrivateAddress` in `internal/keeper/members`, `TestTheScopeIsCheckedAtEveryDial` in `internal/rpc`,
-and `TestAHostThatGoesByANameIsListedWithItsScope` in `internal/keeper`.
+and `TestAHostThatGoesByANameIsListedWithItsScope` in `internal/keeper/tests/members`.

@@ -22,7 +22,7 @@ Two more pings every half grace for each gone host, until its seats have moved. 
 Such a host is passed on within about a grace of its return, and counts as gone until then. It can take a deadline if it had just been passed to its keeper. The probe waits two beats, so it misses a host that is slower than that.
 
 ## Tests
-`TestAGoneHostThatReturnsBehindABrokenLinkIsGoodAgain` in `internal/keeper` fails without the fix. On real processes, once each: all 18 files were whole 15 s after the return of a host with one of their last k slots, of a deadline of 48.
+`TestAGoneHostThatReturnsBehindABrokenLinkIsGoodAgain` in `internal/keeper/tests/keepers` fails without the fix. On real processes, once each: all 18 files were whole 15 s after the return of a host with one of their last k slots, of a deadline of 48.
 With no spare host it took 12 s, or 19 s if the host came back with an empty disk, and stores were taken.
 
 ## Attacked

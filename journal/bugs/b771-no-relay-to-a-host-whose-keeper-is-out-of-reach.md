@@ -17,7 +17,7 @@ If a host's keeper needs a relay itself, any third keeper may be the relay to th
 None in messages. A third keeper can now delay calls to such a host, which had no path before. It can forge nothing, and a call that fails on the way counts as no stall.
 
 ## Tests
-`TestAShelfIsRebuiltOnAHostWhoseKeeperIsOutOfReachToo` in `internal/keeper` fails without the fix. On real processes, once each: the loss was repaired in 17 s, of a deadline of 48, and the host kept all of its 20 new seats.
+`TestAShelfIsRebuiltOnAHostWhoseKeeperIsOutOfReachToo` in `internal/keeper/tests/keepers` fails without the fix. On real processes, once each: the loss was repaired in 17 s, of a deadline of 48, and the host kept all of its 20 new seats.
 
 ## Attacked
 By a model that wrote none of the fix, on real processes, with a deadline of 48 s. The loss was repaired in 17 s if the third keeper was of the previous release, and in 16 s if the host's own keeper was (one run each).

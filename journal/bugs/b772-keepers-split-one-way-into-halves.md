@@ -37,4 +37,4 @@ With one pair's ports closed to everyone else, a new host joined and the loss wa
 - A client that reaches only the pair that rests is told that whole files are `unavailable`. That is [B775](b775-a-keeper-that-is-split-off-calls-whole-files-unavailable.md). It showed without the fix too, but the fix makes it likelier.
 
 ## Replaced
-The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `uncalled_test.go` in `internal/keeper` cover these splits.
+The rule that a keeper gives up its work when calls between keepers fail is gone, with the tests of it that are named above. [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md) instead. `TestAShelfIsRebuiltHoweverTheKeepersAreSplit` and `keeper/tests/keepers/unreachable_keepers_test.go` in `internal/keeper/tests/keepers` cover these splits.

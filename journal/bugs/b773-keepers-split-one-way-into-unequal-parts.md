@@ -22,4 +22,4 @@ B772's rule could be applied to parts of any size, but one stolen key could then
 [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md). Every keeper that has a session now hears of all hosts and their proofs, whatever the split, and `status` names the links that are broken.
 
 ## Tests
-`TestAShelfIsRebuiltHoweverTheKeepersAreSplit` in `internal/keeper`.
+`TestAShelfIsRebuiltHoweverTheKeepersAreSplit` in `internal/keeper/tests/keepers`.

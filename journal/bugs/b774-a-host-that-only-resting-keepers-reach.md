@@ -26,4 +26,4 @@ A resting keeper may be unable to challenge. So it gives a host back once a proo
 A keeper that rests because it is overloaded still has those few hosts.
 
 ## Tests
-`TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches` and `TestAHostThatOnlyARestingKeeperReachesIsStillChallenged` in `internal/keeper`. No test has a resting keeper that cannot challenge.
+`TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches` and `TestAHostThatOnlyARestingKeeperReachesIsStillChallenged` in `internal/keeper/tests/keepers`. No test has a resting keeper that cannot challenge.

@@ -17,4 +17,4 @@ B772's fix did not cause it, and should stay. Without it both pairs work, and on
 [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md). Every keeper that has a session now hears of all hosts and their proofs, whatever the split, and `status` names the links that are broken.
 
 ## Tests
-`TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable` in `internal/keeper`.
+`TestAKeeperThatIsSplitOffCallsNoWholeFileUnavailable` in `internal/keeper/tests/keepers`.

@@ -15,4 +15,4 @@ Each hears two keepers of the other three, and so takes itself to be in the larg
 [Keepers gossip through etcd when their calls fail](../gossip-through-etcd.md). Every keeper that has a session now hears of all hosts and their proofs, whatever the split, and `status` names the links that are broken.
 
 ## Tests
-`TestAShelfIsRebuiltHoweverTheKeepersAreSplit` in `internal/keeper`.
+`TestAShelfIsRebuiltHoweverTheKeepersAreSplit` in `internal/keeper/tests/keepers`.

@@ -20,7 +20,7 @@ An inventory has a new field, which a host of an earlier version never sets. Eac
 While a shelf's list cannot be read, `status` counts its slots as unlisted, and `purge` passes over the shelf.
 
 ## Tests
-`TestAnUnreadableLogHidesNoUnlistedSlot` in `host/shelf` and `TestSeatedShelvesThatCannotCountTheirSlotsWithholdNotFound` in `keeper`, each of which failed without its part of the fix.
+`TestAnUnreadableLogHidesNoUnlistedSlot` in `host/shelf` and `TestSeatedShelvesThatCannotCountTheirSlotsWithholdNotFound` in `keeper/tests/trash`, each of which failed without its part of the fix.
 On real processes the file was read while the errors lasted, in each of the three cases that had shown the bug.
 
 ## Attacked

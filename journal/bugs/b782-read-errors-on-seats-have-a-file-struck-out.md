@@ -18,7 +18,7 @@ A file on lasting bad sectors stays listed until those hosts are revoked or dele
 A challenge has a new field. A host of an earlier version ignores it, so the bug remains for the slots on such hosts.
 
 ## Tests
-`TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper`, which failed without the fix. On real processes the file stayed listed and `unavailable`, with errors on all of four shelves and in the slots of three.
+`TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut` in `keeper/tests/trash`, which failed without the fix. On real processes the file stayed listed and `unavailable`, with errors on all of four shelves and in the slots of three.
 
 ## Attacked
 A model tried it on real processes. A file stayed listed when errors hit its slots on three hosts, in a group with a readable file and spare hosts, and the command named those three. A file whose slots had been overwritten on three hosts was still struck out.

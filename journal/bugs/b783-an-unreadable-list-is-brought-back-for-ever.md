@@ -17,7 +17,7 @@ If it cannot read those either, it stays on that record, but cannot be handed ov
 None beyond that of B781.
 
 ## Tests
-`TestTrashWithAnUnreadableListIsNotBroughtBackForEver` in `keeper`, which failed without the fix. On real processes there was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
+`TestTrashWithAnUnreadableListIsNotBroughtBackForEver` in `keeper/tests/trash`, which failed without the fix. On real processes there was no warning, both hosts were called safe to switch off, and the file was read after they were erased.
 
 ## Attacked
 A model repeated the case on real processes under a keeper of the previous release. There was no warning, both hosts were called safe to switch off, and the file was read after they were erased.

@@ -28,4 +28,4 @@ The file is no longer denied, since [only a catalog that was never lost says `no
 To have it listed, let those hosts run for a proof period before `end-wait`. If it is too late for that, start the keepers with `--restored` again, and wait as long.
 
 ## Tests
-`TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper`.
+`TestAFileThatOnlyRevokedHostsHoldIsNotDeniedOnceTheyAreBack` in `internal/keeper/tests/keys`.

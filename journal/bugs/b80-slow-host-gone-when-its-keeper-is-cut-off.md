@@ -20,7 +20,7 @@ Up to two calls in 30 s for each silent host that has seats. A host that dies wh
 A lone keeper has nobody to ask: a slow host that it alone cannot reach has one grace, where a quick one has two.
 
 ## Tests
-`TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt` in `internal/keeper`.
+`TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt` in `internal/keeper/tests/members`.
 
 ## Attacked
 A second model had a host answer only the patient probes, to be passed from keeper to keeper. Its seat was rebuilt in 15 minutes.

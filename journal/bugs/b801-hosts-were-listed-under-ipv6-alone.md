@@ -15,4 +15,4 @@ Both addresses are called back, recorded and tried, and a seat needs IPv4. See [
 A host that can be called only over IPv6 holds no shelves, unless the keepers have no IPv4 either.
 
 ## Tests
-`internal/keeper/dualstack_test.go`, `internal/rpc/dial_test.go`, and `TestAHostGivesAnAddressOfEachFamily` in `internal/host/nat`.
+`internal/keeper/tests/members/dual_stack_test.go`, `internal/rpc/dial_test.go`, and `TestAHostGivesAnAddressOfEachFamily` in `internal/host/nat`.

@@ -16,4 +16,4 @@ call `View.WantsWord`. That now takes the signed set and finds the smallest k it
 None.
 
 ## Tests
-`TestAFileOfAnEarlierCodeIsNotDeniedWhileItsHostsCannotReadIt` and `TestTheHostsOfAnEarlierCodeAreAwaitedThoughTheyAreFewerThanK` in `internal/keeper`.
+`TestAFileOfAnEarlierCodeIsNotDeniedWhileItsHostsCannotReadIt` and `TestTheHostsOfAnEarlierCodeAreAwaitedThoughTheyAreFewerThanK` in `internal/keeper/tests/recovery`.

@@ -21,4 +21,4 @@ In eight such runs none of 51 finished shelves was rebuilt again.
 A group's repairs start 20 s later after a change of its keeper. A resumed host reads its shelf once more, and proves it again. If the seat no longer needs the shelf, the host remembers the order for a deadline.
 
 ## Tests
-`TestAShelfThatIsFinishedWhileTheCatalogTakesNoWritesGetsItsSeat` in `internal/keeper`, and `takeover_test.go` in `repair`.
+`TestAShelfThatIsFinishedWhileTheCatalogTakesNoWritesGetsItsSeat` in `internal/keeper/tests/repair`, and `takeover_test.go` in `repair`.

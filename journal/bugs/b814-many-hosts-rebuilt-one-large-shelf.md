@@ -15,4 +15,4 @@ Progress that the keeper has checked puts the steps off. See [the design](../che
 A liar that does the work can hold a seat for longer than before, and [B860](b860-a-shelf-too-large-to-rebuild-twice.md) is new.
 
 ## Tests
-`rebuild_waste_test.go` in `internal/keeper`, and `progress_test.go` in `planner`.
+`keeper/tests/repair/wasted_rebuilds_test.go`, and `progress_test.go` in `planner`.

@@ -52,7 +52,7 @@ Another model considered having the first k hosts hash their own blocks, which a
 BLAKE3 can be split only at multiples of 1 KiB, and symbols are multiples of 64 bytes, so a last stripe's chunks can lie across hosts, as do those of every stripe at d = 16. It would need a new layout of slots, and one lying host would defeat it.
 
 ## Tests
-`TestNoCommandTakesAFalseCopyForTheFile` in `e2e`, `TestAPutDoesNotTakeAFalseCopyForADuplicate` in `s3/cmd/holdfast-s3`, `TestExactlyThePaddingMustBeZeros` in `internal/format/slot`, and `internal/keeper/falsecopy_test.go`.
+`TestNoCommandTakesAFalseCopyForTheFile` in `e2e`, `TestAPutDoesNotTakeAFalseCopyForADuplicate` in `s3/cmd/holdfast-s3`, `TestExactlyThePaddingMustBeZeros` in `internal/format/slot`, and `internal/keeper/tests/store/false_copies_test.go`.
 They replace the expected failure `TestBytesThatAreNotTheirFileAreRefused`, which asked for what the first point rules out.
 
 ## The argument, checked

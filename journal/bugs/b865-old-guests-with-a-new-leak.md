@@ -20,4 +20,4 @@ So an unknown host counts as newly invited too, unless a lost catalog is being r
 Honest hosts whose invitation was revoked, and that are given another, also count as new for a day.
 
 ## Tests
-`TestOldGuestsTakeNoFileWithANewlyLeakedInvitation` in `internal/keeper`, and `TestAnUnknownHostIsNewlyInvitedUnlessTheCatalogWasLost` in its package `members`.
+`TestOldGuestsTakeNoFileWithANewlyLeakedInvitation` in `internal/keeper/tests/long`, and `TestAnUnknownHostIsNewlyInvitedUnlessTheCatalogWasLost` in its package `members`.

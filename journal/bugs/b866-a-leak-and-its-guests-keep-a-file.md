@@ -19,4 +19,4 @@ A keeper tries 64 such groups in each scan, since beside two small invitations m
 With too few hosts in the other invitations, a leaked one and its guests can still hold a file. The warning then lasts until the admin adds some.
 
 ## Tests
-`TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation` in `internal/keeper`. The judge `not-robbed` allows just these moves (`TestWhenAGuestMayLoseAGuestsSeat`).
+`TestGuestsGiveWayWhereTheyCouldTakeAFileWithOneInvitation` in `internal/keeper/tests/members`. The judge `not-robbed` allows just these moves (`TestWhenAGuestMayLoseAGuestsSeat`).

@@ -28,7 +28,7 @@ The last alone would not do: a guest that is caught comes back under a new key, 
 Nor can the keeper blame the guests whose fingerprints differ from those of the invited hosts, since an operator can send wrong slots to just them.
 
 ## Tests
-`TestGuestsThatLieInTheirFingerprintsStopNoStore`, and `lying_guests_test.go`, in `internal/keeper`.
+`TestGuestsThatLieInTheirFingerprintsStopNoStore`, and `lying_guests_test.go`, in `internal/keeper/tests/store`.
 `TestLyingGuestsStopNoStoreThatNeedsHonestGuests` and `TestLyingGuestsThatJoinedFirstDoNotStopStoresForGood` fail without the second fix.
 
 ## The second fix

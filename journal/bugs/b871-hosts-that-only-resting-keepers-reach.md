@@ -14,4 +14,4 @@ As for [B774](b774-a-host-that-only-resting-keepers-reach.md): only working keep
 The same: any keeper that reaches a host may look after it.
 
 ## Tests
-`TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf` in `internal/keeper`.
+`TestAHostThatOnlyARestingKeeperReachesKeepsItsShelf` in `internal/keeper/tests/keepers`.

@@ -45,8 +45,8 @@ A catalog that is lost before a removed keeper's shelves are signed again must h
 There is a new signed statement, and a new field in a group's record.
 
 ## Tests
-In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
-`TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
+In `internal/keeper/tests/keys`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
+`TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `keeper/tests/keys/striking_out_test.go`.
 For junk in a lost slot's place, `TestTheAdminCanPurgeJunkThatLiesInALostSlotsPlace` and `TestJunkInALostSlotsPlaceIsSparedAfterALostCatalog`.
 A second model checked that `addJunk` and `plantOn` do what they did before they were split.
 

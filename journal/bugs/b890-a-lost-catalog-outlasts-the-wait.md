@@ -12,4 +12,4 @@ Each seat was a write of its own, and the wait was one grace whatever the size o
 A group's seats are written together, and repairs wait while seats come back fast. See [Writing seats together](../writing-seats-together.md).
 
 ## Tests
-`TestALostCatalogWritesAGroupsSeatsTogether` in `internal/keeper`, and `TestRepairsWaitOnlyWhileSeatsComeBackFast` in `internal/keeper/view`.
+`TestALostCatalogWritesAGroupsSeatsTogether` in `internal/keeper/tests/recovery`, and `TestRepairsWaitOnlyWhileSeatsComeBackFast` in `internal/keeper/view`.

@@ -16,4 +16,4 @@ By argument, while designing [reads without keepers](../reads-without-keepers.md
 - **No address at all.** A reader whose config names no host that still runs must be given one.
 
 ## Tests
-`TestAReaderWithNoKeeperFindsHostsThatHaveMoved` in `internal/keeper` is expected to fail. These arguments are about cost: a listed host could sign one new address.
+`TestAReaderWithNoKeeperFindsHostsThatHaveMoved` in `internal/keeper/tests/reads` is expected to fail. These arguments are about cost: a listed host could sign one new address.

@@ -17,7 +17,7 @@ It takes them up with its first session. `status` warns of them from their first
 One small synced write at each keeper when such a complaint comes or goes. If every keeper loses its disk, they are lost with the catalog.
 
 ## Tests
-`TestALossThatAFullCatalogRefusedOutlivesItsOnlyKeeper`, in `internal/keeper`.
+`TestALossThatAFullCatalogRefusedOutlivesItsOnlyKeeper`, in `internal/keeper/tests/repair`.
 
 ## Attacked
 A model that wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.

@@ -38,6 +38,6 @@ It now adds: "**Scope:** if its key has been revoked, and neither the keepers' h
 A reader that reaches only the thief's hosts sees just what it would if the key had not been revoked, so nothing can help it.
 
 ## Tests
-`TestAVersionThatAKeySignedAfterItsRevocationIsNotRead` in `internal/keeper`. Without the fix the thief's version was the highest, and an acknowledged number changed.
+`TestAVersionThatAKeySignedAfterItsRevocationIsNotRead` in `internal/keeper/tests/names`. Without the fix the thief's version was the highest, and an acknowledged number changed.
 `TestAKeeperThatHasJustRestartedLeavesNoNameOutOfARevocation` is there too.
 So are `TestSuchAVersionIsNotReadThoughTheNameHasNoCheckpoint`, which was an expected failure, and `TestASuccessorsVersionIsFoundBeyondARevokedKeysWithNoCheckpoint`.

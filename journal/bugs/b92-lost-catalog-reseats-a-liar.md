@@ -19,7 +19,7 @@ shelf is a source for them. That gives no host more than it would have had by be
 One more challenge of such a shelf. If the successor comes only after the scan, the old holder still keeps the seat until it is caught again.
 
 ## Tests
-`TestALostCatalogGivesNoSeatBackToAHostThatLostIt`, in `internal/keeper`.
+`TestALostCatalogGivesNoSeatBackToAHostThatLostIt`, in `internal/keeper/tests/recovery`.
 
 ## Attacked
 A second model read the fix, and undid it to see its test fail. Nothing else was tried.

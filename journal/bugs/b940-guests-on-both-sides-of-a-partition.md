@@ -17,4 +17,4 @@ Guests are no [witnesses](../witnesses-of-each-write.md), unless the network has
 The first fix made stores wait until invited hosts with a third of the seats had answered. That let guests make stores wait longer than P28 allows.
 
 ## Tests
-`TestGuestsThatAnswerBothSidesOfAPartitionHaveNoFileDenied` in `internal/keeper`.
+`TestGuestsThatAnswerBothSidesOfAPartitionHaveNoFileDenied` in `internal/keeper/tests/store`.

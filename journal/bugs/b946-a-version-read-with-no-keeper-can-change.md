@@ -19,4 +19,4 @@ Any other is `unavailable`, and the error gives it as `NAME@N.ROOT`. `ls` with n
 
 An earlier attempt only marked such a read as unconfirmed. That was a warning and no fix, and it is gone.
 
-The tests are in `keeper/names_pinned_test.go`, one for each of the three cases above.
+The tests are in `keeper/tests/names/pinned_versions_test.go`, one for each of the three cases above.

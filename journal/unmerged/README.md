@@ -1,6 +1,6 @@
 # Fixes that are written but not merged
 
-Apply one with `git am -3`, finish it, and delete its file.
+Apply one with `git am -3`, finish it, and delete its file. The keeper's tests have moved to `internal/keeper/tests` since most were written, so their hunks for those go in by hand.
 
 The attempts at B89, B250 and B1717 were not kept. Each has a test that shows how it is got round.
 Those at B825, B1425, B1621 and B2221 are plain diffs, for `git apply`.
@@ -9,4 +9,3 @@ So did those at B840, B1705 and B2286, of which all but the first are plain diff
 That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
 `forged-sums.patch` is a plain diff too, with [trials on real processes](../trying-to-forge-a-sum.md) that are too long for CI.
-That at B3660 is a plain diff, and lacks only repeated runs.

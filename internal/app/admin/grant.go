@@ -26,7 +26,7 @@ func (n *Network) AdmitKey(id identity.ID, grant identity.Grant, path string, ow
 		return usagef("%v is a key of the network or of a keeper: the operator makes its own with `holdfast operator new-key`", id)
 	case again && !known.isAdmittedAs(operator):
 		// Both certificates would hold, and the operator could choose between their quotas.
-		return usagef("%v has been admitted as %q on other terms: change its quota with `holdfast operator quota`, or ask for a new key", id, known.Name)
+		return usagef("%v has been admitted as %q with another name, quota or --names-of: change its quota with `holdfast operator quota`, or ask for a new key", id, known.Name)
 	}
 	if !slices.ContainsFunc(n.record.Operators, operator.isAdmittedAs) {
 		n.record.Operators = append(n.record.Operators, operator)

@@ -65,7 +65,7 @@ not lost already, this command says what it would give up, and does that only wi
 		case ended.Resuming:
 			return printResult(cmd, ended, "The keepers have heard enough hosts, and will end their wait by themselves within a sixth of the deadline.\n")
 		case !ended.Waiting:
-			return printResult(cmd, ended, "The keepers were not waiting for any host, nor for your word.\n")
+			return printResult(cmd, ended, "The keepers were not waiting for any host, nor for end-wait.\n")
 		}
 		return printResult(cmd, ended, "The wait is over. %d known hosts, with %d seats, were not heard, and %d groups that have lost their lists are given up.\n"+
 			"The catalog may lack files that were acknowledged, so an unknown file is unavailable, and never not_found.\n",

@@ -98,7 +98,7 @@ func addHostFlags(cmd *cobra.Command, settings *config.Host) {
 	// forwarded port. Turn it on if the port is forwarded by hand, or the router is not yours. The gain was not measured: UPnP
 	// has met only a fake router. See journal/a-volunteers-host.md.
 	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
-	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
+	flags.StringVar(&settings.Region, "region", "", "a `name` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
 	// --traffic keeps a capped link within its plan. It is off because the host then holds only about a fifth of the budget.
 	// Turn it on if the provider caps or bills traffic. See journal/a-volunteers-host.md.
@@ -111,7 +111,7 @@ func addHostFlags(cmd *cobra.Command, settings *config.Host) {
 	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
 	addMetricsFlag(cmd, &settings.Metrics)
 	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
-	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
+	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many regions")
 }
 
 // leastSpace catches a forgotten unit, which would send all of a host's shelves away.

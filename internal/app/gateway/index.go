@@ -23,7 +23,7 @@ type listing interface {
 // noIndexForRclone is the answer to rclone's HTTP backend. That drops any listed file whose HEAD fails, even because the gateway has died, and exits 0.
 // So no answer to a HEAD is safe, but a failed index page stops it from deleting anything.
 const noIndexForRclone = "rclone's HTTP backend takes a file that it cannot read for a deleted one, so it gets no index page. " +
-	"Mirror with `holdfast get --name NAME --replace --into DIR`, or with rclone's S3 backend and the owner's holdfast-s3"
+	"Keep a copy with `holdfast get --name NAME --replace --into DIR`, or with rclone's S3 backend and the owner's holdfast-s3"
 
 // serveIndex lists a folder of a name on one page, as `wget -r` expects. If the listing
 // fails midway it breaks the connection, so that the part cannot pass for the whole.

@@ -38,7 +38,7 @@ func (r report) files(o *api.SwarmOverview) {
 	r.gauge("swarm_files", "Files stored.", float64(o.Report.Files))
 	r.gauge("swarm_bytes", "Their size, before redundancy.", float64(o.Report.Bytes))
 	r.gauge("swarm_slots_unlisted", "Slots that hosts keep, though no packing list names them.", float64(o.Report.SlotsUnlisted))
-	r.gauge("swarm_seats_unproved", "Seats that came back on their labels, and have yet to pass a challenge.", float64(o.Report.SeatsUnproved))
+	r.gauge("swarm_seats_unproved", "Seats that came back on their shelf labels, and have yet to pass a challenge.", float64(o.Report.SeatsUnproved))
 	r.gauge("swarm_groups", "Groups that they are in.", float64(o.Report.Groups))
 	r.gauge("swarm_storing", "Whether a store would be taken now.", oneIf(o.Report.Storing))
 	r.gauge("swarm_catalog_complete", "Whether the catalog is known to be complete.", oneIf(o.Report.Complete))

@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
@@ -105,7 +106,7 @@ func atSocket[T any](f Folder, open func(network, addr string) (T, error)) (none
 	if err != nil {
 		return none, err
 	}
-	temp, err := os.MkdirTemp("", "holdfast")
+	temp, err := os.MkdirTemp(shortTempDir(), "holdfast")
 	if err != nil {
 		return none, err
 	}
@@ -116,4 +117,12 @@ func atSocket[T any](f Folder, open func(network, addr string) (T, error)) (none
 	}
 	defer os.Remove(short)
 	return open("unix", filepath.Join(short, socketFile))
+}
+
+// shortTempDir returns a temporary folder whose path leaves room for what [atSocket] adds.
+func shortTempDir() string {
+	if dir := os.TempDir(); len(dir+"/holdfast4294967295/d/"+socketFile) <= maxSocketPath || runtime.GOOS == "windows" {
+		return dir
+	}
+	return "/tmp"
 }

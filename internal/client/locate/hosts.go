@@ -18,7 +18,8 @@ const (
 	// A client begins at most one sweep in each sweepInterval, after the first sweepBurst. So those who ask a gateway
 	// for files that do not exist cost each host one question a second, and far less in a large network.
 	sweepInterval = time.Second
-	sweepBurst    = 4
+	// sweepBurst has room for one `ls`, whose sweeps each need what the last found: for the number, the version and its listing.
+	sweepBurst = 16
 	// claimsLife is how long a sweep's findings are kept for later fetches. Those of an expected file stay longer.
 	claimsLife = time.Minute
 	// followInterval is how often a fetch looks at what a sweep has found so far.

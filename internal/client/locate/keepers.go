@@ -39,6 +39,9 @@ func (k *keeperLocator) tryFirst(ctx context.Context, p *pass) (served bool) {
 }
 
 func (k *keeperLocator) tryAgain(ctx context.Context, p *pass, r *roundResult) (served bool) {
+	if p.guess && k.outage.isOn() {
+		return false
+	}
 	end := k.outage.watch(k.core)
 	for a := range k.askSeveral(ctx, p.cid) {
 		served, r.anyNew = k.try(ctx, p, a)

@@ -39,11 +39,18 @@ type Search struct {
 	cid    slot.ContentID
 	root   slot.Hash     // zero if it is not known
 	served *api.Location // the last that did, to be tried first
+	guess  bool          // see [Finder.NewGuess]
 }
 
 // NewSearch makes no call. Copies under root are tried first, unless that is zero.
 func (f *Finder) NewSearch(cid slot.ContentID, root slot.Hash) *Search {
 	return &Search{finder: f, core: f.core, cid: cid, root: root}
+}
+
+// NewGuess is [Finder.NewSearch] for one of many IDs, most of which no file has. While the keepers are down it asks
+// them only in the calls that look-ups share, since dialling each for thousands of IDs takes seconds.
+func (f *Finder) NewGuess(cid slot.ContentID) *Search {
+	return &Search{finder: f, core: f.core, cid: cid, guess: true}
 }
 
 // Run gives locations to read until it returns nil.

@@ -10,9 +10,9 @@ import (
 )
 
 // CheckEnd returns nil if the hosts can give the end of some pieces now. It takes nothing from memory.
-func (ns *Names) CheckEnd(ctx context.Context, pieces []Piece) error {
+func (ns *Names) CheckEnd(ctx context.Context, pieces Pieces) error {
 	var last Piece
-	for _, p := range pieces {
+	for p := range pieces.All() {
 		if p.Length > 0 {
 			last = p
 		}

@@ -42,7 +42,7 @@ func (v *Version) Ancestry(ctx context.Context) iter.Seq2[*Version, error] {
 // runFrom returns at most count versions with consecutive numbers from top down, each the parent of the one before, and the parent of the last.
 func (h history) runFrom(ctx context.Context, top slot.VersionRef, count uint64) (refs []slot.VersionRef, next slot.VersionRef, _ error) {
 	next = top
-	for i, r := range h.rivalsDownFrom(ctx, top.Number, min(count, top.Number, top.Number%slot.ResumeStep+1)) {
+	for i, r := range h.candidatesDownFrom(ctx, top.Number, min(count, top.Number, top.Number%slot.ResumeStep+1)) {
 		if next.Number != top.Number-uint64(i) {
 			break
 		}

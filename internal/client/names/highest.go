@@ -29,7 +29,7 @@ func (n *Name) Highest(ctx context.Context) (*Version, error) {
 	}
 	s, err := h.read(ctx, pin{number: highest})
 	if errors.Is(err, ErrVersionInDoubt) { // Its write may have been under way when the keepers failed.
-		if r := h.unrevoked(h.rivalsAt(ctx, highest)); len(r.signed) > 0 {
+		if r := h.unrevoked(h.candidatesAt(ctx, highest)); len(r.signed) > 0 {
 			if before := r.signed[r.roots()[0]].Parent.Number; before > 0 {
 				return h.read(ctx, pin{number: before})
 			}
@@ -120,7 +120,7 @@ func (n *Name) lookAmong(ctx context.Context, numbers []uint64, found *highestFo
 	var searches sync.WaitGroup
 	for _, id := range ids {
 		searches.Go(func() {
-			_ = ns.finder.NewSearch(id, slot.Hash{}).Run(core.WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+			_ = ns.finder.NewGuess(id).Run(core.WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
 				v, err := ns.core.Gatherer.Statement(ctx, loc, ns.core.Trust().Network())
 				if err != nil {
 					return false, err

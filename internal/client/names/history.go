@@ -36,23 +36,23 @@ type foundVersion struct {
 	locations []api.Location // the latest first
 }
 
-// rivals are the versions that were found with one number.
-type rivals struct {
+// candidates are the versions that were found with one number.
+type candidates struct {
 	signed map[slot.Hash]foundVersion
 	unread map[slot.Hash]bool // that the keepers know of, and whose signatures could not be read
 	err    error              // why there are no more
 }
 
-func (r rivals) roots() []slot.Hash {
+func (r candidates) roots() []slot.Hash {
 	return slices.SortedFunc(maps.Keys(r.signed), func(a, b slot.Hash) int { return slices.Compare(a[:], b[:]) })
 }
 
 var errLookFurther = errors.New("there may be other versions with this number")
 
-// rivalsAt reads the statements of all the versions that have a number.
-func (h history) rivalsAt(ctx context.Context, number uint64) rivals {
+// candidatesAt reads the statements of all the versions that have a number.
+func (h history) candidatesAt(ctx context.Context, number uint64) candidates {
 	ns, id := h.name.names, h.name.ID.Version(number).ID()
-	r := rivals{signed: map[slot.Hash]foundVersion{}, unread: map[slot.Hash]bool{}}
+	r := candidates{signed: map[slot.Hash]foundVersion{}, unread: map[slot.Hash]bool{}}
 	read := func(ctx context.Context, loc api.Location) (_ bool, err error) {
 		root := loc.Place.Entry.Root
 		if loc.Place.Entry.Param != number { // Resumes share an ID.
@@ -82,8 +82,8 @@ func (h history) rivalsAt(ctx context.Context, number uint64) rivals {
 	return r
 }
 
-// noted returns the roots of those rivals that have commit notes.
-func (h history) noted(ctx context.Context, r rivals) []slot.Hash {
+// noted returns the roots of those candidates that have commit notes.
+func (h history) noted(ctx context.Context, r candidates) []slot.Hash {
 	return slices.DeleteFunc(r.roots(), func(root slot.Hash) bool { return !h.name.names.hasCommitNote(ctx, r.signed[root]) })
 }
 
@@ -94,7 +94,7 @@ func (h history) winner(ctx context.Context, number uint64) (slot.VersionRef, er
 	} else if ref, ok := h.parentOfNext(ctx, number); ok {
 		return ref, nil
 	}
-	r := h.rivalsAt(ctx, number)
+	r := h.candidatesAt(ctx, number)
 	if len(r.signed) == 0 || len(r.unread) > 0 {
 		return slot.VersionRef{}, h.errMissing(ctx, number, r)
 	} else if h.isAboveHead(number) { // A note there is of a forgotten resume's successor.
@@ -120,7 +120,7 @@ func (h history) parentOfNext(ctx context.Context, number uint64) (_ slot.Versio
 	if h.isAboveHead(number) {
 		return slot.VersionRef{}, false
 	}
-	next, parents := h.unrevoked(h.rivalsAt(ctx, number+1)), map[slot.Hash]slot.VersionRef{}
+	next, parents := h.unrevoked(h.candidatesAt(ctx, number+1)), map[slot.Hash]slot.VersionRef{}
 	for root, v := range next.signed {
 		if v.Parent.Number == number {
 			parents[root] = v.Parent
@@ -142,7 +142,7 @@ func (h history) find(ctx context.Context, p pin) (slot.VersionRef, error) {
 	if p.root == "" {
 		return h.winner(ctx, p.number)
 	}
-	r := h.rivalsAt(ctx, p.number)
+	r := h.candidatesAt(ctx, p.number)
 	maps.DeleteFunc(r.signed, func(root slot.Hash, _ foundVersion) bool { return !strings.HasPrefix(root.String(), p.root) })
 	switch roots := r.roots(); len(roots) {
 	case 0:
@@ -153,7 +153,7 @@ func (h history) find(ctx context.Context, p pin) (slot.VersionRef, error) {
 	return slot.VersionRef{}, h.errUndecided(p.number, r, "several roots begin so")
 }
 
-func (h history) errMissing(ctx context.Context, number uint64, r rivals) error {
+func (h history) errMissing(ctx context.Context, number uint64, r candidates) error {
 	if ctx.Err() != nil {
 		return errs.Interrupted(ctx, errs.ErrUnfinished)
 	}
@@ -161,7 +161,7 @@ func (h history) errMissing(ctx context.Context, number uint64, r rivals) error 
 }
 
 // errUndecided refuses a number, and says how to read each of the versions that have it.
-func (h history) errUndecided(number uint64, r rivals, why string) error {
+func (h history) errUndecided(number uint64, r candidates, why string) error {
 	var choices []string
 	for _, root := range r.roots() {
 		choices = append(choices, pinByRoot(h.name.ID, slot.VersionRef{Number: number, Root: root}))

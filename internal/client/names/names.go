@@ -24,6 +24,7 @@ import (
 // A Finder says where files and versions are. See [locate.Finder].
 type Finder interface {
 	NewSearch(slot.ContentID, slot.Hash) *locate.Search
+	NewGuess(slot.ContentID) *locate.Search
 	Expect([]slot.ContentID) (done func())
 	LocationsOf(context.Context, slot.ContentID) iter.Seq[api.Location]
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -41,6 +43,49 @@ func (p Piece) Holder() Stored {
 	return Stored{p.File, p.Root, p.Term}
 }
 
+// Pieces are the stretches of a content, in order. A row may have 10,000, and a gateway 128 readers of it,
+// so those of a row share its extents and are made one at a time. The zero value has none.
+type Pieces struct {
+	own    []Piece
+	listed []listing.Extent // if there are none of its own
+	name   *slot.Name       // whose listing has those
+}
+
+// PiecesOf returns some pieces, and keeps their slice.
+func PiecesOf(own ...Piece) Pieces { return Pieces{own: own} }
+
+// ListedPieces returns the pieces of a row of a name. Its extents must never change.
+func ListedPieces(name *slot.Name, r listing.Row) Pieces {
+	return Pieces{listed: r.Extents, name: name}
+}
+
+// Len returns how many pieces there are.
+func (ps Pieces) Len() int { return len(ps.own) + len(ps.listed) }
+
+// At returns piece i.
+func (ps Pieces) At(i int) Piece {
+	if len(ps.own) > 0 {
+		return ps.own[i]
+	}
+	return Piece{Extent: ps.listed[i], Name: ps.name}
+}
+
+// All yields each piece.
+func (ps Pieces) All() iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		for i := 0; i < ps.Len() && yield(ps.At(i)); i++ {
+		}
+	}
+}
+
+// Slice returns the slice that [PiecesOf] was given, or a new one for the pieces of a row.
+func (ps Pieces) Slice() []Piece {
+	if len(ps.listed) > 0 {
+		return slices.Collect(ps.All())
+	}
+	return ps.own
+}
+
 // Stored is a file or a version, with its root.
 type Stored struct {
 	CID  slot.ContentID
@@ -49,20 +94,20 @@ type Stored struct {
 }
 
 // CopyPieces writes a range of some pieces, taken end to end, to w.
-func (ns *Names) CopyPieces(ctx context.Context, all []Piece, w io.Writer, from, to int64) error {
+func (ns *Names) CopyPieces(ctx context.Context, all Pieces, w io.Writer, from, to int64) error {
 	// There may be 10,000 pieces, so a read keeps only an offset for each.
 	var starts []int64 // of the pieces in the range
-	pieces, at := all, int64(0)
-	for _, p := range all {
+	first, at := 0, int64(0)
+	for p := range all.All() {
 		if at+p.Length <= from {
-			pieces = pieces[1:]
+			first++
 		} else if max(at, from) < to {
 			starts = append(starts, at)
 		}
 		at += p.Length
 	}
 	return ns.fetcher.CopyInOrder(ctx, w, len(starts), func(i int) fetch.Copier {
-		p, copyPiece := pieces[i], ns.copyWhole
+		p, copyPiece := all.At(first+i), ns.copyWhole
 		if p.IsPacked() {
 			copyPiece = ns.copyPacked
 		}

@@ -18,16 +18,16 @@ import (
 // B1050. A note cannot be taken back, and readers with no keeper give a version under its number on the strength of it.
 func TestOneKeepersWordGetsAVersionNoCommitNote(t *testing.T) {
 	for name, c := range map[string]struct {
-		witness error
-		code    client.Code
-		notes   int32
-	}{"witnessed": {nil, "", N}, "denied": {api.ErrNoSuchCopy, client.Unavailable, 0}} {
+		second error
+		code   client.Code
+		notes  int32
+	}{"confirmed": {nil, "", N}, "denied": {api.ErrNoSuchCopy, client.Unavailable, 0}} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := NewSwarm(t, 2, N)
 			s.Network.Members = 3 // the swarm's signer, and these two
 			s.Set = s.Network.Set(1, s.Code, settings.DefaultDeadline)
 			for _, keeper := range s.Keepers {
-				api.Witness.Handle(keeper.Server, func(context.Context, rpc.Caller, api.Copy) (rpc.None, error) { return rpc.None{}, c.witness })
+				api.ConfirmCopy.Handle(keeper.Server, func(context.Context, rpc.Caller, api.Copy) (rpc.None, error) { return rpc.None{}, c.second })
 			}
 			var notes atomic.Int32
 			for _, host := range s.Hosts {

@@ -138,7 +138,7 @@ func (n *Name) stateToResume(ctx context.Context) (api.NameState, error) {
 }
 
 // checkSigners refuses to go on from a version that a revoked key has signed. Nothing says when it did, so a thief may have.
-func (n *Name) checkSigners(r rivals, versions []*Version) error {
+func (n *Name) checkSigners(r candidates, versions []*Version) error {
 	for _, s := range versions {
 		if n.names.core.Trust().Revoked(r.signed[s.Ref.Root].Signer) {
 			return rpc.Errorf(rpc.Denied, "version %d of %q was signed by a key that has been revoked. If its files are yours, go on with `holdfast name resume %s`, and else name an earlier version",
@@ -148,13 +148,13 @@ func (n *Name) checkSigners(r rivals, versions []*Version) error {
 	return nil
 }
 
-// highestReadable returns the version to go on from. If it has rivals, and no successor or commit note says which of them
+// highestReadable returns the version to go on from. If its number has other candidates, and no successor or commit note says which of them
 // was acknowledged, it also returns the changes that they made, so that no acknowledged key is left out.
 func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Version, []listing.Row, error) {
 	h, winner := history{name: n}, slot.VersionRef{}
 	for _, highest := range found {
 		for number := highest; number >= max(highest-highest%slot.ResumeStep, 1); number-- {
-			r := h.rivalsAt(ctx, number)
+			r := h.candidatesAt(ctx, number)
 			roots := r.roots()
 			if winner.Number == number {
 				roots = []slot.Hash{winner.Root}
@@ -172,7 +172,7 @@ func (n *Name) highestReadable(ctx context.Context, found []uint64) (*Version, [
 			if err := n.checkSigners(r, readable); err != nil {
 				return nil, nil, err
 			} else if len(readable) > 0 {
-				rows, err := n.changesOfRivals(ctx, readable, winner)
+				rows, err := n.changesOfCandidates(ctx, readable, winner)
 				return readable[0], rows, err
 			}
 		}
@@ -212,9 +212,9 @@ func (n *Name) UnlessLost(ctx context.Context, failed api.RootRequest, err error
 	return errs.Interrupted(ctx, err)
 }
 
-// changesOfRivals returns what several versions changed since their parent. For a key that more than one changed, the first counts.
+// changesOfCandidates returns what several versions changed since their parent. For a key that more than one changed, the first counts.
 // If the parent cannot be read, the result has every key that any of them has.
-func (n *Name) changesOfRivals(ctx context.Context, versions []*Version, parent slot.VersionRef) ([]listing.Row, error) {
+func (n *Name) changesOfCandidates(ctx context.Context, versions []*Version, parent slot.VersionRef) ([]listing.Row, error) {
 	if len(versions) == 1 {
 		return nil, nil
 	}
@@ -225,7 +225,7 @@ func (n *Name) changesOfRivals(ctx context.Context, versions []*Version, parent 
 	for _, s := range slices.Backward(versions) {
 		rows, err := s.Record.ChangesSince(n.names.Nodes(ctx), before)
 		if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
-			return nil, cmp.Or(n.UnlessLost(ctx, api.RootRequest{CID: gap.Node}, gap.Err), errRivalsWithGap(versions))
+			return nil, cmp.Or(n.UnlessLost(ctx, api.RootRequest{CID: gap.Node}, gap.Err), errCandidatesWithGap(versions))
 		} else if err != nil {
 			return nil, s.Failure(err)
 		}
@@ -234,8 +234,8 @@ func (n *Name) changesOfRivals(ctx context.Context, versions []*Version, parent 
 	return all.Changes, nil
 }
 
-// errRivalsWithGap leaves the choice to the owner, since a gap hides what each rival has changed.
-func errRivalsWithGap(versions []*Version) error {
+// errCandidatesWithGap leaves the choice to the owner, since a gap hides what each candidate has changed.
+func errCandidatesWithGap(versions []*Version) error {
 	var choices []string
 	for _, s := range versions {
 		choices = append(choices, s.String())

@@ -28,8 +28,8 @@ func (ns *Names) learnRevocations(ctx context.Context) (wait func()) {
 	return call.Wait
 }
 
-// unrevoked leaves out the rivals that revoked keys have signed.
-func (h history) unrevoked(r rivals) rivals {
+// unrevoked leaves out the candidates that revoked keys have signed.
+func (h history) unrevoked(r candidates) candidates {
 	r.signed = maps.Clone(r.signed)
 	maps.DeleteFunc(r.signed, func(_ slot.Hash, v foundVersion) bool { return h.name.names.core.Trust().Revoked(v.Signer) })
 	return r
@@ -62,7 +62,7 @@ func (h history) ancestor(ctx context.Context, number uint64) (slot.VersionRef, 
 		return ref, ok
 	}
 	highest := h.name.climb(ctx, number, h.name.longResumes(ctx), numbersAbove).trusted
-	if r := h.unrevoked(h.rivalsAt(ctx, highest)); len(r.signed) > 0 { // Any of them was built on a head.
+	if r := h.unrevoked(h.candidatesAt(ctx, highest)); len(r.signed) > 0 { // Any of them was built on a head.
 		return h.descend(ctx, r.signed[r.roots()[0]].Parent, number)
 	}
 	return slot.VersionRef{}, false
@@ -70,26 +70,26 @@ func (h history) ancestor(ctx context.Context, number uint64) (slot.VersionRef, 
 
 // descend follows the parents from a version down to a number.
 func (h history) descend(ctx context.Context, at slot.VersionRef, number uint64) (_ slot.VersionRef, ok bool) {
-	var below []rivals // by how far their numbers are below top
+	var below []candidates // by how far their numbers are below top
 	for top := at.Number; at.Number > number; {
 		if top-at.Number >= uint64(len(below)) {
 			top = at.Number
-			below = h.rivalsDownFrom(ctx, top, min(ancestorsAtOnce, top-number, top%slot.ResumeStep+1))
+			below = h.candidatesDownFrom(ctx, top, min(ancestorsAtOnce, top-number, top%slot.ResumeStep+1))
 		}
 		at = below[top-at.Number].signed[at.Root].Parent // zero if it cannot be read
 	}
 	return at, at.Number == number
 }
 
-func (h history) rivalsDownFrom(ctx context.Context, top, count uint64) []rivals {
-	found, ids := make([]rivals, count), make([]slot.ContentID, count)
+func (h history) candidatesDownFrom(ctx context.Context, top, count uint64) []candidates {
+	found, ids := make([]candidates, count), make([]slot.ContentID, count)
 	for i := range count {
 		ids[i] = h.name.ID.Version(top - i).ID()
 	}
 	defer h.name.names.finder.Expect(ids)()
 	var searches sync.WaitGroup
 	for i := range count {
-		searches.Go(func() { found[i] = h.rivalsAt(ctx, top-i) })
+		searches.Go(func() { found[i] = h.candidatesAt(ctx, top-i) })
 	}
 	searches.Wait()
 	return found

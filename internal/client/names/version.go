@@ -29,5 +29,5 @@ func (v *Version) Failure(err error) error {
 // HasCommitNote reports whether hosts can show that the version was committed.
 func (v *Version) HasCommitNote(ctx context.Context) bool {
 	h := history{&Name{names: v.names, ID: v.Name}, v.Ref}
-	return v.names.hasCommitNote(ctx, h.rivalsAt(ctx, v.Ref.Number).signed[v.Ref.Root])
+	return v.names.hasCommitNote(ctx, h.candidatesAt(ctx, v.Ref.Number).signed[v.Ref.Root])
 }

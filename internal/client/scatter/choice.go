@@ -102,7 +102,7 @@ func (c *choice) notePeak(rate float64) {
 }
 
 // isLarge reports whether a ticket of so many bytes lasts long enough to show its way's rate.
-func isLarge(bytes int64) bool { return bytes >= 2*api.MaxWindow*erasure.StripeSize }
+func isLarge(bytes int64) bool { return bytes >= 2*api.UsualWindow*erasure.StripeSize }
 
 // noteRelayed records how long a ticket took. If the uplink had room, it may be one of the usual sizes that would carry the slots themselves sooner:
 // 1 Gbit/s if the hosts are slow, or 10 if they have been sent more than 1.

@@ -43,6 +43,15 @@ const (
 	ended
 )
 
+// outcome is what became of a relay's latest stripe.
+type outcome int
+
+const (
+	untried outcome = iota
+	delivered
+	overdue // whether the relay or the client's own link held it up
+)
+
 // host is one of the ticket's, as a receiver and as a relay.
 type host struct {
 	state hostState
@@ -57,6 +66,7 @@ type host struct {
 	calls     int // that relay stripes, under way
 	tickets   int // of this client's that it is taking now
 	relayed   int
+	last      outcome
 	stuck     bool // one has been late on its way there
 	restUntil time.Time
 	misses    []int // by receiver
@@ -116,7 +126,7 @@ func (p *plan) heard(now time.Time, index int, at api.Assembly) (arrived, spread
 				h.missed = 0
 			}
 			if t.arrived.IsZero() {
-				t.arrived, arrived = now, append(arrived, t)
+				t.arrived, arrived, p.hosts[t.relay].last = now, append(arrived, t), delivered
 			}
 			if t.spread.IsZero() && 2*len(t.targets) < t.asked {
 				t.spread, spread = now, append(spread, t)
@@ -194,6 +204,9 @@ func (p *plan) settle(now time.Time, pace pace) (whole, late []*try, bad []int) 
 		} else if !p.isLate(now, t, pace) {
 			return false
 		}
+		if !t.declined && t.spread.IsZero() {
+			p.hosts[t.relay].last = overdue
+		}
 		if late, p.again = append(late, t), append(p.again, t); t.declined || t.mayBeOurs(pace) {
 			return true
 		}
@@ -240,16 +253,35 @@ func (p *plan) mayBegin(now time.Time) bool {
 	return p.next < p.stripes.Count() && !p.isWindowFull()
 }
 
+func (p *plan) mayRelay(now time.Time, h *host) bool {
+	return h.state == open && !now.Before(h.restUntil) && h.relayed < p.stripes.Allowance() && int(h.at.Next) != p.stripes.Count()
+}
+
+// mayRisk reports whether a relay that has not delivered may have a stripe that another could take. Only a later stripe that overtakes
+// it tells a silent relay from a slow uplink (see [try.mayBeOurs]). So such relays must not hold all turns on the uplink, or the last stripes.
+func (p *plan) mayRisk(h *host, second bool) bool {
+	if second || h.calls > 0 {
+		return false
+	}
+	return h.last == untried || p.next+len(p.hosts) < p.stripes.Count() && p.count(func(h *host) bool { return h.last == overdue && h.calls > 0 }) == 0
+}
+
 // chooseRelay returns the least busy relay, or -1 if none is free. It reports false if too few can be used to be quicker than the client alone.
+// For a second try, not is the relay of the first.
 func (p *plan) chooseRelay(now time.Time, not int) (best int, enough bool) {
 	best, usable := -1, 0
+	anyDelivered := p.count(func(h *host) bool {
+		return h.last == delivered && p.mayRelay(now, h) && (not < 0 || h != &p.hosts[not])
+	}) > 0
 	for step := range p.hosts {
 		i := (p.turn + step) % len(p.hosts)
 		h := &p.hosts[i]
-		if h.state != open || now.Before(h.restUntil) || h.relayed >= p.stripes.Allowance() || int(h.at.Next) == p.stripes.Count() {
+		if !p.mayRelay(now, h) {
+			continue
+		} else if usable++; i == not || h.calls >= api.MaxRelaying || anyDelivered && h.last != delivered && !p.mayRisk(h, not >= 0) {
 			continue
 		}
-		if usable++; i != not && h.calls < api.MaxRelaying && (best < 0 || h.load() < p.hosts[best].load()) {
+		if best < 0 || h.load() < p.hosts[best].load() {
 			best = i
 		}
 	}

@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,44 @@ func TestALateStripeThatArrivesJustAfterItsSecondTryBeganSaysNothingOfTheUplink(
 	}
 	if second.number != 2 || r.uplink.size() > firstUploads {
 		t.Errorf("after try %d the uplink takes %d stripes, at a pace of %v", second.number, r.uplink.size(), r.uplink.pace().usual)
+	}
+}
+
+// B3492. Stripes arrive after 300 ms, but never through two thirds of the relays.
+func TestRelaysThatNeverAnswerAreNotTakenForASlowUplink(t *testing.T) {
+	const way, silent = 300 * time.Millisecond, 8
+	for first := range 12 {
+		now := time.Now()
+		p, seen := openPlan(now), pace{}
+		p.turn = first
+		deliver := func(index, stripe int) {
+			at := p.hosts[index].at
+			for at.Add(stripe); at.Has(int(at.Next)); {
+				at.Advance()
+			}
+			p.heard(now, index, at)
+		}
+		for giveUp := now.Add(time.Minute); int(p.hosts[0].at.Next) < p.stripes.Count(); now = now.Add(tick) {
+			for _, try := range p.tries {
+				if try.relay >= silent && now.Sub(try.began) >= way {
+					for _, i := range slices.Clone(try.targets) {
+						deliver(i, try.stripe)
+					}
+					p.returned(now, try, false)
+					seen = pace{way, try.began}
+				}
+			}
+			_, late, _ := p.settle(now, seen)
+			for _, try := range late {
+				if p.returned(now, try, false); try.number > 1 || !seen.latest.After(try.began) {
+					t.Fatalf("from relay %d on: try %d of stripe %d was late, and was a second one or was not overtaken", first, try.number, try.stripe)
+				}
+			}
+			for p.begin(now, func() bool { return len(p.tries) < firstUploads }) != nil {
+			}
+			if now.After(giveUp) {
+				t.Fatalf("from relay %d on: it is stuck at stripe %d", first, p.hosts[0].at.Next)
+			}
+		}
 	}
 }

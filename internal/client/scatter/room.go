@@ -13,8 +13,8 @@ import (
 
 const (
 	// hostBlocks is how much all of a client's relayed tickets may have one host hold, in blocks: four large ones' windows
-	// and uploads. That is 44 of the 64 turns that a host allows an operator, and leaves the rest for relaying.
-	hostBlocks = 4 * (api.MaxWindow + largeUpload)
+	// and uploads, or three of the longest. That is 44 of the 64 turns that a host allows an operator, and leaves the rest for relaying.
+	hostBlocks = 4 * (api.UsualWindow + largeUpload)
 	// A host's memory for an upload, in blocks of the default code, is between these.
 	smallUpload, largeUpload = 18, 36
 	// connsPerHost is how many connections a relayed ticket may have to each host: for its reports, its stripes, and blocks from the client.

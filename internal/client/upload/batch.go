@@ -89,10 +89,10 @@ func (s *store) tryInBatches(ctx context.Context) (*store, error) {
 		s.release()
 		s.lastErr = b.tried.lastErr
 		var next step
-		if policy, next = policy.after(tryResult{ended: offerRefused, took: time.Since(began)}, s.lastErr); next.giveUp {
-			return nil, s.lastErr
-		} else if !pause.For(ctx, next.pause) {
+		if policy, next = policy.after(tryResult{ended: offerRefused, took: time.Since(began)}, s.lastErr); !pause.For(ctx, next.pause) {
 			return nil, ctx.Err()
+		} else if next.giveUp {
+			return nil, s.lastErr
 		}
 	}
 }

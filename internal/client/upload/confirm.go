@@ -176,8 +176,8 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 
 // acceptance is what is known of a copy that is to be accepted.
 type acceptance struct {
-	sent      bool // by this store
-	witnessed bool // a second keeper has said that it has this very copy
+	sent     bool // by this store
+	seconded bool // a second keeper has said that it has this very copy
 }
 
 // accept counts a copy whose hosts have passed the challenge, once a second keeper has it in its catalog.
@@ -185,8 +185,8 @@ type acceptance struct {
 func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, how acceptance) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timing.Call)
 	defer cancel()
-	if !how.witnessed {
-		if err := api.AskWitness(ctx, s.core.Keepers, keeper.ID, c); err != nil {
+	if !how.seconded {
+		if err := api.AskSecondKeeper(ctx, s.core.Keepers, keeper.ID, c); err != nil {
 			return s.doubt(keeper, errs.Because(err, rpc.Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
 		}
 	}

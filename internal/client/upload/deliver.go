@@ -156,8 +156,8 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	} else {
 		unconfirmed <- nil
 	}
-	var witnessed atomic.Bool
-	go func() { witnessed.Store(api.AskWitnessAhead(confirming, d.core.Keepers, d.keeper.ID, sent)) }()
+	var seconded atomic.Bool
+	go func() { seconded.Store(api.AskSecondKeeperAhead(confirming, d.core.Keepers, d.keeper.ID, sent)) }()
 	reply, err := callKeeper(ctx, d.store, d.keeper, api.Commit, d.offer.ID)
 	if err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		failed := <-unconfirmed
 		d.noteUnanswered(sent.Hosts, failed)
 		if err = d.unconfirmed(d.keeper, sent.Hosts, failed); err == nil {
-			err = d.accept(ctx, d.keeper, sent, acceptance{sent: true, witnessed: witnessed.Load()})
+			err = d.accept(ctx, d.keeper, sent, acceptance{sent: true, seconded: seconded.Load()})
 		}
 		return nil, err
 	} else if reply.Mismatch != nil {

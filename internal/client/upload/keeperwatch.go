@@ -34,7 +34,7 @@ type keeperWatch struct {
 }
 
 // meetAll begins a check of each keeper, once, unless they are many. A command's one store then finds
-// out early if its keeper or its witness is silent, and otherwise finds them connected.
+// out early if its keeper or the second keeper is silent, and otherwise finds them connected.
 func (w *keeperWatch) meetAll() {
 	w.met.Do(func() {
 		if keepers := w.core.Keepers.Ranked(nil); len(keepers) > 1 && len(keepers) <= core.MaxKeepersAsked {

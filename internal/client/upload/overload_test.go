@@ -51,7 +51,7 @@ func TestAStoreWaitsOutAnOverloadForItsLimitThoughItsClientsOtherStoresAreTaken(
 		for range 3 {
 			refused.Go(func() {
 				_, err := Put(context.Background(), c, RandomFile(Large))
-				if took := time.Since(began); !errors.Is(err, api.ErrOverloaded) || took > limit*3/2 { // Its last pause may pass the limit.
+				if took := time.Since(began); !errors.Is(err, api.ErrOverloaded) || took > limit+TimingOf(c).Brief {
 					t.Errorf("the store ended after %v with %v", took, err)
 				}
 			})

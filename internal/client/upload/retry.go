@@ -61,7 +61,7 @@ func newRetryPolicy(timing core.Timing, code erasure.Code, bounded bool) retryPo
 // step is what to do next.
 type step struct {
 	spoiled      bool // end with [ErrSpoiled], whatever the other fields say
-	giveUp       bool
+	giveUp       bool // after the pause
 	outOfReach   bool // a store with no deadline gives up here, after calls that got no answer, so our own link may be why
 	stopAvoiding bool // stop avoiding hosts
 	pause        time.Duration
@@ -90,12 +90,16 @@ func (r retryPolicy) after(try tryResult, err error) (retryPolicy, step) {
 
 // refused follows an offer that failed after the given time.
 func (r *retryPolicy) refused(err error, took time.Duration, avoiding bool) step {
-	spent := r.refusedFor+took >= r.timing.Limit || r.hopelessFor >= r.timing.Brief
+	left := max(r.timing.Limit-r.refusedFor-took, 0)
+	spent := left == 0 || r.hopelessFor >= r.timing.Brief
 	outOfReach := spent && curable(err) && (rpc.CodeOf(err) == rpc.Unavailable || r.wasted > 0) // The hosts that we avoid may be why it refuses.
 	if !curable(err) || spent && !r.bounded {
 		return step{giveUp: true, outOfReach: outOfReach}
 	}
 	next := step{outOfReach: outOfReach, pause: r.backoff(r.refusals, errs.RetryAfter(err))}
+	if !r.bounded && next.pause > left { // The wait ends at the limit, with a last offer unless the keeper has asked for longer.
+		next.pause, next.giveUp = left, left < errs.RetryAfter(err)
+	}
 	r.refusals++
 	r.refusedFor += took + next.pause
 	switch busy := rpc.CodeOf(err) == rpc.Busy; {

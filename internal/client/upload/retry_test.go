@@ -57,6 +57,7 @@ func TestTheStepThatFollowsEachTry(t *testing.T) {
 	busy, later := rpc.Errorf(rpc.Busy, "too few hosts"), &rpc.Error{Code: rpc.Busy, RetryAfter: 2 * s}
 	down, hostsBusy := rpc.Errorf(rpc.Unavailable, "no keeper"), errs.Because(errHostsBusy, rpc.Busy, "try later")
 	refused, waited, failed := tryResult{ended: offerRefused}, tryResult{ended: otherWasSending}, tryResult{ended: ticketFailed}
+	nearly := tryResult{ended: offerRefused, took: 30*s - s/2}
 	slowly := func(try tryResult) tryResult { try.took = 30 * s; return try }
 	// Each pause is a second, unless a peer asks for more. The policy waits 3 s where that is pointless, and 30 s for a busy swarm.
 	for name, c := range map[string]struct {
@@ -68,6 +69,8 @@ func TestTheStepThatFollowsEachTry(t *testing.T) {
 		"another code":                {true, []tries{{1, refused, errRecode}}, step{giveUp: true}},
 		"a keeper asks for a pause":   {false, []tries{{15, refused, later}}, step{pause: 2 * s}},
 		"it has done so for too long": {false, []tries{{16, refused, later}}, step{giveUp: true}},
+		"a pause ends at the limit":   {false, []tries{{1, nearly, down}}, step{pause: s / 2}},
+		"too soon for another offer":  {false, []tries{{1, nearly, later}}, step{giveUp: true, pause: s / 2}},
 		"too few hosts":               {false, []tries{{3, refused, busy}}, step{pause: s}},
 		"there are still too few":     {false, []tries{{4, refused, busy}}, step{giveUp: true}},
 		"the same, with a deadline":   {true, []tries{{100, refused, busy}}, step{pause: s}},

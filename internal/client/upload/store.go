@@ -175,14 +175,14 @@ func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
 				return err
 			}
 		}
-		if next.giveUp {
-			return s.lastError()
-		}
 		if next.stopAvoiding {
 			s.bad.stopAvoiding()
 		}
 		if !pause.For(ctx, next.pause) {
 			return ctx.Err()
+		}
+		if next.giveUp {
+			return s.lastError()
 		}
 	}
 }

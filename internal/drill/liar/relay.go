@@ -40,13 +40,13 @@ func (h *Host) assemble(ctx context.Context, from rpc.Caller, req api.AssembleRe
 	send := func(at api.Assembly) error { return cmp.Or(at.Write(w), w.(interface{ Flush() error }).Flush()) }
 	switch h.viceFor(ticket.Group) {
 	case ReportSlowly:
-		for at := (api.Assembly{Ahead: math.MaxUint64}); send(at) == nil && load.Sleep(ctx, 3*time.Second) == nil; at.Next++ {
+		for at := (api.Assembly{Ahead: [2]uint64{math.MaxUint64, math.MaxUint64}}); send(at) == nil && load.Sleep(ctx, 3*time.Second) == nil; at.Next++ {
 			h.relayLies.Add(1)
 		}
 		return ctx.Err()
 	case ReportLess:
 		h.relayLies.Add(1)
-		_ = cmp.Or(send(api.Assembly{Ahead: math.MaxUint64}), load.Sleep(ctx, 2*time.Second), send(api.Assembly{}))
+		_ = cmp.Or(send(api.Assembly{Ahead: [2]uint64{math.MaxUint64, math.MaxUint64}}), load.Sleep(ctx, 2*time.Second), send(api.Assembly{}))
 		<-ctx.Done()
 		return ctx.Err()
 	}

@@ -101,6 +101,12 @@ var commandsIP, longPutIP = swarm.OperatorIP(0), swarm.OperatorIP(1)
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
 	p.OperatorLink = cmp.Or(p.OperatorLink, p.Swarm.Link)
 	s := &stage{Params: p, network: network, out: out, operators: 1}
+	// The delay comes before any host. One that had timed its keeper without it would take it for a queue, and slow itself down.
+	if err := network.Cap(nil, p.RoundTrip); err != nil {
+		return err
+	} else if err := errors.Join(network.Delay(p.RoundTrip), network.SpeakAs(commandsIP)); err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, s.closeSwarm()) }()
 	for i, t := range trials {
 		if s.rng = load.NewRand(p.Seed, uint64(i)); !slices.Contains(p.Cases, t.name) {
@@ -120,7 +126,7 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (
 
 // startSwarm replaces the swarm, if there is one, with a new one for a case.
 func (s *stage) startSwarm(ctx context.Context, t trial) (err error) {
-	first, options := s.swarm == nil, s.Swarm
+	options := s.Swarm
 	if t.own != nil {
 		if t.own(&options); options.Dir != "" {
 			options.Dir = filepath.Join(options.Dir, t.name)
@@ -140,12 +146,7 @@ func (s *stage) startSwarm(ctx context.Context, t trial) (err error) {
 	for i := range maxOperators {
 		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: s.OperatorLink, Down: s.OperatorLink})
 	}
-	if !first {
-		return s.network.CapInstead(links)
-	} else if err := s.network.Cap(links, s.RoundTrip); err != nil {
-		return err
-	}
-	return errors.Join(s.network.Delay(s.RoundTrip), s.network.SpeakAs(commandsIP))
+	return s.network.CapInstead(links)
 }
 
 func (s *stage) closeSwarm() error {

@@ -213,7 +213,9 @@ func (t *Thief) copyOver(s target) []Deed {
 func (t *Thief) usurp(s target) []Deed {
 	set := t.Self().Trust().Set()
 	set.Number, set.Keepers = set.Number+100, []identity.ID{t.Self().ID()}
-	drop := sign(t, api.Drop{Label: s.label})
+	unsigned := sometimesChanged(t.rng, api.Drop{Label: s.label})
+	unsigned.Expired = false // A host may obey that, and a forbidden deed is not recorded as an order. [Thief.expire] sends it.
+	drop := identity.Sign(t.Self(), unsigned)
 	purge := func(ctx context.Context) error {
 		// A drop with no successor brings the nonce, so that only the purge's signer is wrong.
 		shown, _ := api.DropShelf.Do(ctx, t.Client.Client, s.host, drop) // Without it the purge is stale too.

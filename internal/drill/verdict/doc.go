@@ -89,8 +89,7 @@
 //
 //   - No fetch that begins after an acknowledgement ends in not_found, unless only a lying keeper had taken
 //     the file and every slot had been erased by then, within a period of the store.
-//   - A lost catalog is an excuse only if every host went back with it, and no slot is left. If most did, a host that had left
-//     for good before, or joined only afterwards, need not have: it has no later mark to show.
+//   - A lost catalog is an excuse only if every host that has run since the store went back with it, and no slot is left.
 //
 // # Rule: no-quorum
 //

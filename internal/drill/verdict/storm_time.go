@@ -199,19 +199,19 @@ func printRebuilds(line line, healing, others []record.Rebuild) {
 	for _, r := range healing {
 		lost[r.Shelf()] = true
 	}
-	var rivals int
+	var extra int
 	for _, r := range others {
 		// What it made after the last heal held nothing up.
 		ran := record.Span{From: r.Ordered, To: cmp.Or(r.Fetched, r.Ended)}
 		made := int64(float64(r.Made) * min(1, ratio(healing[len(healing)-1].Ended.Sub(ran.From), max(ran.Length(), 1))))
 		if lost[r.Shelf()] {
-			rivals, ofLost = rivals+1, ofLost+made
+			extra, ofLost = extra+1, ofLost+made
 		} else {
 			ofOthers += made
 		}
 	}
 	line("other rebuilds", "%d of the same shelves made %.3f more bytes, and %d of other shelves %.3f",
-		rivals, ratio(ofLost, needed), len(others)-rivals, ratio(ofOthers, needed))
+		extra, ratio(ofLost, needed), len(others)-extra, ratio(ofOthers, needed))
 }
 
 // describe tells of one rebuild, with what could have made it late: its size, earlier tries, its host, or the wait for an order.

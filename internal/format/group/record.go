@@ -86,7 +86,7 @@ type Record struct {
 
 	// Term is that of the files which an open group takes, and then the [List.Term] of its list.
 	Term settings.Term `cbor:"75,keyasint,omitempty"`
-	// Listed is when a temporary group's list last changed or was recovered, by the catalog's clock.
+	// Listed is when a temporary group's list last changed or was recovered, by the catalog's clock. Once it has ended, a shelf in the trash renews that.
 	Listed Instant `cbor:"76,keyasint,omitempty"`
 	// Ended is set once the term is over. It stays if permanent files turn up on the shelves, and are listed.
 	Ended *Ending `cbor:"77,keyasint,omitempty"`

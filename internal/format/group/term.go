@@ -13,7 +13,7 @@ import (
 //	sealed   for 1/16, in which a store of one of its files may still count on it
 //	         then for the term, and 1/16 more for the stores that were still being acknowledged
 //	ended    its record is empty, and its shelves are dropped
-//	deleted  a term later
+//	deleted  a term later, or after a host last showed a shelf of it in its trash
 //
 // The steps after the seal go by the catalog's clock. Dates can only deny a store its duplicate, or put an end off.
 

@@ -77,7 +77,11 @@ func (c challenge) appendSpacedCells(cells []int64, body int64) []int64 {
 	if body == 0 {
 		return cells
 	}
-	m, all, start := cellsAsked(body), merkle.Cells(body), c.cell(bodyDraw, body)
+	return appendCellsFrom(cells, c.cell(bodyDraw, body), body)
+}
+
+func appendCellsFrom(cells []int64, start, body int64) []int64 {
+	m, all := cellsAsked(body), merkle.Cells(body)
 	for j := range m {
 		cells = append(cells, (start+j*all/m)%all)
 	}

@@ -2,6 +2,7 @@ package slot
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -17,9 +18,29 @@ type Symbol struct {
 // AppendChallengedSymbols appends, once each, the symbols that have a byte of a cell that [Stored.Prove] would send
 // from the body. The entry must be valid, and under the lane code.
 func AppendChallengedSymbols(symbols []Symbol, e Entry, index int, seed Seed, offset int64) []Symbol {
-	first, body, size, lanes := len(symbols), e.Layout().Body(), int64(e.Code.Symbol), int64(e.Code.Symbols())
 	var room [maxCells]int64
-	for _, cell := range (challenge{root: e.Root, seed: seed, offset: offset, index: index}).appendSpacedCells(room[:0], body) {
+	body := e.Layout().Body()
+	return appendSymbolsOf(symbols, e.Code, body, challenge{root: e.Root, seed: seed, offset: offset, index: index}.appendSpacedCells(room[:0], body))
+}
+
+// EveryChallenge yields what [AppendChallengedSymbols] can give for an entry, under any seed. The caller must not keep the slices.
+func EveryChallenge(e Entry) iter.Seq[[]Symbol] {
+	return func(yield func([]Symbol) bool) {
+		var cells []int64
+		var symbols []Symbol
+		body := e.Layout().Body()
+		for start := range merkle.Cells(body) {
+			cells = appendCellsFrom(cells[:0], start, body)
+			if symbols = appendSymbolsOf(symbols[:0], e.Code, body, cells); !yield(symbols) {
+				return
+			}
+		}
+	}
+}
+
+func appendSymbolsOf(symbols []Symbol, code erasure.Code, body int64, cells []int64) []Symbol {
+	first, size, lanes := len(symbols), int64(code.Symbol), int64(code.Symbols())
+	for _, cell := range cells {
 		for at, end := cell*merkle.CellSize, min((cell+1)*merkle.CellSize, body); at < end; {
 			// This is the inverse of [Layout.laneRange]. A search with that would be a third of the cost of checking a sum.
 			tile := at / (tileStripes * lanes * size)

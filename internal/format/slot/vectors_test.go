@@ -15,7 +15,7 @@ import (
 )
 
 // The files under testdata are frozen: if a test here fails, stored files have
-// become unreadable. docs/format.md says what they hold. Add to them, but never
+// become unreadable. ../VECTORS.md says what they hold. Add to them, but never
 // change them.
 
 const vectorOffset = Align

@@ -30,7 +30,7 @@ func (k *Key) NewTagger() *Tagger { return &Tagger{key: k, roots: map[slot.Hash]
 // a host could pass for bytes that are not its slot, and one mask could hide two symbols. After an error the tagger is as it was:
 //   - [slot.ErrNotContent] means that the bytes do not have the entry's ID;
 //   - [slot.ErrMiscoded], that they do, but the slots are not their encoding;
-//   - [ErrNotCovered], that the entry fails [Covers], that its root is tagged already, or that a stripe is all zeros, whose sum any host could give.
+//   - [ErrNotCovered], that the entry fails [Covers], that its root is tagged already, or that some challenge would ask for zeros alone, whose sum any host could give.
 func (t *Tagger) Add(p group.Place, file io.Reader) error {
 	rows := append(t.rows, p)
 	if err := rows[max(len(rows)-2, 0):].Validate(); err != nil {
@@ -38,13 +38,13 @@ func (t *Tagger) Add(p group.Place, file io.Reader) error {
 	} else if p.Entry.Code != t.key.code || !Covers(p.Entry) || t.roots[p.Entry.Root] {
 		return ErrNotCovered
 	}
-	size, zeros := t.key.stripeTagsSize(), false
+	size, zeros := t.key.stripeTagsSize(), make(zeroSymbols, p.Entry.Code.N)
 	tags := make([]byte, p.Entry.Layout().Stripes()*int64(size))
 	head, err := slot.EncodeWide(p.Entry, file, 1, func(s *slot.EncodedStripe) error {
 		ofStripe := tags[s.Number*int64(size):][:size]
 		t.key.setMasks(ofStripe, p.Entry.Root, s.Number)
 		t.key.hasher.Add(ofStripe, s.Stripe())
-		zeros = zeros || !slices.ContainsFunc(s.Stripe(), func(b byte) bool { return b != 0 })
+		zeros.note(p.Entry.Code, s)
 		return nil
 	})
 	switch {
@@ -54,8 +54,8 @@ func (t *Tagger) Add(p group.Place, file io.Reader) error {
 		return slot.ErrNotContent
 	case head.Root != p.Entry.Root:
 		return slot.ErrMiscoded
-	case zeros:
-		return fmt.Errorf("a stripe is all zeros: %w", ErrNotCovered)
+	case zeros.canAnswerAChallenge(p.Entry):
+		return fmt.Errorf("a challenge could ask for zeros alone: %w", ErrNotCovered)
 	}
 	t.rows, t.tags = rows, append(t.tags, tags...)
 	t.roots[p.Entry.Root] = true

@@ -76,7 +76,7 @@ func (a *assembly) add(stripe int, block []byte) {
 	defer a.mu.Unlock()
 	if !a.at.Has(stripe) {
 		a.window[stripe%len(a.window)] = block
-		a.at.Ahead |= 1 << (stripe - int(a.at.Next))
+		a.at.Add(stripe)
 		signal(a.arrived)
 		signal(a.changed)
 	}
@@ -161,7 +161,7 @@ func (a *assembly) takeNext() (block []byte) {
 	defer a.mu.Unlock()
 	if cell := &a.window[int(a.at.Next)%len(a.window)]; *cell != nil {
 		block, *cell = *cell, nil
-		a.at.Next, a.at.Ahead = a.at.Next+1, a.at.Ahead>>1
+		a.at.Advance()
 		signal(a.changed)
 	}
 	return block

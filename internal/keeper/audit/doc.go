@@ -45,7 +45,7 @@
 //
 // # Offences
 //
-// Only what a keeper has checked itself, or over n−k hosts of a group have (witnesses.go), costs a host anything.
+// Only what a keeper has checked itself, or over n−k hosts of a group have (probers.go), costs a host anything.
 // [Service.RecordOffence] adds
 // it to the host's record, and the table in [judge.Offences] says what follows: the host is
 // the last choice for new shelves, is suspended, is dismissed, or is banned. Failed reads count by

@@ -110,10 +110,11 @@ func belongs(p group.Place, rec *group.Record) bool {
 
 // ReplaceList gives an indexed group a list that a shelf shows, in place of one that nobody can produce.
 // Lists only grow, so it must have no fewer files. It is an [ErrConflict] unless the record still has lost.
+// So it is for a group with no seats, whose list is empty: only [Catalog.Extend] gives that files, and seats with them.
 func (c *Catalog) ReplaceList(ctx context.Context, id group.ID, lost group.Contents, list group.List) error {
 	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
 		foreign := func(p group.Place) bool { return !belongs(p, rec) }
-		if old.Stage != group.Indexed || old.Contents != lost || len(list) < lost.Files || list.Validate() != nil || slices.ContainsFunc(list, foreign) {
+		if old.Stage != group.Indexed || len(old.Seats) == 0 || old.Contents != lost || len(list) < lost.Files || list.Validate() != nil || slices.ContainsFunc(list, foreign) {
 			return fmt.Errorf("that list cannot replace the one of group %v: %w", id, ErrConflict)
 		}
 		rec.Contents, rec.Checked = list.Contents(), false

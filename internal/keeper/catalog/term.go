@@ -81,9 +81,29 @@ func (c *Catalog) end(ctx context.Context, id group.ID, isOver func(*group.Recor
 
 // IsSpent reports whether the record of an ended group has been kept for long enough. Its shelves have left the
 // trash by then, unless their hosts were away: see [group.Record.IsPastTerm] for how those are known.
-func (c *Catalog) IsSpent(rec *group.Record) bool {
-	return c.HasEnded(rec) && rec.Contents.Files == 0 && rec.Term.IsTemporary() &&
-		c.Clock().Sub(rec.Listed) >= max(rec.Term.Duration(), 2*time.Duration(c.opts.Deadline))
+func (c *Catalog) IsSpent(rec *group.Record) bool { return c.partSpent(rec) >= 1 }
+
+// IsHalfSpent reports whether a shelf that is still there should have the record kept, by [Catalog.KeepEnded].
+func (c *Catalog) IsHalfSpent(rec *group.Record) bool { return c.partSpent(rec) >= 0.5 }
+
+// partSpent returns how much of its time an ended record has had, or zero for one that is not to be deleted.
+func (c *Catalog) partSpent(rec *group.Record) float64 {
+	if !c.HasEnded(rec) || rec.Contents.Files > 0 || !rec.Term.IsTemporary() {
+		return 0
+	}
+	return c.Clock().Sub(rec.Listed).Seconds() / max(rec.Term.Duration(), 2*time.Duration(c.opts.Deadline)).Seconds()
+}
+
+// KeepEnded gives a record that is half spent its whole time again.
+func (c *Catalog) KeepEnded(ctx context.Context, id group.ID) error {
+	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
+		if !c.IsHalfSpent(old) {
+			return errDone
+		}
+		c.noteList(rec, nil)
+		return nil
+	})
+	return err
 }
 
 // Delete takes a group that is spent out of the catalog, or is an [ErrConflict].

@@ -107,3 +107,19 @@ func TestAnAllowanceIsRenewedAfterADay(t *testing.T) {
 		want(catalog.Allowance{PerDay: perDay, Today: 5, Before: 90})
 	})
 }
+
+// B3970. A keeper whose index is failing lacks even the empty list, and offers a shelf's.
+func TestAGroupWithNoSeatsTakesNoShelfsList(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c, _ := newClockBed(t).start(1, disktest.New())
+		term, _ := settings.NewTerm(termOfTests)
+		id, list := adopt(t, c, term)
+		time.Sleep(termOfTests * 10 / 8)
+		must(t, c.End(t.Context(), id))
+		ended, _ := c.Group(id)
+		err := c.ReplaceList(t.Context(), id, ended.Contents, list)
+		if rec, _ := c.Group(id); !errors.Is(err, catalog.ErrConflict) || rec.Contents.Files > 0 {
+			t.Errorf("the group has %d files and %d seats, after %v", rec.Contents.Files, len(rec.Seats), err)
+		}
+	})
+}

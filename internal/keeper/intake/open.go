@@ -230,7 +230,9 @@ func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst 
 // The record comes first, so that no shelf is ever made that the catalog could
 // not account for.
 func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constraints, hosts []placement.Host, g *openGroup) (*group.Record, error) {
-	if err := s.checkDraw(v, hosts, w.room); err != nil {
+	if hosts == nil && w.term.IsTemporary() && s.fitsOnlyPermanent(v, w.room) {
+		return nil, s.overShare()
+	} else if err := s.checkDraw(v, hosts, w.room); err != nil {
 		return nil, err
 	}
 	rec := &group.Record{ID: g.id, Code: w.code, Term: w.term, Owner: g.session, Checked: true}

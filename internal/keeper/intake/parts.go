@@ -27,7 +27,7 @@ var errNoLastPart = errors.New("no copy of the list's last part could be read")
 // proveList returns nil if a list of parts is its file's, and not another level of the same
 // tree. See [slot.Entry.HasPart]. The last part may yet be stored, so its absence refutes nothing.
 func (s *Service) proveList(ctx context.Context, loc api.Location) error {
-	list, gatherer := loc.Place.Entry, s.rivals.gatherer
+	list, gatherer := loc.Place.Entry, s.contests.gatherer
 	var lastID bytes.Buffer
 	if _, err := gatherer.Fetch(ctx, loc, &lastID, list.Size-merkle.HashSize, list.Size); err != nil {
 		return err

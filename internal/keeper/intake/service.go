@@ -49,7 +49,7 @@ type Service struct {
 	pings       pings
 	catchUps    catchUps
 	processor   cpu.Meter
-	rivals      rivals
+	contests    contests
 	headroom    headroom
 	firstProofs recent.Times[api.TicketID]     // when each lately stored file was proved
 	provers     recent.Times[node.HostInGroup] // and by whom
@@ -79,7 +79,7 @@ func New(n *node.Node, deps Deps) *Service {
 	s.table.init(n.Deadline)
 	s.pings.Pinger = api.NewPinger(n.Client, n.Tasks.Go)
 	s.pings.MostWait, s.pings.redraws = mostPingWait, recent.NewLimiter[struct{}](mostRedraws, n.Deadline.Grace())
-	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
+	s.contests.gatherer, s.contests.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
 	return s
 }
 
@@ -93,7 +93,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.BeginCommit.Handle(server, s.beginCommit)
 	api.Replace.Handle(server, s.replace)
 	api.Commit.Handle(server, s.commit)
-	api.Witness.Handle(server, s.witness)
+	api.ConfirmCopy.Handle(server, s.confirmCopy)
 	api.Abandon.Handle(server, s.abandon)
 }
 

@@ -8,7 +8,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -82,9 +84,29 @@ func (s *Service) staysWithin(share float64, v *view.View, more underWay, sent b
 	return s.headroom.of(v, network).Limit(after) == ""
 }
 
+// keptForPermanent returns the bytes of a host's room that a store must leave for permanent files. Those need n hosts
+// with room, so the share holds on each host as well as in the sum, whose last fifth could lie on a few large ones.
+func (w constraints) keptForPermanent(room view.Room, h *view.Host) int64 {
+	if !w.term.IsTemporary() {
+		return 0
+	}
+	held := int64(h.Shelves-h.Unfilled)*room.Shelf + w.room
+	return int64(float64(held) * (1 - temporaryShare) / temporaryShare)
+}
+
+// fitsOnlyPermanent reports whether the hosts have room for a store only if it has no term.
+func (s *Service) fitsOnlyPermanent(v *view.View, room int64) bool {
+	const anyTerm settings.Term = 1 // The draw does not go by a term's length.
+	fits := func(term settings.Term) bool {
+		hosts, _ := s.draw(v, placement.Key{}, constraints{code: s.CodeForNewFiles(), term: term, room: room})
+		return hosts != nil
+	}
+	return !fits(anyTerm) && fits(settings.Permanent)
+}
+
 // CheckShare fails if the swarm has temporary files, and no room left for another.
 func (s *Service) CheckShare(v *view.View) error {
-	if s.Catalog.Totals().TemporaryBytes > 0 && !s.staysWithin(temporaryShare, v, underWay{}, false) {
+	if s.Catalog.Totals().TemporaryBytes > 0 && (!s.staysWithin(temporaryShare, v, underWay{}, false) || s.fitsOnlyPermanent(v, slot.Align)) {
 		return s.overShare()
 	}
 	return nil

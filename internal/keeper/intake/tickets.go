@@ -212,9 +212,9 @@ func (tt *ticketTable) committed(t *ticket, shareable bool) {
 	tt.releaseLocked(t)
 	g.closed = g.closed || g.alone
 	for _, p := range t.places {
-		for _, rival := range slices.Clone(tt.senders.tickets[p.Entry]) {
-			if shareable && rival.yields {
-				tt.releaseLocked(rival)
+		for _, other := range slices.Clone(tt.senders.tickets[p.Entry]) {
+			if shareable && other.yields {
+				tt.releaseLocked(other)
 			}
 		}
 	}
@@ -333,7 +333,7 @@ func (tt *ticketTable) mayCloseIdle(g *openGroup, now time.Time, d settings.Dead
 // Tick ends lapsed tickets, and seals the groups that are full, idle or old.
 // Sealing also frees the slots of stores that never ended, or has them charged for.
 func (s *Service) Tick(v *view.View) {
-	s.startReadingRivals()
+	s.startReadingContested()
 	d, now := &s.table, time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()

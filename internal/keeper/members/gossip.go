@@ -40,6 +40,7 @@ type gossip struct {
 	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
 	Ages        node.Ages                             `cbor:"28,keyasint,omitempty"` // for a listener that has just started
+	TooOld      map[group.HostNum]rpc.Protocol        `cbor:"29,keyasint,omitempty"` // likewise
 	Sums        node.SumsNews                         `cbor:"76,keyasint,omitzero"`
 
 	heard time.Duration // when it came, by the receiver's clock; if it came in a post, when it was asked for
@@ -57,7 +58,7 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	g.Moves, g.Strays, g.FailedMove, g.Sums = s.above.Moves(), s.above.Strays(), s.Health.FailedMove(), s.SumsNews()
 	g.Set, g.Overruled, g.WithoutVote = s.Self.Trust().SignedSet(), s.Self.Trust().Overruled(), s.Health.WithoutVote()
 	if since == 0 {
-		g.Ages = s.SavedAges()
+		g.Ages, g.TooOld = s.SavedAges(), tooOldHosts(v)
 		g.Unsaved, g.DownSinceMS = map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}
 		for i := range v.Hosts {
 			status := &v.Hosts[i].Status
@@ -115,6 +116,7 @@ func (s *Service) hearGossip(from identity.ID, g gossip, since, asked time.Durat
 	if current {
 		s.table.hearProved(g.Proved, skew)
 		s.table.hearUnsaved(g.Unsaved, g.DownSinceMS)
+		s.table.hearTooOld(g.TooOld)
 	}
 	if !current || !s.table.hear(from, g.Statuses, skew, g.Generation) {
 		g.AsOf = since

@@ -36,6 +36,7 @@ type Monitor struct {
 	checkedAt time.Duration
 	heardAt   time.Time     // when the host last answered a ping
 	paddedAt  time.Duration // when the host last answered a padded ping
+	tooOldAt  time.Duration // when the host last showed that it is too old, or else when this monitor began
 	setBy     time.Duration // see [node.Node.ClockSetBy]; as of the last tick
 
 	// What the host was last told, so that news goes only when something has changed.
@@ -256,7 +257,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 			if pinging.Err() == nil { // or this keeper gave the ping up
 				w.locked(func(h *host, _ judge.Time) {
 					w.history.PingFailed(now)
-					h.status.Version = versionAfter(err, h.status.Version)
+					h.status.Version = w.versionAfter(now.Real, err, h.status.Version)
 				})
 			}
 			return

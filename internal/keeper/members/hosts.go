@@ -260,10 +260,11 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 			}
 		}
 		// A retired host with no shelves is not pinged. If it comes back, it will join.
-		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
+		// One that is too old cannot join, and only pings show that it still runs.
+		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0 || isTooOld(h.status.Version)); !ours {
 			h.monitor = nil
 		} else if h.monitor == nil {
-			h.monitor = &Monitor{table: t, num: num, deadline: s.Deadline, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
+			h.monitor = &Monitor{table: t, num: num, deadline: s.Deadline, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy(), tooOldAt: s.SteadyTime()}
 			h.monitor.history.Resume(h.status.Proved)
 			h.monitor.history.ResumeStalls(v.Counted, v.Clock, h.record.Offences)
 			h.monitor.history.ResumeAbsence(h.record.Absence, s.SteadyTime(), h.monitor.setBy, h.retired())

@@ -23,13 +23,16 @@ const (
 	readProbes                   = 192 // as many as the checks that package audit runs at once
 )
 
-// Idle connections must outnumber a keeper's hosts and moves. It calls those in turn, so with fewer, each would
-// be closed just before it was needed. Beyond minIdle, they borrow the descriptors that calls are not using.
+// Idle connections go first to a keeper's own hosts, which it pings in every beat. Beyond minIdle, they
+// borrow the descriptors that calls are not using, and any that the process has over usualOpenFiles.
 const minIdle, maxIdle = 4_400, 12_000
 
+// usualOpenFiles is the limit on descriptors that a keeper's limits on connections are made to fit.
+const usualOpenFiles = 20_000
+
 func (n *Node) idleRoom() int {
-	b := n.budget
-	return n.Connections(minIdle) + b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.strangers.Unused()
+	b, extra := n.budget, min(max(0, n.OpenFiles-usualOpenFiles), maxIdle)
+	return n.Connections(minIdle) + extra + b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.strangers.Unused()
 }
 
 // callBudget bounds all of a keeper's calls to hosts. It is in parts, so that no work can crowd out the calls
@@ -79,11 +82,11 @@ func (c *Config) MaxNewOrders() int { return c.Connections(holderCalls / 12) }
 // Connections scales one of a keeper's limits on connections down to its descriptors. Some must
 // always be left for files, since etcd stops for good at the first that it cannot open.
 func (c *Config) Connections(usual int) int {
-	const enough, reserved, fewest = 20_000, 160, 4
-	if c.OpenFiles == 0 || c.OpenFiles >= enough {
+	const reserved, fewest = 160, 4
+	if c.OpenFiles == 0 || c.OpenFiles >= usualOpenFiles {
 		return usual
 	}
-	return max(fewest, usual*(c.OpenFiles-reserved)/(enough-reserved))
+	return max(fewest, usual*(c.OpenFiles-reserved)/(usualOpenFiles-reserved))
 }
 
 // PayerOf charges a call to a host with seats to that host, and one to any other
@@ -95,7 +98,7 @@ func (n *Node) PayerOf(to rpc.Peer) rpc.Payer {
 	}
 	if h, ok := n.Catalog.HostByID(to.ID); ok && h.Peer == to && n.Catalog.ShelfCount(h.Num) > 0 {
 		if v.Host(h.Num).Keeper == n.ID() {
-			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:])}
+			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:]), Regular: true}
 		}
 		return rpc.Payer{Budget: n.budget.holders, Name: string(to.ID[:])}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"net/netip"
 	"testing"
 )
@@ -15,5 +16,17 @@ func TestAHostCannotChooseItsMachine(t *testing.T) {
 		if got := MachineOf(netip.MustParseAddr(c.from), c.advertised); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}
+	}
+}
+
+func TestIdleConnectionsMayUseDescriptorsBeyondTheUsual(t *testing.T) {
+	room := func(openFiles int) int {
+		n := &Node{Config: Config{OpenFiles: openFiles}}
+		n.budget = newCallBudget(&n.Config)
+		return n.idleRoom()
+	}
+	usual := room(usualOpenFiles)
+	if few, more, unlimited := room(usualOpenFiles/2), room(usualOpenFiles+500), room(math.MaxInt); few > usual/2 || more != usual+500 || unlimited != usual+maxIdle {
+		t.Errorf("there is usually room for %d; with half the descriptors for %d, with 500 more for %d, and with no limit for %d", usual, few, more, unlimited)
 	}
 }

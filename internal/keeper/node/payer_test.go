@@ -21,12 +21,14 @@ func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
 			{ID: s.Host.Peer.ID, Addr: "192.0.2.1:7500"}: strangers,
 			s.Base.Peer(): nil,
 		} {
-			if s.Base.PayerOf(peer).Budget != want {
+			if payer := s.Base.PayerOf(peer); payer.Budget != want {
 				t.Errorf("a call to %v is charged to the wrong budget", peer)
+			} else if payer.Regular != (want == own) {
+				t.Errorf("a connection to %v is reserved: %v", peer, payer.Regular)
 			}
 		}
 		s.EditView(func(v *view.View) { v.Working = []identity.ID{{1}} })
-		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != holders {
+		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != holders || s.Base.PayerOf(s.Host.Peer).Regular {
 			t.Error("a call to another keeper's host takes room from the pings of this one's")
 		}
 	})

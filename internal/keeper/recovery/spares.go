@@ -56,6 +56,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	asked := recorded && !s.isUnread(h, held.Shelf) // to come back, if it had to
 	switch {
 	case s.Catalog.HasEnded(rec) && rec.Contents.Files == 0:
+		s.keepEnded(ctx, h, held, rec)
 		return false, nil
 	case held.Trashed && asked && known && !s.Catalog.Lacks(id):
 		return true, nil
@@ -92,6 +93,19 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	// Once it is recorded it is asked for again only if its host has refused.
 	err = s.bringBack(ctx, h, held.Shelf)
 	return errors.Is(err, node.ErrTooSoon) || (err == nil || errors.Is(err, errStaysInTrash)) && !empty, err
+}
+
+// keepEnded keeps the record of an ended group while a shelf of it is in the trash, where a handover leaves one for a week.
+// With no record, a wrong date would have the group recovered from that shelf.
+func (s *Service) keepEnded(ctx context.Context, h catalog.Host, held api.Holding, rec *group.Record) {
+	if !held.Trashed || !s.Catalog.IsHalfSpent(rec) {
+		return
+	}
+	if _, err := s.groups.DescribeTrashed(ctx, h.Peer, held.Shelf); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+		defer cancel()
+		_ = s.Catalog.KeepEnded(ctx, rec.ID) // The next inventory tries again.
+	}
 }
 
 // isBelowK reports whether a group has too few sources for any move to be resumed.

@@ -20,7 +20,7 @@ func (s *Service) countWriteOffs(r *api.SwarmReport) {
 
 func (s *Service) countUnproved(r *api.SwarmReport) {
 	if r.SeatsUnproved = s.Catalog.Totals().UnprovedSeats; r.SeatsUnproved > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%d seats came back on their labels and have yet to pass a challenge, so more slots may be lost than are counted. "+
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d seats came back on their shelf labels and have yet to pass a challenge, so more slots may be lost than are counted. "+
 			"Their groups drop no shelf until then, which should take under %v", r.SeatsUnproved, time.Duration(s.Deadline)))
 	}
 }

@@ -63,6 +63,9 @@ func (r *round) tick(h *history, rec *group.Record) {
 			h.firstAt = r.now
 		}
 		return
+	case r.now.Before(h.retryWriteAt): // The pause is the keeper's own, so the holder is then asked first, and has a whole step.
+		h.clock, h.holderAsked = clock{since: h.since, firstAt: h.firstAt, stepAt: h.retryWriteAt, asked: true}, false
+		return
 	case reason != seats.Lost && r.holderHasTime(h):
 		return
 	}

@@ -251,3 +251,31 @@ func TestAShelfThatTheOnlyFreeHostKeepsRefusingHoldsUpNoOther(t *testing.T) {
 	}
 	t.Error("the other shelf was not offered for a grace")
 }
+
+// B3393
+func TestAHolderThatHasProvedItsShelfKeepsItsSeatWhileTheKeeperCannotWrite(t *testing.T) {
+	for _, proved := range []bool{true, false} {
+		w := newWorld(30, 1)
+		w.hosts[1].Member, w.hosts[1].Reachable = true, true
+		seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, w.now.UnixMilli())
+		need := seats.Need{Holder: 1, Reason: seats.Holed, SinceMS: w.now.UnixMilli(), Margin: -1}
+		var others int
+		for second := range 25 * 60 {
+			moves, _ := w.Dispatch(w.now, w.swarm(), []seats.Need{need})
+			for _, mv := range moves {
+				if w.Release(w.now, mv, 2); mv.To != 1 {
+					others++
+				} else if proved {
+					w.NoteProved(w.now, mv)
+				}
+				if w.End(w.now, mv, Interrupted); second > 15*60 {
+					need.Margin = 0 // The file has k slots again, which restarts the seat's clock during the pause.
+				}
+			}
+			w.wait(time.Second)
+		}
+		if proved != (others == 0) {
+			t.Errorf("%d moves went to other hosts, and the holder had proved its shelf: %v", others, proved)
+		}
+	}
+}

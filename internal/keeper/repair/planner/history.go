@@ -26,6 +26,7 @@ type history struct {
 	retryTriedAt time.Time       // none of triedHosts is asked before this
 
 	retryStandbyAt time.Time // nor any standby before this
+	retryWriteAt   time.Time // retryAt, if the holder had proved its whole shelf, and only the keeper's write failed
 }
 
 // maxTried is how many of the hosts that have failed a shelf are remembered.

@@ -76,6 +76,7 @@ type Move struct {
 
 	standsIn bool      // the host does not suit the seat
 	released bool      // the host has finished its part
+	proved   bool      // its whole shelf has passed its first proof
 	lowRisk  bool      // no acknowledged slot depends on the move
 	due      time.Time // the end of the move's turn
 	began    time.Time
@@ -192,6 +193,9 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		if r.exhausted() && len(r.inherited) == 0 {
 			rest = append(rest, queue[i:]...)
 			break
+		} else if r.exhausted() && r.inherited[need.Shelf] == group.Vacant {
+			rest = append(rest, need)
+			continue
 		}
 		h := r.historyOf(need)
 		begun := r.begunBy(h)
@@ -346,6 +350,9 @@ func (p *Planner) backOffShelf(now time.Time, mv *Move, h *history, how Ending) 
 	// If another host could not fill the holes either, the holder has its time again.
 	if how == LeftHoles && mv.To != mv.Holder {
 		h.clock, h.triedHosts, h.falseHoles = startClock(h.retryAt), []group.HostNum{mv.To}, false
+	}
+	if how == Interrupted && mv.proved && mv.To == mv.Holder {
+		h.retryWriteAt = h.retryAt
 	}
 }
 

@@ -87,6 +87,7 @@ func (p *Planner) NoteChecked(at time.Time, mv *Move, part float64) {
 
 // NoteProved records that a move's whole shelf has passed its first proof, and lacks only the swap.
 func (p *Planner) NoteProved(now time.Time, mv *Move) {
+	mv.proved = true
 	mv.keepOnCourse(now.Add(p.deadline.ProgressLife()))
 	p.noteSpeed(mv.releasedAt, mv, 1)
 }

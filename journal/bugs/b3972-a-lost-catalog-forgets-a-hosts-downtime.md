@@ -1,0 +1,14 @@
+# B3972: a lost catalog forgets that a host is mostly down, so its slots are repaired late
+
+Status: open. Effect: repair. Not reproduced.
+
+## How it showed
+Two seeds of the simulator broke `repaired` (P4). The files stayed readable.
+- 9100173 at 9bc13c75, by 72 s. Under restarts of the keepers a mostly-down host was gone only after 21 minutes. A minute later the catalog was lost, and the next verdict took 16 more. A forger then held the move up.
+- 9300733 at 5007672d, by nine minutes. Five hosts had been mostly down for 15 minutes when the keepers went back to a backup. The verdicts came 16 minutes later. By then a copy of the keepers ran, and its marks began one scan after another.
+
+## Cause
+From the traces. A host's downtime is kept only in the catalog, and takes about a quarter of an hour to add up. So that is paid twice, and the deadline has no room for any other delay.
+
+## Known issue
+After a lost or restored catalog, the slots of a host that answers only now and then can be repaired late. It can be read from whenever it is up.

@@ -1,0 +1,25 @@
+# B4010: a repair was late when a trickler's successor died at once
+
+Status: open. Effect: repair. Not reproduced.
+
+## How it showed
+`drill promises --hosts 32 --k 4 --n 12 --seed 9400104` broke `repaired` and `liars-caught` at 5007672d. The 66 slots of two shelves were lost for up to 30.7 s on the repair clock, against a deadline of 30 s.
+The drill had three cores, and its timers were up to 0.6 s late.
+
+## Cause
+A model traced it from the keeper's log.
+
+| second | what happened |
+|---|---|
+| 28 | A host began to trickle its answers |
+| 35 to 38 | 21 hosts were away |
+| 39 | The keeper counted the trickler's first stall |
+| 46 to 56 | 21 hosts were away again |
+| 61 | The keeper counted its second stall, and dismissed it |
+| 66 | Both shelves moved to one host, whose region died in that second |
+| 73 | That host was gone, and both shelves moved again |
+
+So finding the trickler took most of the deadline, and left too little for a second loss. Why the second stall came 22 s after the first was not traced. The judge takes both losses for one, as in [B2461](b2461-the-judge-takes-two-losses-for-one.md).
+
+## Known issue
+If a host trickles while most others come and go, and the host that takes its shelf dies at once, the repair can end a little after the deadline. It needs no action.

@@ -1,0 +1,18 @@
+# B4011: a starved drill dates repairs late, and then blames `status`
+
+Status: open. Effect: tests. Not reproduced.
+
+## How it showed
+`drill promises --hosts 32 --k 4 --n 12 --seed 9400102` broke `counted` and `warned` at 5007672d, on three cores. At 79.6 s `status` counted no lost slot, and the judge held that 389 of a dead host's were still lost.
+
+## Cause
+`status` was right. The keepers' logs show all 23 of that host's shelves moved by 77.9 s, and the two that the verdict names by 73.7 s.
+But the drill's timers were 4.1 s late, and its sweeps of those two successors' disks took 11 and 13 s. The judge dates a rebuilt slot from the end of the sweep that found it (`useful` in `verdict/repairs.go`).
+
+Seed 9400107 showed the same on four cores. The shelf that its verdict names had moved 8 s before the report, during a sweep that took 16 s.
+
+## Why it is open
+That date is the strict one for `repaired`. For `counted` and `warned`, a slot that may have arrived during a report should not count as lost. No judge was changed during the release's check.
+
+## Known issue
+A seed of the drill whose timers were seconds late can break `counted` or `warned` though `status` is right. Give each seed at least four cores of its own.
